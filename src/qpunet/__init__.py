@@ -1,0 +1,1 @@
+"""Simulation of Clifford circuits cut across a network of QPUs."""

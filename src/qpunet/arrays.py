@@ -1,0 +1,57 @@
+"""Array type aliases, and a byte format for named arrays that is read without copying."""
+
+import json
+import mmap
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+ArrayBundle = Mapping[str, Array]
+
+_MAGIC = b"QPUNETA1"
+_ALIGNMENT = 64
+_PREFIX_SIZE = len(_MAGIC) + 8
+
+
+def _align(size: int) -> int:
+    return size + -size % _ALIGNMENT
+
+
+def pack_arrays(arrays: ArrayBundle) -> bytes:
+    """Serialize `arrays`: magic, header length, JSON header, then 64-byte-aligned C-order data."""
+    header = []
+    chunks: list[bytes] = []
+    offset = 0
+    for name, array in sorted(arrays.items()):
+        header.append([name, dtype_to_descr(array.dtype), array.shape, offset])
+        chunks += [array.tobytes(), bytes(-array.nbytes % _ALIGNMENT)]
+        offset += _align(array.nbytes)
+    text = json.dumps(header).encode()
+    text = text.ljust(_align(_PREFIX_SIZE + len(text)) - _PREFIX_SIZE)
+    return b"".join([_MAGIC, len(text).to_bytes(8, "little"), text, *chunks])
+
+
+def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:
+    """Return views of the arrays in `buffer`.
+
+    The buffer is writable because Numba compiles a kernel a second time for read-only arrays.
+    """
+    if buffer[: len(_MAGIC)] != _MAGIC:
+        raise ValueError(f"array bundle starts with {bytes(buffer[:8])!r}, expected {_MAGIC!r}")
+    data_start = _PREFIX_SIZE + int.from_bytes(buffer[len(_MAGIC) : _PREFIX_SIZE], "little")
+    arrays = {}
+    for name, description, shape, offset in json.loads(buffer[_PREFIX_SIZE:data_start]):
+        fields = description if isinstance(description, str) else list(map(tuple, description))
+        arrays[name] = np.ndarray(shape, descr_to_dtype(fields), buffer, data_start + offset)
+    return arrays
+
+
+def map_arrays(path: Path) -> dict[str, Array]:
+    """Map a file of `pack_arrays` copy-on-write, so that processes share its pages."""
+    with path.open("rb") as file:
+        return unpack_arrays(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))

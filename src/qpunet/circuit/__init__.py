@@ -1,0 +1,1 @@
+"""Circuit input and its array form."""

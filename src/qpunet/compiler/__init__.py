@@ -1,0 +1,1 @@
+"""Pure, deterministic compilation of a configuration to node programs."""

@@ -1,0 +1,54 @@
+"""The planner's output: where each qubit starts, and the actions that make every gate local.
+
+A qubit has one root, which holds its state, and at most one cat copy on each other QPU. Each
+occupies a data slot or a communication slot. Slot limits hold at every position of the action list,
+so a copy or root that stays in a communication slot reduces the slots left for new pairs.
+
+A cat copy holds the eigenvalue of one Pauli of its qubit, its basis. A single-qubit gate on the
+root conjugates the basis. Noise and feedback reach the copy too. Every other operation on the qubit
+(`GATE2`, `MEASURE`, `PROBE`) must act with the basis Pauli while the copy is open, and `RESET`
+needs every copy closed.
+
+A `GATE2` runs on the first QPU that has both operands, in this order: both roots; a copy of `a`
+with the root of `b`; the root of `a` with a copy of `b`; two copies.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from qpunet.arrays import Array
+
+ACTION = np.dtype(
+    [("position", "i4"), ("kind", "i2"), ("basis", "i2"), ("qubit", "i4"), ("qpu", "i4")]
+)
+"""One action, taken before the operation with index `position`. Actions are sorted by `position`,
+which may equal the operation count, and actions with equal positions run in list order."""
+
+OPEN_COPY = 0
+"""Cat-entangle: use one pair to put a copy of Pauli `basis` in a communication slot of `qpu`.
+Needs a free communication slot at both ends."""
+CLOSE_COPY = 1
+"""Cat-disentangle the copy on `qpu`, which frees its slot."""
+TELEPORT = 2
+"""Use one pair to move the root to a communication slot of `qpu`, which has no copy of the qubit.
+Needs a free communication slot at both ends, and frees the root's old slot. Copies stay open."""
+STORE = 3
+"""Move the root or copy on `qpu` from its communication slot to a free data slot."""
+RELEASE = 4
+"""Free the root's slot. The qubit has no copy, and its next operation, if any, is a `RESET`."""
+PLACE = 5
+"""Give a released qubit a free data slot on `qpu`, before its `RESET`. Uses no pair."""
+
+
+@dataclass(frozen=True)
+class Routing:
+    """A complete assignment of a circuit's operations to QPUs.
+
+    Attributes:
+        placement: int32, shape (qubit_count,): the QPU whose data slot each qubit starts in.
+        actions: `ACTION`, shape (action_count,). Every copy is closed by the end.
+    """
+
+    placement: Array
+    actions: Array

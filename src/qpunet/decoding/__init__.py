@@ -1,0 +1,1 @@
+"""Detector assembly, error models and decoders. No I/O."""

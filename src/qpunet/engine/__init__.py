@@ -1,0 +1,1 @@
+"""Random streams, frame kernels and the link timeline. No I/O."""

@@ -1,0 +1,72 @@
+"""Decorators that compile functions with Numba and cache the machine code on disk.
+
+Numba invalidates a cached function only when its own file changes, although it embeds the callees
+and constants of other files. The cache directory is therefore keyed by the text of the module and
+of every module of this package that it imports, directly or not.
+
+`fastmath` stays off: it would let results differ between processors.
+"""
+
+import functools
+import hashlib
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+
+from qpunet.paths import get_cache_directory
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+_SOURCE_ROOT = Path(__file__).parent.parent
+_IMPORT = re.compile(r"^from (qpunet[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+
+
+@functools.cache
+def _read_module(module_name: str) -> str:
+    path = _SOURCE_ROOT.joinpath(*module_name.split(".")).with_suffix(".py")
+    return path.read_text(encoding="utf-8") if path.is_file() else ""
+
+
+@functools.cache
+def _hash_dependencies(module_name: str) -> str:
+    sources: dict[str, str] = {}
+    pending = [module_name]
+    while pending:
+        name = pending.pop()
+        if name not in sources:
+            sources[name] = _read_module(name)
+            for package, members in _IMPORT.findall(sources[name]):
+                pending += [package, *(f"{package}.{m}" for m in re.findall(r"\w+", members))]
+    text = "".join(sources[name] for name in sorted(sources))
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+
+def _compile_cached(function: _Function, **options: object) -> _Function:
+    original_directory = numba.config.CACHE_DIR
+    root = Path(original_directory or get_cache_directory() / "kernels")
+    numba.config.CACHE_DIR = str(root / _hash_dependencies(function.__module__))
+    try:
+        decorate = numba.njit(cache=True, nogil=True, error_model="numpy", **options)
+        return cast(_Function, decorate(function))
+    finally:
+        numba.config.CACHE_DIR = original_directory
+
+
+def kernel(function: _Function) -> _Function:
+    """Compile `function` on its first call, without bounds or zero-division checks."""
+    return _compile_cached(function)
+
+
+def leaf_kernel(function: _Function) -> _Function:
+    """Compile a function that allocates no array, without reference counting.
+
+    Passing or slicing an array then costs no atomic operation.
+    """
+    return _compile_cached(function, _nrt=False)
+
+
+def inline_kernel(function: _Function) -> _Function:
+    """Like `leaf_kernel`, and LLVM always inlines the function into its callers."""
+    return _compile_cached(function, _nrt=False, forceinline=True)

@@ -1,0 +1,1 @@
+"""Sweep and result models, units and sweep expansion."""

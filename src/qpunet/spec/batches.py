@@ -1,0 +1,119 @@
+"""What one batch commits. All values are integers, so totals do not depend on commit order."""
+
+from collections.abc import Iterable
+from itertools import zip_longest
+
+import msgspec
+import xxhash
+
+INFIDELITY_SCALE = 1 << 24
+"""Infidelities are stored as multiples of 1 / `INFIDELITY_SCALE`."""
+
+
+def _add_lists(left: list[int], right: list[int]) -> list[int]:
+    return [a + b for a, b in zip_longest(left, right, fillvalue=0)]
+
+
+class QpuRecord(msgspec.Struct, frozen=True, array_like=True):
+    """One QPU's part of a batch: the hex digest of its records, and its counts."""
+
+    digest: str
+    shot_count: int
+    correction_bit_count: int
+
+
+class LinkStatistics(msgspec.Struct, frozen=True):
+    """Sums and maxima over shots. Times are in ticks of the plan's `tick_s` seconds.
+
+    Lists named `qpu_*` have one entry per QPU, and lists named `link_*` one per entry of the
+    plan's `links`. The default value is the identity of `merge`.
+    """
+
+    duration: int = 0
+    delivered_pair_count: int = 0
+    infidelity: int = 0
+    max_infidelity: int = 0
+    pair_age: int = 0
+    max_pair_age: int = 0
+    max_hold_time: int = 0
+    qpu_occupied_time: list[int] = []
+    qpu_stall_time: list[int] = []
+    link_ebit_count: list[int] = []
+    link_attempt_count: list[int] = []
+    link_expired_count: list[int] = []
+
+    def merge(self, other: "LinkStatistics") -> "LinkStatistics":
+        """Return the statistics of both sets of shots."""
+        values = []
+        for name in self.__struct_fields__:
+            left, right = getattr(self, name), getattr(other, name)
+            if isinstance(left, list):
+                values.append(_add_lists(left, right))
+            else:
+                values.append(max(left, right) if name.startswith("max_") else left + right)
+        return LinkStatistics(*values)  # type: ignore[arg-type]
+
+
+class Tally(msgspec.Struct, frozen=True):
+    """A decoder node's counts over a set of shots. The default value is the identity of `merge`.
+
+    Attributes:
+        discards: shots rejected by postselection. They count in no error figure.
+        errors: shots with any observable mispredicted.
+        qpu_detection_events: detection events by the QPU of each detector's last record.
+        outcome_counts: shots by measurement outcome; bit i of a key is measurement i.
+        measurement_counts: shots with result 1, for each measurement.
+        impossible_shots: shots whose results the noiseless circuit cannot produce.
+    """
+
+    shot_count: int = 0
+    discards: int = 0
+    errors: int = 0
+    observable_errors: list[int] = []
+    qpu_detection_events: list[int] = []
+    outcome_counts: dict[int, int] = {}
+    measurement_counts: list[int] = []
+    impossible_shots: int = 0
+
+    def merge(self, other: "Tally") -> "Tally":
+        """Return the tally of both sets of shots."""
+        outcome_counts = dict(self.outcome_counts)
+        for outcome, count in other.outcome_counts.items():
+            outcome_counts[outcome] = outcome_counts.get(outcome, 0) + count
+        return Tally(
+            self.shot_count + other.shot_count,
+            self.discards + other.discards,
+            self.errors + other.errors,
+            _add_lists(self.observable_errors, other.observable_errors),
+            _add_lists(self.qpu_detection_events, other.qpu_detection_events),
+            outcome_counts,
+            _add_lists(self.measurement_counts, other.measurement_counts),
+            self.impossible_shots + other.impossible_shots,
+        )
+
+
+class BatchResult(msgspec.Struct, frozen=True):
+    """Everything that one batch commits.
+
+    Attributes:
+        qpu_records: one per QPU of the network, in index order.
+        costs: measured resource use, which differs between attempts: `qpu_cpu_ns`, `link_cpu_ns`,
+            `decoder_cpu_ns`, and `<plane>_bytes` and `<plane>_messages` for the planes
+            `correction`, `link` and `record`.
+    """
+
+    shot_count: int
+    qpu_records: list[QpuRecord]
+    link_statistics: LinkStatistics
+    tally: Tally
+    costs: dict[str, int] = {}
+
+    @property
+    def shot_digest(self) -> str:
+        """The digest of the batch's shots. The tally is not part of it."""
+        return combine_digests(record.digest for record in self.qpu_records)
+
+
+def combine_digests(digests: Iterable[str]) -> str:
+    """Hash a sequence of hex digests to one, in order."""
+    return xxhash.xxh3_128_hexdigest(",".join(digests).encode())
