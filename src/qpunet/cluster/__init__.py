@@ -1,0 +1,1 @@
+"""Agents, scheduling, supervision and the launcher."""
