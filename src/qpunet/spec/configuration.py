@@ -1,0 +1,283 @@
+"""One resolved configuration. The models mirror the sweep file's tables; times are seconds."""
+
+import hashlib
+import math
+import re
+from typing import Annotated, Any, Literal, Self, get_args
+
+from pydantic import BeforeValidator, Discriminator, Field, Tag, model_validator
+
+from qpunet.spec.units import format_time
+from qpunet.spec.validation import (
+    NOT_BOOLEAN,
+    Duration,
+    FrozenModel,
+    Label,
+    Probability,
+    TimeLimit,
+    UnboundedRatio,
+    build_choice_validator,
+    match_choice,
+)
+
+MAX_QPU_COUNT = 4096
+MAX_QUBIT_INDEX_COUNT = 1 << 24
+MAX_SHOTS = 10**12
+MAX_BATCH_SIZE = 1 << 24
+MAX_BATCH_COUNT = 1_000_000
+"""Applies where `batch_size` is given."""
+
+DECODER_NAMES = ("auto", "matching", "pymatching", "pymatching-correlated", "bposd", "none")
+PLUGIN_PREFIX = "plugin:"
+"""Starts the name of a decoder that the operator has installed as an entry point."""
+
+GENERATOR_NAMES = (
+    "surface_code:rotated_memory_x",
+    "surface_code:rotated_memory_z",
+    "surface_code:unrotated_memory_x",
+    "surface_code:unrotated_memory_z",
+    "repetition_code:memory",
+    "color_code:memory_xyz",
+)
+TopologyName = Literal["all_to_all", "grid", "ring", "line"]
+PartitionName = Literal["auto", "graph", "hypergraph", "contiguous", "random"]
+RemoteGateName = Literal["auto", "gate", "state"]
+PackingName = Literal["auto", "none", "full"]
+ObjectiveName = Literal["accuracy", "ebits", "duration"]
+
+
+def _match_decoder(value: object) -> str:
+    if isinstance(value, str) and re.fullmatch(PLUGIN_PREFIX + r"[\w.-]{1,100}", value):
+        return value
+    return match_choice(value, DECODER_NAMES)
+
+
+def _classify_list(value: object) -> str:
+    return "@list" if isinstance(value, list | tuple) else "@scalar"
+
+
+def _classify_circuit(value: object) -> str:
+    is_stored = isinstance(value, StoredCircuit) or (isinstance(value, dict) and "digest" in value)
+    return "@stored" if is_stored else "@generated"
+
+
+_SCALAR, _LIST, _SCALAR_OR_LIST = Tag("@scalar"), Tag("@list"), Discriminator(_classify_list)
+_Count = Annotated[int, Field(ge=1, le=MAX_SHOTS), NOT_BOOLEAN]
+_Index = Annotated[int, Field(ge=0, lt=1 << 31, strict=True)]
+_QubitCount = Annotated[int, Field(ge=0, le=1_000_000), NOT_BOOLEAN]
+_QubitCounts = Annotated[
+    Annotated[_QubitCount, _SCALAR] | Annotated[tuple[_QubitCount, ...], _LIST], _SCALAR_OR_LIST
+]
+_SuccessProbability = Annotated[float, Field(gt=0, le=1), NOT_BOOLEAN]
+_Fidelity = Annotated[float, Field(ge=0.25, le=1), NOT_BOOLEAN]
+
+
+def hash_circuit_text(text: str) -> str:
+    """Return the digest that identifies a stored circuit."""
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
+def _check_coherence_times(prefix: str, t1: float, t2: float) -> None:
+    if t2 > 2 * t1:
+        raise ValueError(
+            f"{prefix}t2 = {format_time(t2)} exceeds twice {prefix}t1 = {format_time(t1)}"
+        )
+
+
+def _check_qpu_pairs(key: str, pairs: list[tuple[int, int]], qpu_count: int) -> None:
+    seen = set()
+    for pair in pairs:
+        if max(pair) >= qpu_count or pair[0] == pair[1]:
+            raise ValueError(
+                f"{key} has {list(pair)}: expected two different QPU indices below "
+                f"network.qpu_count = {qpu_count}"
+            )
+        if frozenset(pair) in seen:
+            raise ValueError(f"{key} has the link {list(pair)} twice")
+        seen.add(frozenset(pair))
+
+
+class StoredCircuit(FrozenModel):
+    """A circuit whose Stim text travels separately.
+
+    Attributes:
+        digest: `hash_circuit_text` of the text.
+        name: a label for results.
+        noise: a label for results: the strength of the noise that the client added to the text.
+    """
+
+    digest: Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
+    name: Label
+    noise: Probability | None = None
+
+
+class GeneratedCircuit(FrozenModel):
+    """A circuit from Stim's generator. `rounds` defaults to `distance`."""
+
+    generator: Annotated[str, build_choice_validator(GENERATOR_NAMES)]
+    distance: Annotated[int, Field(ge=2, le=100_000), NOT_BOOLEAN]
+    rounds: _Count
+    noise: Annotated[float, Field(ge=0, le=0.75), NOT_BOOLEAN] = 0.0
+
+    @model_validator(mode="before")
+    @classmethod
+    def _set_default_rounds(cls, values: Any) -> Any:
+        if isinstance(values, dict) and "distance" in values:
+            return {"rounds": values["distance"], **values}
+        return values
+
+
+class Network(FrozenModel):
+    """The QPUs, their sizes and which of them are linked."""
+
+    qpu_count: Annotated[int, Field(ge=1, le=MAX_QPU_COUNT), NOT_BOOLEAN]
+    data_qubits: _QubitCounts = 50
+    comm_qubits: _QubitCounts = 4
+    topology: Annotated[
+        Annotated[TopologyName, build_choice_validator(get_args(TopologyName)), _SCALAR]
+        | Annotated[tuple[tuple[_Index, _Index], ...], _LIST],
+        _SCALAR_OR_LIST,
+    ] = "all_to_all"
+
+    @model_validator(mode="after")
+    def _check_lists(self) -> Self:
+        for key, counts in (("data_qubits", self.data_qubits), ("comm_qubits", self.comm_qubits)):
+            if isinstance(counts, tuple) and len(counts) != self.qpu_count:
+                raise ValueError(
+                    f"{key} has {len(counts)} entries, but qpu_count = {self.qpu_count}"
+                )
+        if isinstance(self.topology, tuple):
+            _check_qpu_pairs("topology", list(self.topology), self.qpu_count)
+        return self
+
+
+class LinkOverride(FrozenModel):
+    """Values for the link between two QPUs. None keeps the value of `Link`."""
+
+    qpus: tuple[_Index, _Index]
+    success_probability: _SuccessProbability | None = None
+    attempt_time: Duration | None = None
+    fidelity: _Fidelity | None = None
+
+
+class Link(FrozenModel):
+    """Pair generation and storage."""
+
+    success_probability: _SuccessProbability = 0.05
+    attempt_time: Duration = 1e-3
+    fidelity: _Fidelity = 0.97
+    memory_t1: TimeLimit = math.inf
+    memory_t2: TimeLimit = 2.0
+    cutoff: TimeLimit = 0.1
+    purification_rounds: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 0
+    max_parallel_attempts: Annotated[int, Field(ge=1, le=1_000_000), NOT_BOOLEAN] | None = None
+    override: tuple[LinkOverride, ...] = ()
+
+    @model_validator(mode="after")
+    def _check_memory(self) -> Self:
+        _check_coherence_times("memory_", self.memory_t1, self.memory_t2)
+        return self
+
+
+class Qpu(FrozenModel):
+    """Coherence of data qubits, operation times, and the noise of protocol operations."""
+
+    t1: TimeLimit = math.inf
+    t2: TimeLimit = 10.0
+    one_qubit_gate_time: Duration = 10e-6
+    two_qubit_gate_time: Duration = 200e-6
+    measurement_time: Duration = 500e-6
+    reset_time: Duration = 50e-6
+    protocol_error: Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN] = 0.001
+
+    @model_validator(mode="after")
+    def _check_coherence(self) -> Self:
+        _check_coherence_times("", self.t1, self.t2)
+        return self
+
+
+class PlanOptions(FrozenModel):
+    """What the planner may choose.
+
+    Attributes:
+        partition: a strategy, or the initial QPU by Stim qubit index (None for an unused index).
+        partition_name: a label for results: the file that an explicit partition came from.
+    """
+
+    partition: Annotated[
+        Annotated[PartitionName, build_choice_validator(get_args(PartitionName)), _SCALAR]
+        | Annotated[tuple[_Index | None, ...], _LIST],
+        _SCALAR_OR_LIST,
+    ] = "auto"
+    partition_name: Label | None = None
+    remote_gate: Annotated[RemoteGateName, build_choice_validator(get_args(RemoteGateName))] = (
+        "auto"
+    )
+    packing: Annotated[PackingName, build_choice_validator(get_args(PackingName))] = "auto"
+    objective: Annotated[ObjectiveName, build_choice_validator(get_args(ObjectiveName))] = (
+        "accuracy"
+    )
+    max_imbalance: UnboundedRatio = 0.1
+
+
+class Budget(FrozenModel):
+    """Limits that a plan must meet. None is no limit."""
+
+    min_pair_fidelity: Probability | None = None
+    max_ebits: UnboundedRatio | None = None
+    max_duration: TimeLimit | None = None
+
+
+class Configuration(FrozenModel):
+    """One circuit on one network with one set of plan options."""
+
+    circuit: Annotated[
+        Annotated[StoredCircuit, Tag("@stored")] | Annotated[GeneratedCircuit, Tag("@generated")],
+        Discriminator(_classify_circuit),
+    ]
+    shots: _Count = 1_000_000
+    seed: Annotated[int, Field(ge=0, le=(1 << 63) - 1), NOT_BOOLEAN] = 0
+    decoder: Annotated[str, BeforeValidator(_match_decoder)] = "auto"
+    max_errors: _Count | None = None
+    batch_size: Annotated[int, Field(ge=1, le=MAX_BATCH_SIZE), NOT_BOOLEAN] | None = None
+    rounds: _Count | None = None
+    postselected_detectors: Annotated[
+        Annotated[Literal["all"], build_choice_validator(["all"]), _SCALAR]
+        | Annotated[tuple[_Index, ...], _LIST],
+        _SCALAR_OR_LIST,
+    ] = ()
+    network: Network
+    link: Link = Link()
+    qpu: Qpu = Qpu()
+    plan: PlanOptions = PlanOptions()
+    budget: Budget = Budget()
+
+    @property
+    def round_count(self) -> int | None:
+        """The number of rounds for per-round rates, where it is known."""
+        return self.circuit.rounds if isinstance(self.circuit, GeneratedCircuit) else self.rounds
+
+    @model_validator(mode="after")
+    def _check_counts(self) -> Self:
+        if self.rounds not in (None, self.round_count):
+            raise ValueError(f"rounds = {self.rounds}, but circuit.rounds = {self.round_count}")
+        if self.batch_size is not None and self.shots > self.batch_size * MAX_BATCH_COUNT:
+            raise ValueError(
+                f"shots = {self.shots} at batch_size = {self.batch_size} exceeds the limit of "
+                f"{MAX_BATCH_COUNT:,} batches"
+            )
+        return self
+
+    @model_validator(mode="after")
+    def _check_qpu_indices(self) -> Self:
+        qpu_count = self.network.qpu_count
+        _check_qpu_pairs("link.override", [entry.qpus for entry in self.link.override], qpu_count)
+        if isinstance(self.plan.partition, tuple):
+            highest_qpu = max(filter(None, self.plan.partition), default=0)
+            if highest_qpu >= qpu_count:
+                raise ValueError(
+                    f"plan.partition = {self.plan.partition_name or '[...]'} assigns qubit "
+                    f"{self.plan.partition.index(highest_qpu)} to QPU {highest_qpu}, but "
+                    f"network.qpu_count = {qpu_count}"
+                )
+        return self
