@@ -1,0 +1,207 @@
+"""Builds the results document from plans and committed totals.
+
+A figure that is undefined, such as a mean over zero shots, is None.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.parameters import get_parameters
+from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
+from qpunet.spec.states import get_sweep_state
+
+RESULTS_VERSION = 1
+
+Document = dict[str, Any]
+
+_PLAN_KEYS = (
+    "remote_gate_count",
+    "state_teleport_count",
+    "correction_bits_per_shot",
+    "used_qpu_count",
+)
+_PLAN_DETAIL_KEYS = ("qpus", "links", "partition", "alternatives", "timeline")
+"""Parts of a plan's summary that grow with the network. Only detailed results have them."""
+
+
+@dataclass(frozen=True)
+class CommittedTotals:
+    """Sums over a configuration's committed batches. `costs` is as in `BatchResult`."""
+
+    tally: Tally = field(default_factory=Tally)
+    link_statistics: LinkStatistics = field(default_factory=LinkStatistics)
+    costs: Mapping[str, int] = field(default_factory=dict)
+    batch_count: int = 0
+    outcome_digest: str | None = None
+
+
+def _divide(numerator: float, denominator: float) -> float | None:
+    return numerator / denominator if denominator else None
+
+
+def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[float | None]:
+    """Return `length` quotients. Entries that `counts` lacks are zero."""
+    if not denominator:
+        return [None] * length
+    return [count / denominator for count in counts] + [0.0] * (length - len(counts))
+
+
+def _build_accuracy(tally: Tally, observable_count: int, round_count: int | None) -> Document:
+    kept_shots = tally.shot_count - tally.discards
+    rate = interval = round_rate = round_interval = None
+    if kept_shots and observable_count:
+        rate = tally.errors / kept_shots
+        interval = list(compute_confidence_interval(tally.errors, kept_shots))
+        if round_count:
+            round_rate, *round_interval = (
+                convert_to_round_rate(value, round_count, observable_count)
+                for value in (rate, *interval)
+            )
+    return {
+        "discards": tally.discards,
+        "errors": tally.errors,
+        "observable_errors": tally.observable_errors or [0] * observable_count,
+        "logical_error_rate": rate,
+        "confidence_interval": interval,
+        "rounds": round_count,
+        "logical_error_rate_per_round": round_rate,
+        "confidence_interval_per_round": round_interval,
+        "detection_events": sum(tally.qpu_detection_events),
+    }
+
+
+def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Document:
+    statistics, shot_count = totals.link_statistics, totals.tally.shot_count
+    tick_s, pair_count = plan.get("tick_s", 0.0), statistics.delivered_pair_count
+    ebit_count = sum(statistics.link_ebit_count)
+    pair_figures = {
+        "mean_pair_fidelity": 1 - statistics.infidelity / INFIDELITY_SCALE / (pair_count or 1),
+        "min_pair_fidelity": 1 - statistics.max_infidelity / INFIDELITY_SCALE,
+        "mean_pair_age_s": statistics.pair_age * tick_s / (pair_count or 1),
+        "max_pair_age_s": statistics.max_pair_age * tick_s,
+        "max_hold_time_s": statistics.max_hold_time * tick_s,
+    }
+    return {
+        "ebits_per_shot": ebit_count / shot_count if shot_count else plan.get("ebits_per_shot"),
+        **{key: plan.get(key) for key in _PLAN_KEYS},
+        "mean_duration_s": _divide(statistics.duration * tick_s, shot_count),
+        "attempts_per_shot": _divide(sum(statistics.link_attempt_count), shot_count),
+        "expired_pairs_per_shot": _divide(sum(statistics.link_expired_count), shot_count),
+        **(pair_figures if pair_count else dict.fromkeys(pair_figures)),
+    }
+
+
+def _build_outcomes(tally: Tally, measurement_count: int) -> Document:
+    """Character i of an outcome is measurement i, as in Stim's `01` format."""
+    outcome_counts = {
+        f"{outcome:0{measurement_count}b}"[::-1][:measurement_count]: count
+        for outcome, count in tally.outcome_counts.items()
+    }
+    return {
+        "outcome_counts": dict(sorted(outcome_counts.items())) or None,
+        "measurement_counts": tally.measurement_counts or None,
+        "impossible_fraction": _divide(tally.impossible_shots, tally.shot_count - tally.discards),
+    }
+
+
+def _build_qpus(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Document]:
+    statistics, tally, qpus = totals.link_statistics, totals.tally, plan["qpus"]
+    columns = zip(
+        qpus,
+        _divide_all(statistics.qpu_occupied_time, statistics.duration, len(qpus)),
+        _divide_all(statistics.qpu_stall_time, tally.shot_count / plan["tick_s"], len(qpus)),
+        _divide_all(tally.qpu_detection_events, tally.shot_count, len(qpus)),
+        strict=True,
+    )
+    return [
+        {
+            "qpu": index,
+            **qpu,
+            "comm_qubit_occupancy": occupied and _divide(occupied, qpu["comm_qubits"]),
+            "stall_time_s": stall_time_s,
+            "detection_fraction": events and _divide(events, qpu["detector_count"]),
+        }
+        for index, (qpu, occupied, stall_time_s, events) in enumerate(columns)
+    ]
+
+
+def _build_links(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Document]:
+    statistics, shot_count, links = totals.link_statistics, totals.tally.shot_count, plan["links"]
+    columns = zip(
+        links,
+        _divide_all(statistics.link_ebit_count, shot_count, len(links)),
+        _divide_all(statistics.link_attempt_count, shot_count, len(links)),
+        _divide_all(statistics.link_expired_count, shot_count, len(links)),
+        strict=True,
+    )
+    return [
+        {
+            **link,
+            "ebits_per_shot": ebits,
+            "attempts_per_shot": attempts,
+            "expired_pairs_per_shot": expired,
+        }
+        for link, ebits, attempts, expired in columns
+    ]
+
+
+def build_configuration_result(
+    index: int,
+    configuration: Configuration,
+    state: str,
+    reason: str | None = None,
+    *,
+    plan: Mapping[str, Any] | None = None,
+    decoder: str | None = None,
+    totals: CommittedTotals | None = None,
+    is_detailed: bool = True,
+) -> Document:
+    """Return one entry of the results' `configurations`.
+
+    Args:
+        plan: the compiler's summary, once there is one.
+        decoder: the decoder that `configuration.decoder` resolved to, once that is known.
+        is_detailed: whether to include the parts that grow with the network and the circuit.
+    """
+    plan, totals = plan or {}, totals or CommittedTotals()
+    observable_count = plan.get("observable_count", 0)
+    result = {
+        "index": index,
+        "parameters": get_parameters(configuration),
+        "state": state,
+        "reason": reason,
+        "requested_shots": configuration.shots,
+        "committed_shots": totals.tally.shot_count,
+        "committed_batches": totals.batch_count,
+        "decoder": decoder or configuration.decoder,
+        **_build_accuracy(totals.tally, observable_count, configuration.round_count),
+        **_build_communication(totals, plan),
+        "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
+        "costs": dict(totals.costs),
+        "plan": {key: plan[key] for key in plan if key not in _PLAN_DETAIL_KEYS} or None,
+    }
+    if plan and not observable_count:
+        result |= _build_outcomes(totals.tally, plan["measurement_count"])
+    if is_detailed:
+        result["qpus"] = _build_qpus(totals, plan) if plan else []
+        result["links"] = _build_links(totals, plan) if plan else []
+        if plan:
+            result["plan"] = {key: plan[key] for key in plan if key not in ("qpus", "links")}
+    return result
+
+
+def build_sweep_results(
+    sweep_id: str | None, name: str, swept_keys: Sequence[str], configurations: list[Document]
+) -> Document:
+    """Return the results document, from the results of `build_configuration_result`."""
+    return {
+        "version": RESULTS_VERSION,
+        "sweep_id": sweep_id,
+        "name": name,
+        "state": get_sweep_state(configuration["state"] for configuration in configurations),
+        "swept_keys": list(swept_keys),
+        "configurations": configurations,
+    }
