@@ -1,0 +1,74 @@
+"""Sizes and expansion of nested `REPEAT` blocks."""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import limits
+from qpunet.circuit.scanner import ScannedText, build_line_error
+
+
+def check_expanded_size(scanned: ScannedText) -> None:
+    """Raise `InvalidInputError` if the circuit executes more than `MAX_EXPANDED_SIZE` items."""
+    boundaries = np.array([delimiter.instruction for delimiter in scanned.delimiters], np.int32)
+    folded_sizes = boundaries + np.searchsorted(scanned.targets["instruction"], boundaries)
+    size = len(scanned.instructions) + len(scanned.targets)
+    open_blocks = []
+    for delimiter, folded_size in zip(scanned.delimiters, folded_sizes.tolist(), strict=True):
+        # `size` grows only where a block ends, so this difference spans exactly one iteration.
+        position = folded_size + size
+        if delimiter.repeat_count:
+            open_blocks.append((delimiter, position))
+            continue
+        start, start_position = open_blocks.pop()
+        size += (position - start_position) * (start.repeat_count - 1) + start.repeat_count
+        if size > limits.MAX_EXPANDED_SIZE:
+            problem = (
+                f"the circuit expands to at least {size:,} instructions and targets; "
+                f"the limit is {limits.MAX_EXPANDED_SIZE:,}"
+            )
+            raise build_line_error(scanned.text, start.line, problem)
+
+
+def sum_preceding_counts(scanned: ScannedText, counts: Array) -> Array:
+    """Return, for each instruction, the sum of `counts` executed before its first execution.
+
+    Args:
+        counts: one integer per instruction.
+    """
+    folded_sums = np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
+    repeated_counts = np.zeros_like(folded_sums)
+    repeated_sum = 0
+    open_blocks = []
+    for instruction, repeat_count, _ in scanned.delimiters:
+        position = int(folded_sums[instruction]) + repeated_sum
+        if repeat_count:
+            open_blocks.append((repeat_count, position))
+        else:
+            repeat_count, start_position = open_blocks.pop()
+            added_count = (position - start_position) * (repeat_count - 1)
+            repeated_counts[instruction] += added_count
+            repeated_sum += added_count
+    result: Array = (folded_sums + np.cumsum(repeated_counts))[:-1]
+    return result
+
+
+def expand_blocks(scanned: ScannedText, row_instructions: Array) -> Array:
+    """Return the indices of rows in execution order.
+
+    Args:
+        row_instructions: ascending; the instruction that each row belongs to.
+    """
+    boundaries = [delimiter.instruction for delimiter in scanned.delimiters]
+    segments = np.split(
+        np.arange(len(row_instructions), dtype=np.int32),
+        np.searchsorted(row_instructions, boundaries),
+    )
+    open_blocks = [(1, [segments[0]])]
+    for delimiter, segment in zip(scanned.delimiters, segments[1:], strict=True):
+        if delimiter.repeat_count:
+            open_blocks.append((delimiter.repeat_count, []))
+        else:
+            repeat_count, body = open_blocks.pop()
+            open_blocks[-1][1].append(np.tile(np.concatenate(body), repeat_count))
+        open_blocks[-1][1].append(segment)
+    return np.concatenate(open_blocks[0][1])

@@ -1,0 +1,52 @@
+"""Stim's generated memory experiments, as text."""
+
+import math
+import re
+
+import stim
+
+from qpunet.circuit import limits
+from qpunet.errors import InvalidInputError
+
+_PLACEHOLDER = 0.125
+"""Stim prints six digits, so the text is generated with this probability and then edited."""
+_NOISE_ARGUMENT = re.compile(rf"(DEPOLARIZE[12]|_ERROR)\({re.escape(str(_PLACEHOLDER))}\)")
+
+
+def generate_circuit_text(generator: str, distance: int, rounds: int, noise: float) -> str:
+    """Return the text of `stim.Circuit.generated`, with `noise` in full precision.
+
+    `noise` sets `after_clifford_depolarization`, `before_measure_flip_probability` and
+    `after_reset_flip_probability`.
+
+    Raises:
+        InvalidInputError: Stim rejects a value, or the circuit would exceed a limit.
+    """
+    # A repetition code has at least `distance` qubits, and the others at least `distance ** 2`.
+    is_linear = generator.startswith("repetition_code")
+    max_distance = limits.MAX_QUBIT_COUNT if is_linear else math.isqrt(limits.MAX_QUBIT_COUNT)
+    for key, value, minimum, maximum in (
+        ("distance", distance, 2, max_distance),
+        ("rounds", rounds, 1, limits.MAX_EXPANDED_SIZE),
+        ("noise", noise, 0, 1),
+    ):
+        if not minimum <= value <= maximum:
+            raise InvalidInputError(
+                f"circuit.{key} = {value!r}: {generator} needs a value from {minimum} to {maximum:,}"
+            )
+    probability = _PLACEHOLDER if noise else 0
+    try:
+        circuit = stim.Circuit.generated(
+            generator,
+            distance=distance,
+            rounds=rounds,
+            after_clifford_depolarization=probability,
+            before_measure_flip_probability=probability,
+            after_reset_flip_probability=probability,
+        )
+    except ValueError as error:
+        raise InvalidInputError(
+            f"circuit.generator = {generator!r} with distance = {distance} and rounds = {rounds}: "
+            + " ".join(str(error).split())
+        ) from error
+    return _NOISE_ARGUMENT.sub(rf"\1({float(noise)!r})", str(circuit)) + "\n"

@@ -1,0 +1,156 @@
+"""Stim text to the array form."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import blocks, limits, model
+from qpunet.circuit.model import Circuit, Parities
+from qpunet.circuit.primitives import (
+    DETECTOR_RECORD,
+    DETECTOR_START,
+    OBSERVABLE_RECORD,
+    FoldedCircuit,
+    translate_instructions,
+)
+from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
+from qpunet.errors import InvalidInputError
+
+_WRITES_MEASUREMENT = np.isin(np.arange(256), (model.MEASURE, model.HERALD, model.PAD))
+_READS_RECORD = np.isin(np.arange(256), (model.FEEDBACK, DETECTOR_RECORD, OBSERVABLE_RECORD))
+
+
+class _ValidatedText(NamedTuple):
+    scanned: ScannedText
+    folded: FoldedCircuit
+    qubit_labels: Array
+    observable_count: int
+
+
+def _count_observables(scanned: ScannedText) -> int:
+    """An `OBSERVABLE_INCLUDE` declares its observable even if it has no targets."""
+    gate = GATE_NAMES.index("OBSERVABLE_INCLUDE")
+    instructions = np.flatnonzero(scanned.instructions["gate"] == gate)
+    indices = [scanned.arguments[i][0] for i in scanned.instructions["arguments"][instructions]]
+    if max(indices, default=0) >= limits.MAX_OBSERVABLE_COUNT:
+        problem = f"an observable index must be below {limits.MAX_OBSERVABLE_COUNT:,}"
+        raise scanned.build_error(instructions[np.argmax(indices)], problem)
+    return int(max(indices, default=-1)) + 1
+
+
+def _check_lookbacks(scanned: ScannedText, folded: FoldedCircuit) -> None:
+    """A lookback is valid in every iteration of its block if it is valid in the first."""
+    kinds = folded.operations["kind"]
+    writers = folded.instructions[_WRITES_MEASUREMENT[kinds]]
+    counts = np.bincount(writers, minlength=len(scanned.instructions))
+    readers = folded.instructions[_READS_RECORD[kinds]]
+    available_counts = blocks.sum_preceding_counts(scanned, counts)[readers]
+    lookbacks = folded.operations["argument"][_READS_RECORD[kinds]]
+    is_invalid = (lookbacks < 1) | (lookbacks > available_counts)
+    if is_invalid.any():
+        first = np.argmax(is_invalid)
+        problem = (
+            f"rec[-{lookbacks[first]}] refers to none of the {available_counts[first]} "
+            "measurement results before it"
+        )
+        raise scanned.build_error(readers[first], problem)
+
+
+def _compact_qubits(operations: Array) -> Array:
+    """Renumber the qubits of `operations` from 0, in place, and return their old indices."""
+    has_a = operations["a"] >= 0
+    has_b = np.isin(operations["kind"], (model.GATE2, model.NOISE2))
+    first, second = operations["a"][has_a], operations["b"][has_b]
+    is_used = np.zeros(max(first.max(initial=0), second.max(initial=0)) + 1, np.bool_)
+    is_used[first] = is_used[second] = True
+    labels = np.flatnonzero(is_used).astype(np.int32)
+    if len(labels) > limits.MAX_QUBIT_COUNT:
+        raise InvalidInputError(
+            f"the circuit uses {len(labels):,} qubits; the limit is {limits.MAX_QUBIT_COUNT:,}"
+        )
+    indices = np.zeros(len(is_used), np.int32)
+    indices[labels] = np.arange(len(labels))
+    operations["a"][has_a], operations["b"][has_b] = indices[first], indices[second]
+    return labels
+
+
+def _validate_text(text: str) -> _ValidatedText:
+    scanned = scan_text(text)
+    blocks.check_expanded_size(scanned)
+    observable_count = _count_observables(scanned)
+    folded = translate_instructions(scanned)
+    _check_lookbacks(scanned, folded)
+    return _ValidatedText(scanned, folded, _compact_qubits(folded.operations), observable_count)
+
+
+def validate_circuit_text(text: str) -> None:
+    """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block."""
+    _validate_text(text)
+
+
+def _number_records(operations: Array) -> tuple[int, int]:
+    """Write absolute record indices in place. Return the measurement and output record counts."""
+    kinds, arguments = np.ascontiguousarray(operations["kind"]), operations["argument"]
+    writers = np.flatnonzero(_WRITES_MEASUREMENT[kinds])
+    readers = np.flatnonzero(_READS_RECORD[kinds])
+    arguments[readers] = np.searchsorted(writers, readers) - arguments[readers]
+    outputs = np.concatenate([writers, np.flatnonzero(kinds == model.PROBE)])
+    arguments[outputs] = np.arange(len(outputs))
+    return len(writers), len(outputs)
+
+
+def _number_correlated_errors(operations: Array, scanned: ScannedText) -> Array:
+    """Write member indices in place, and return each member's probability."""
+    arguments = operations["argument"]
+    members = np.flatnonzero(operations["kind"] == model.CORRELATED)
+    targets = np.flatnonzero(operations["kind"] == model.CORRELATED_TARGET)
+    first_arguments = np.array([values[0] if values else 0.0 for values in scanned.arguments])
+    probabilities: Array = first_arguments[arguments[members]]
+    arguments[members] = np.arange(len(members))
+    arguments[targets] = np.searchsorted(members, targets) - 1
+    operations["code"][members[:1]] = 0  # Without an earlier E, ELSE_CORRELATED_ERROR acts as one.
+    return probabilities
+
+
+def _build_parities(set_count: int, sets: Array, records: Array) -> Parities:
+    """Group `records` by `sets`. A record that occurs an even number of times cancels."""
+    keys, counts = np.unique(sets.astype(np.int64) << 32 | records, return_counts=True)
+    keys = keys[counts % 2 == 1]
+    offsets = np.searchsorted(keys >> 32, np.arange(set_count + 1))
+    return Parities(offsets.astype(np.int64), keys.astype(np.int32))
+
+
+def parse_circuit(text: str) -> Circuit:
+    """Parse Stim `text`, with its blocks expanded and its qubits numbered without gaps.
+
+    Raises:
+        InvalidInputError: `text` is malformed, is not Clifford or exceeds a value of `limits`.
+    """
+    scanned, folded, qubit_labels, observable_count = _validate_text(text)
+    operations = folded.operations.take(blocks.expand_blocks(scanned, folded.instructions))
+    measurement_count, record_count = _number_records(operations)
+    correlated_probabilities = _number_correlated_errors(operations, scanned)
+
+    kinds = np.ascontiguousarray(operations["kind"])
+    detector_starts = np.flatnonzero(kinds == DETECTOR_START)
+    detector_terms = np.flatnonzero(kinds == DETECTOR_RECORD)
+    observable_terms = operations.compress((kinds == OBSERVABLE_RECORD) | (kinds == model.PROBE))
+    return Circuit(
+        operations=operations.compress(kinds < DETECTOR_START),
+        qubit_labels=qubit_labels,
+        channels1=folded.channels1,
+        channels2=folded.channels2,
+        correlated_probabilities=correlated_probabilities,
+        measurement_count=measurement_count,
+        output_record_count=record_count,
+        record_count=record_count,
+        detectors=_build_parities(
+            len(detector_starts),
+            np.searchsorted(detector_starts, detector_terms) - 1,
+            operations["argument"][detector_terms],
+        ),
+        observables=_build_parities(
+            observable_count, observable_terms["b"], observable_terms["argument"]
+        ),
+    )

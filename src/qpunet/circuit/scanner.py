@@ -1,0 +1,251 @@
+"""Stim text to arrays of instructions and targets, with `REPEAT` blocks still folded.
+
+Stim checks the syntax. The arrays are read from the text itself, because Stim's Python interface
+costs an object per target and keeps no line numbers. See journal/circuit-parser.md.
+"""
+
+import difflib
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import stim
+
+from qpunet.arrays import Array
+from qpunet.circuit import limits
+from qpunet.circuit.gates import GATE_DATA
+from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
+from qpunet.errors import InvalidInputError
+
+GATE_NAMES = tuple(GATE_DATA)
+
+INSTRUCTION = np.dtype([("gate", "i4"), ("arguments", "i4"), ("line", "i4")])
+"""`gate` indexes `GATE_NAMES`, `arguments` indexes `ScannedText.arguments`, `line` starts at 1."""
+
+TARGET = np.dtype(
+    [("instruction", "i4"), ("value", "i4"), ("type", "u1"), ("inverted", "?"), ("joined", "?")],
+    align=True,
+)
+"""`type` is a Pauli or one of the constants below. `joined` is set after a `*` combiner."""
+
+QUBIT_TARGET, RECORD_TARGET, SWEEP_TARGET = 0, 4, 5
+
+_CHUNK_SIZE = 1 << 20
+_GATE_INDICES = {
+    alias.lower(): index for index, gate in enumerate(GATE_DATA.values()) for alias in gate.aliases
+}
+_IGNORES_ARGUMENTS = np.isin(
+    GATE_NAMES, ["DETECTOR", "QUBIT_COORDS", "SHIFT_COORDS", "I_ERROR", "II_ERROR"]
+)
+_TYPE_BY_PREFIX = np.zeros(256, np.uint8)
+_TYPE_BY_PREFIX[list(b"xyz-[")] = PAULI_X, PAULI_Y, PAULI_Z, RECORD_TARGET, SWEEP_TARGET
+_KEEP_DIGITS = bytes(byte if byte in b"0123456789" else ord(" ") for byte in range(256))
+
+_TAG = r"(?:\[[^\]\n]*+\])?+"
+_DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
+_LINE = re.compile(
+    rf"^((?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*+)[ \t]*+"
+    rf"(?:([a-z][a-z0-9_]*+){_TAG}(\([^)\n]*+\))?+)?+([^#\n]*+).*+",
+    re.MULTILINE,
+)
+"""Block delimiters, name, parenthesized arguments and targets. It matches every line."""
+_NON_CLIFFORD_NAME = re.compile(
+    r"(c*t|sqrt_t|c+s|csx|c+h|cc+[xyz]|ccnot|cswap|toffoli|fredkin|c*r_?[xyz]{1,2}|c*u[123]?"
+    r"|c*p|c*phase|sqrt_i?swap)(_dag|dg)?"
+)
+
+
+class BlockDelimiter(NamedTuple):
+    """The start of a `REPEAT` block, or its end if `repeat_count` is 0, before an instruction."""
+
+    instruction: int
+    repeat_count: int
+    line: int
+
+
+@dataclass(frozen=True)
+class ScannedText:
+    """A syntactically valid circuit.
+
+    Attributes:
+        text: the source, with `\\n` line ends.
+        instructions: `INSTRUCTION`, in text order.
+        targets: `TARGET`, in text order.
+        arguments: the distinct argument lists. Entry 0 is empty.
+        delimiters: balanced, in text order.
+    """
+
+    text: str
+    instructions: Array
+    targets: Array
+    arguments: list[tuple[float, ...]]
+    delimiters: list[BlockDelimiter]
+
+    def build_error(self, instruction: int, problem: str) -> InvalidInputError:
+        """Return an error that quotes the line of the instruction with index `instruction`."""
+        return build_line_error(self.text, int(self.instructions["line"][instruction]), problem)
+
+
+def build_line_error(text: str, line: int, problem: str) -> InvalidInputError:
+    """Return an error that quotes the start of line number `line` of `text`."""
+    match = re.match(rf"(?:.*+\n){{{line - 1}}}+[ \t]*+(.{{0,60}})(.?)", text)
+    assert match is not None
+    quoted = match[1] + ("..." if match[2] else "")
+    return InvalidInputError(f"line {line}, {quoted!r}: {problem}")
+
+
+def _split_chunks(text: str) -> Iterator[str]:
+    """Yield whole lines of `text`, about `_CHUNK_SIZE` characters at a time, to bound memory."""
+    start = 0
+    while (end := text.find("\n", start + _CHUNK_SIZE)) >= 0:
+        yield text[start:end]
+        start = end + 1
+    yield text[start:]
+
+
+def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | None:
+    is_known = name in _GATE_INDICES
+    if _NON_CLIFFORD_NAME.fullmatch(name) and (arguments or not is_known):
+        return f"{name.upper()}{arguments[:40]} is a non-Clifford gate or a rotation; " + (
+            "only Stim's named Clifford gates can be simulated"
+        )
+    if name and not is_known:
+        nearest = difflib.get_close_matches(name[:40], _GATE_INDICES, n=1)
+        suggestion = f"; did you mean {nearest[0].upper()}?" if nearest else ""
+        return f"{name[:40].upper()} is not a Stim instruction{suggestion}"
+    if not name and targets.strip(" \t"):
+        return "expected the name of a Stim instruction"
+    if not (arguments + targets).isascii():
+        return "a character outside ASCII is valid only in a comment or a tag"
+    try:
+        stim.Circuit(name + arguments + targets)
+    except (ValueError, IndexError) as error:
+        return " ".join(str(error).split())[:200]
+    return None
+
+
+def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
+    """Return the `TARGET` array of valid, lower-case target lists, one per instruction."""
+    text = ("  " + "\n".join(lines)).encode()
+    data = np.frombuffer(text, np.uint8)
+    digits = text.translate(_KEEP_DIGITS)
+    is_digit = np.frombuffer(digits, np.uint8) != ord(" ")
+    starts = np.flatnonzero(is_digit[1:] & ~is_digit[:-1]) + 1
+    targets = np.zeros(len(starts), TARGET)
+    if len(starts):
+        line_ends = np.flatnonzero(data == ord("\n"))
+        targets["instruction"] = first_instruction + np.searchsorted(line_ends, starts)
+        targets["value"] = np.fromstring(digits, np.int32, sep=" ")
+        targets["type"] = _TYPE_BY_PREFIX[data[starts - 1]]
+        targets["inverted"][np.searchsorted(starts, np.flatnonzero(data == ord("!")))] = True
+        targets["joined"][np.searchsorted(starts, np.flatnonzero(data == ord("*")))] = True
+    return targets
+
+
+class _Scanner:
+    """Accumulates the arrays of consecutive chunks of `text`."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+        self.instructions: list[Array] = []
+        self.targets: list[Array] = []
+        self.argument_indices = {"": 0}
+        self.delimiters: list[BlockDelimiter] = []
+        self.open_block_lines: list[int] = []
+        self.next_line = 1
+        self.instruction_count = 0
+        self.target_count = 0
+
+    def scan_chunk(self, chunk: str) -> None:
+        delimiters, names, arguments, targets = zip(*_LINE.findall(chunk.lower()), strict=True)
+        self._check_syntax(names, arguments, targets)
+        gates = np.array([_GATE_INDICES.get(name, -1) for name in names])
+        rows = np.flatnonzero(gates >= 0)
+        for row in np.flatnonzero(list(map(bool, delimiters))).tolist():
+            instruction = self.instruction_count + int(rows.searchsorted(row))
+            self._scan_delimiters(delimiters[row], instruction, self.next_line + row)
+
+        instructions = np.zeros(len(rows), INSTRUCTION)
+        instructions["gate"] = gates[rows]
+        instructions["line"] = self.next_line + rows
+        uses_arguments = ~_IGNORES_ARGUMENTS[gates[rows]]
+        indices = self.argument_indices
+        instructions["arguments"][uses_arguments] = [
+            indices.setdefault(arguments[row], len(indices))
+            for row in rows[uses_arguments].tolist()
+        ]
+        self.instructions.append(instructions)
+        target_lists = [targets[row] for row in rows.tolist()]
+        self.targets.append(_scan_targets(target_lists, self.instruction_count))
+        self.next_line += len(names)
+        self.instruction_count += len(rows)
+        self.target_count += len(self.targets[-1])
+        if self.instruction_count + self.target_count > limits.MAX_EXPANDED_SIZE:
+            problem = f"more than {limits.MAX_EXPANDED_SIZE:,} instructions and targets"
+            raise build_line_error(self.text, self.next_line - 1, problem)
+
+    def _check_syntax(
+        self, names: Sequence[str], arguments: Sequence[str], targets: Sequence[str]
+    ) -> None:
+        """Let Stim parse the whole chunk, and single lines only to locate an error."""
+        lines = list(zip(names, arguments, targets, strict=True))
+        source = "\n".join(map("".join, lines))
+        # Stim skips other control characters before a name, which `_LINE` takes for a target.
+        if source.isascii() and source.replace("\n", "").replace("\t", "").isprintable():
+            try:
+                stim.Circuit(source)
+                return
+            except (ValueError, IndexError):
+                pass
+        for row, line in enumerate(lines):
+            if problem := _describe_syntax_error(*line):
+                raise build_line_error(self.text, self.next_line + row, problem)
+
+    def _scan_delimiters(self, source: str, instruction: int, line: int) -> None:
+        for match in _DELIMITER.finditer(source):
+            if match[1] is None:
+                if not self.open_block_lines:
+                    raise build_line_error(self.text, line, "'}' closes no REPEAT block")
+                self.open_block_lines.pop()
+            elif int(match[1]) == 0:
+                raise build_line_error(self.text, line, "the REPEAT count must be at least 1")
+            elif len(self.open_block_lines) == limits.MAX_REPEAT_DEPTH:
+                problem = f"REPEAT blocks nest deeper than the limit of {limits.MAX_REPEAT_DEPTH}"
+                raise build_line_error(self.text, line, problem)
+            else:
+                self.open_block_lines.append(line)
+            self.delimiters.append(BlockDelimiter(instruction, int(match[1] or 0), line))
+
+    def build_result(self) -> ScannedText:
+        if self.open_block_lines:
+            problem = "the REPEAT block has no closing '}'"
+            raise build_line_error(self.text, self.open_block_lines[-1], problem)
+        arguments = [  # Stim reads an empty argument as 0.
+            tuple(float(value.strip() or 0) for value in source[1:-1].split(",")) if source else ()
+            for source in self.argument_indices
+        ]
+        instructions, targets = np.concatenate(self.instructions), np.concatenate(self.targets)
+        return ScannedText(self.text, instructions, targets, arguments, self.delimiters)
+
+
+def scan_text(text: str) -> ScannedText:
+    """Scan Stim `text` in any letter case, with any line ends and an optional byte-order mark.
+
+    Raises:
+        InvalidInputError: the syntax is invalid, or the text exceeds a limit.
+    """
+    if len(text) > limits.MAX_TEXT_SIZE:
+        raise InvalidInputError(
+            f"the circuit has {len(text):,} characters; the limit is {limits.MAX_TEXT_SIZE:,}"
+        )
+    text = text.removeprefix("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
+    if (line_count := text.count("\n")) > limits.MAX_LINE_COUNT:
+        raise InvalidInputError(
+            f"the circuit has {line_count:,} lines; the limit is {limits.MAX_LINE_COUNT:,}"
+        )
+    scanner = _Scanner(text)
+    for chunk in _split_chunks(text):
+        scanner.scan_chunk(chunk)
+    return scanner.build_result()
