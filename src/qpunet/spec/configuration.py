@@ -21,7 +21,7 @@ from qpunet.spec.validation import (
 )
 
 MAX_QPU_COUNT = 4096
-MAX_QUBIT_INDEX_COUNT = 1 << 24
+MAX_QPU_SIZE = 1_000_000
 MAX_SHOTS = 10**12
 MAX_BATCH_SIZE = 1 << 24
 MAX_BATCH_COUNT = 1_000_000
@@ -64,7 +64,7 @@ def _classify_circuit(value: object) -> str:
 _SCALAR, _LIST, _SCALAR_OR_LIST = Tag("@scalar"), Tag("@list"), Discriminator(_classify_list)
 _Count = Annotated[int, Field(ge=1, le=MAX_SHOTS), NOT_BOOLEAN]
 _Index = Annotated[int, Field(ge=0, lt=1 << 31, strict=True)]
-_QubitCount = Annotated[int, Field(ge=0, le=1_000_000), NOT_BOOLEAN]
+_QubitCount = Annotated[int, Field(ge=0, le=MAX_QPU_SIZE), NOT_BOOLEAN]
 _QubitCounts = Annotated[
     Annotated[_QubitCount, _SCALAR] | Annotated[tuple[_QubitCount, ...], _LIST], _SCALAR_OR_LIST
 ]
@@ -170,7 +170,7 @@ class Link(FrozenModel):
     memory_t2: TimeLimit = 2.0
     cutoff: TimeLimit = 0.1
     purification_rounds: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 0
-    max_parallel_attempts: Annotated[int, Field(ge=1, le=1_000_000), NOT_BOOLEAN] | None = None
+    max_parallel_attempts: Annotated[int, Field(ge=1, le=MAX_QPU_SIZE), NOT_BOOLEAN] | None = None
     override: tuple[LinkOverride, ...] = ()
 
     @model_validator(mode="after")

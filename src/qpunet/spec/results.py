@@ -46,7 +46,7 @@ def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[
     """Return `length` quotients. Entries that `counts` lacks are zero."""
     if not denominator:
         return [None] * length
-    return [count / denominator for count in counts] + [0.0] * (length - len(counts))
+    return [count / denominator for count in (*counts, *[0] * (length - len(counts)))]
 
 
 def _build_accuracy(tally: Tally, observable_count: int, round_count: int | None) -> Document:

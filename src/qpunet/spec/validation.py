@@ -22,6 +22,8 @@ from qpunet.spec.units import parse_time
 UNION_TAG_PREFIX = "@"
 """Starts the name of a union's member, which error messages leave out of a key."""
 
+MAX_LABEL_LENGTH = 300
+
 _MAX_REPORTED_ERRORS = 5
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = 100
@@ -86,7 +88,9 @@ UnboundedRatio = Annotated[float, Field(ge=0), NOT_BOOLEAN, _INFINITY_AS_TEXT]
 Duration = Annotated[float, Field(ge=0, allow_inf_nan=False), BeforeValidator(_convert_time)]
 TimeLimit = Annotated[float, Field(gt=0), BeforeValidator(_convert_time), _INFINITY_AS_TEXT]
 Label = Annotated[
-    str, Field(min_length=1, max_length=300), AfterValidator(_reject_control_characters)
+    str,
+    Field(min_length=1, max_length=MAX_LABEL_LENGTH),
+    AfterValidator(_reject_control_characters),
 ]
 
 

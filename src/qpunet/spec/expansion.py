@@ -1,0 +1,220 @@
+"""Expands a sweep's tables to its configurations."""
+
+import functools
+import itertools
+import math
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from pydantic import Field, ValidationError
+
+from qpunet.errors import InvalidInputError
+from qpunet.spec.configuration import (
+    MAX_QPU_SIZE,
+    Budget,
+    Configuration,
+    Link,
+    Network,
+    PlanOptions,
+    StoredCircuit,
+    hash_circuit_text,
+)
+from qpunet.spec.partition_files import PARTITION_SUFFIXES, read_partition_file
+from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission
+from qpunet.spec.sweep_keys import (
+    CONFIGURATION_KEYS,
+    Settings,
+    check_key,
+    flatten_settings,
+    merge_uniquely,
+    nest_settings,
+    normalize_key,
+)
+from qpunet.spec.validation import (
+    MAX_LABEL_LENGTH,
+    FrozenModel,
+    Label,
+    Probability,
+    describe_validation_error,
+    format_value,
+)
+
+MAX_LIST_ENTRY_COUNT = 8_000_000
+"""Entries of partitions, topologies and other lists, summed over a sweep's configurations."""
+
+CircuitLoader = Callable[[object, float | None], str]
+"""Returns the Stim text of a `Path` or a circuit object, with noise of a given strength added."""
+
+_CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
+
+
+def _iterate_axes(table: object, prefix: str = "") -> Iterator[tuple[str, list[Any]]]:
+    """Yield each swept key and its values. TOML reads an unquoted dotted key as nested tables."""
+    if not isinstance(table, Mapping):
+        raise InvalidInputError(f"sweep = {format_value(table)}: expected a table")
+    for name, values in table.items():
+        key = prefix + normalize_key(name)
+        check_key(key, (*CONFIGURATION_KEYS, "case"))
+        if isinstance(values, Mapping) and key != "case":
+            yield from _iterate_axes(values, f"{key}.")
+        elif isinstance(values, list) and values:
+            yield key, values
+        else:
+            raise InvalidInputError(
+                f"sweep.{key} = {format_value(values)}: expected a list of one or more values"
+            )
+
+
+def _flatten_axis_value(key: str, value: object) -> Settings:
+    if key != "case":
+        return flatten_settings({key: value})
+    if not isinstance(value, Mapping):
+        raise InvalidInputError(f"sweep.case has {format_value(value)}: expected a table")
+    return flatten_settings(value)
+
+
+def _check_configuration_count(count: int) -> None:
+    if count > MAX_CONFIGURATION_COUNT:
+        raise InvalidInputError(
+            f"the sweep has {count:,} configurations; the limit is {MAX_CONFIGURATION_COUNT:,}"
+        )
+
+
+def _read_axes(table: object) -> list[list[Settings]]:
+    axes = merge_uniquely(_iterate_axes(table))
+    _check_configuration_count(math.prod(map(len, axes.values())))
+    return [[_flatten_axis_value(key, value) for value in axes[key]] for key in axes]
+
+
+def _override_settings(base: Settings, points: Iterable[Settings]) -> Settings:
+    """Return `base` with one point of each axis. A file replaces a generator, and vice versa."""
+    swept = merge_uniquely(item for point in points for item in point.items())
+    if any(old in base and new in swept for old, new in itertools.permutations(_CIRCUIT_KINDS)):
+        base = {key: value for key, value in base.items() if not key.startswith("circuit.")}
+    return base | swept
+
+
+def _list_swept_keys(axes: list[list[Settings]]) -> tuple[str, ...]:
+    keys = (key for axis in axes for point in axis for key in point)
+    circuit_keys = (*_CIRCUIT_KINDS, "circuit.name")
+    return tuple(dict.fromkeys("circuit" if key in circuit_keys else key for key in keys))
+
+
+def _build_uncut_reference(configuration: Configuration) -> Configuration:
+    network = Network(qpu_count=1, data_qubits=MAX_QPU_SIZE)
+    defaults = {"link": Link(), "plan": PlanOptions(), "budget": Budget()}
+    return configuration.model_copy(update={"network": network, **defaults})
+
+
+class _ConfigurationBuilder:
+    """Validates settings, and reads each file that they name once."""
+
+    def __init__(self, base_directory: Path, load_circuit: CircuitLoader) -> None:
+        self.circuit_texts: dict[str, str] = {}
+        self._base_directory = base_directory
+        self._load_circuit = load_circuit
+        self._read_partition = functools.cache(read_partition_file)
+        self._digests: dict[tuple[object, float | None], str] = {}
+        self._list_entry_count = 0
+
+    def build_configuration(self, settings: Settings) -> Configuration:
+        """Return the configuration that `settings` describe."""
+        tables = nest_settings(settings)
+        if "generator" not in tables["circuit"]:
+            tables["circuit"] = self._store_circuit(**tables["circuit"])
+        elif "path" in tables["circuit"]:
+            raise InvalidInputError("circuit has both a path and a generator")
+        partition = tables["plan"].get("partition")
+        if isinstance(partition, str) and partition.lower().endswith(PARTITION_SUFFIXES):
+            entries = self._read_partition(self._resolve_path(partition))
+            tables["plan"] |= {"partition": entries, "partition_name": partition}
+        self._count_list_entries([*settings.values(), tables["plan"].get("partition")])
+        return Configuration.model_validate(tables)
+
+    def _count_list_entries(self, values: list[object]) -> None:
+        lists = {id(value): value for value in values if isinstance(value, list)}
+        self._list_entry_count += sum(map(len, lists.values()))
+        if self._list_entry_count > MAX_LIST_ENTRY_COUNT:
+            raise InvalidInputError(
+                f"the configurations' lists exceed the limit of {MAX_LIST_ENTRY_COUNT:,} entries"
+            )
+
+    def _resolve_path(self, path: str) -> Path:
+        if not path.isprintable():
+            raise InvalidInputError(
+                f"the path {format_value(path)} has a control character; write / for a backslash"
+            )
+        return self._base_directory / os.path.expanduser(path)
+
+    def _store_circuit(
+        self, path: object = None, name: Any = None, noise: Any = None, **generator_values: object
+    ) -> StoredCircuit:
+        if path is None:
+            raise InvalidInputError("circuit is required: a path, or a table with a generator")
+        if generator_values:
+            raise InvalidInputError(f"circuit.{min(generator_values)} needs circuit.generator")
+        labels = _CircuitLabels.model_validate({"circuit.name": name, "circuit.noise": noise})
+        source = self._resolve_path(path) if isinstance(path, str) else path
+        cache_key = (source if isinstance(path, str) else id(source), labels.noise)
+        if cache_key not in self._digests:
+            text = self._load_circuit(source, labels.noise)
+            self._digests[cache_key] = hash_circuit_text(text)
+            self.circuit_texts[self._digests[cache_key]] = text
+        digest = self._digests[cache_key]
+        default_name = (
+            path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{digest[:8]}"
+        )
+        return StoredCircuit(digest=digest, name=labels.name or default_name, noise=labels.noise)
+
+
+class _CircuitLabels(FrozenModel):
+    name: Label | None = Field(alias="circuit.name")
+    noise: Probability | None = Field(alias="circuit.noise")
+
+
+def _expand_tables(
+    tables: Mapping[str, Any], default_name: str, builder: _ConfigurationBuilder
+) -> Submission:
+    values = merge_uniquely((normalize_key(key), value) for key, value in tables.items())
+    name = values.pop("name", default_name)
+    has_reference = values.pop("uncut_reference", False)
+    if not isinstance(has_reference, bool):
+        raise InvalidInputError(
+            f"uncut_reference = {format_value(has_reference)}: expected true or false"
+        )
+    axes = _read_axes(values.pop("sweep", {}))
+    base = flatten_settings(values)
+    configurations = [
+        builder.build_configuration(_override_settings(base, points))
+        for points in itertools.product(*axes)
+    ]
+    if has_reference:
+        configurations += list(dict.fromkeys(map(_build_uncut_reference, configurations)))
+        _check_configuration_count(len(configurations))
+    return Submission(
+        name=name,
+        configurations=tuple(configurations),
+        circuits=builder.circuit_texts,
+        swept_keys=_list_swept_keys(axes),
+    )
+
+
+def expand_sweep(
+    tables: Mapping[str, Any], path: Path | None, load_circuit: CircuitLoader
+) -> Submission:
+    """Return the submission that a sweep file's `tables` describe.
+
+    Args:
+        path: the sweep file. It gives the default name, starts error messages and anchors
+            relative paths. With None, paths are relative to the working directory.
+    """
+    builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit)
+    prefix = f"{path}: " if path else ""
+    try:
+        return _expand_tables(tables, path.stem if path else "sweep", builder)
+    except ValidationError as error:
+        raise InvalidInputError(prefix + describe_validation_error(error)) from None
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{prefix}{error}") from None

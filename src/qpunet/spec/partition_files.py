@@ -1,0 +1,117 @@
+"""Partition files: a JSON list of QPU indices by qubit index, or a CSV with columns qubit,qpu."""
+
+import csv
+import io
+import json
+import re
+from collections.abc import Sequence
+from itertools import islice
+from pathlib import Path
+
+from qpunet.errors import InvalidInputError
+from qpunet.spec.text_files import read_text_file
+from qpunet.spec.validation import format_value
+
+PARTITION_SUFFIXES = (".json", ".csv")
+MAX_PARTITION_FILE_BYTES = 8 << 20
+MAX_PARTITION_LENGTH = 1 << 20
+
+_COLUMNS = ["qubit", "qpu"]
+_DELIMITERS = ",;\t| "
+_MAX_HEADER_LINE = 100
+# Spreadsheets write 3 as "3.0" or "3,00". "3.000" is 3000 in some locales, so it is rejected.
+_INDEX = re.compile(r"\+?([0-9]{1,9})(?:[.,]00?)?")
+
+
+def _parse_json(text: str) -> list[int | None]:
+    try:
+        entries = json.loads(text)
+    except RecursionError as error:
+        raise ValueError("expected a flat list of QPU indices") from error
+    if not isinstance(entries, list):
+        raise ValueError(f"expected a list of QPU indices, found {format_value(entries)}")
+    if len(entries) > MAX_PARTITION_LENGTH:
+        raise ValueError(f"{len(entries):,} entries exceed the limit of {MAX_PARTITION_LENGTH:,}")
+    for qubit, qpu in enumerate(entries):
+        if qpu is not None and (type(qpu) not in (int, float) or qpu < 0 or qpu % 1 != 0):
+            raise ValueError(f"entry {qubit} is {format_value(qpu)}: expected a QPU index or null")
+    return [None if qpu is None else int(qpu) for qpu in entries]
+
+
+def _find_header(lines: io.StringIO) -> tuple[int, str, list[str]]:
+    """Consume `lines` through the header. Return its line number, delimiter and column names."""
+    for line_number, line in enumerate(islice(lines, _MAX_HEADER_LINE), start=1):
+        for delimiter in _DELIMITERS:
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            names = [cell.strip().lower() for cell in cells]
+            # A title can contain both words, so a space separates only the two of them.
+            if delimiter == " " and len(line.split()) != len(_COLUMNS):
+                continue
+            if all(names.count(column) == 1 for column in _COLUMNS):
+                return line_number, delimiter, names
+    raise ValueError("expected a header line with the columns qubit and qpu, once each")
+
+
+def _parse_index(cell: str, column: str) -> int:
+    match = _INDEX.fullmatch(cell)
+    if match is None or int(match[1]) >= MAX_PARTITION_LENGTH:
+        raise ValueError(
+            f"{column} = {format_value(cell)}: expected an integer from 0 to "
+            f"{MAX_PARTITION_LENGTH - 1} without separators"
+        )
+    return int(match[1])
+
+
+def _parse_row(cells: list[str], names: list[str]) -> tuple[int, int | None]:
+    if len(cells) <= max(map(names.index, _COLUMNS)) or any(cells[len(names) :]):
+        raise ValueError(f"expected {len(names)} cells, found {format_value(cells)}")
+    qubit, qpu = (cells[names.index(column)] for column in _COLUMNS)
+    is_unused = qpu.lower() in ("", "null")
+    return _parse_index(qubit, "qubit"), None if is_unused else _parse_index(qpu, "qpu")
+
+
+def _parse_csv(text: str) -> list[int | None]:
+    lines = io.StringIO(text)
+    header_line_number, delimiter, names = _find_header(lines)
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    qpus: dict[int, int | None] = {}
+    try:
+        for row in reader:
+            cells = [cell.strip() for cell in row]
+            if any(cells) and not cells[0].startswith("#"):
+                qubit, qpu = _parse_row(cells, names)
+                if qpus.setdefault(qubit, qpu) != qpu:
+                    raise ValueError(f"qubit {qubit} has qpu = {qpu}, and {qpus[qubit]} earlier")
+    except (ValueError, csv.Error) as error:
+        raise ValueError(f"line {header_line_number + reader.line_num}: {error}") from error
+    return [qpus.get(qubit) for qubit in range(max(qpus, default=-1) + 1)]
+
+
+def _get_suffix(path: Path) -> str:
+    suffix = path.suffix.lower()
+    if suffix not in PARTITION_SUFFIXES:
+        raise InvalidInputError(f"{path}: expected a partition file that ends in .json or .csv")
+    return suffix
+
+
+def read_partition_file(path: Path) -> list[int | None]:
+    """Return the QPU of each qubit index, with None for an unused index."""
+    parse = _parse_json if _get_suffix(path) == ".json" else _parse_csv
+    text = read_text_file(path, MAX_PARTITION_FILE_BYTES)
+    try:
+        partition = parse(text)
+    except (ValueError, csv.Error) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    if all(qpu is None for qpu in partition):
+        raise InvalidInputError(f"{path}: the partition assigns no qubit")
+    return partition
+
+
+def write_partition_file(path: Path, partition: Sequence[int | None]) -> None:
+    """Write `partition` in the format that the suffix of `path` names."""
+    if _get_suffix(path) == ".json":
+        lines = [json.dumps(partition)]
+    else:
+        rows = (f"{qubit},{qpu}" for qubit, qpu in enumerate(partition) if qpu is not None)
+        lines = [",".join(_COLUMNS), *rows]
+    path.write_text("\n".join(lines) + "\n", encoding="utf-8")

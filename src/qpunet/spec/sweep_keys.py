@@ -1,0 +1,109 @@
+"""The keys of a sweep file, and conversion between nested tables and dotted keys."""
+
+import difflib
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any
+
+from qpunet.errors import InvalidInputError
+from qpunet.spec.configuration import (
+    Budget,
+    Configuration,
+    GeneratedCircuit,
+    Link,
+    LinkOverride,
+    Network,
+    PlanOptions,
+    Qpu,
+)
+from qpunet.spec.validation import FrozenModel, format_value, suggest_nearest
+
+Settings = dict[str, Any]
+"""Values by dotted key. A circuit that is no table is under `circuit.path`."""
+
+_TABLES: dict[str, type[FrozenModel]] = {
+    "circuit": GeneratedCircuit,
+    "network": Network,
+    "link": Link,
+    "qpu": Qpu,
+    "plan": PlanOptions,
+    "budget": Budget,
+}
+CONFIGURATION_KEYS = tuple(
+    key
+    for key in (
+        *Configuration.model_fields,
+        *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
+        "circuit.path",
+        "circuit.name",
+    )
+    if key != "plan.partition_name"
+)
+SWEEP_WIDE_KEYS = ("name", "sweep", "uncut_reference")
+
+
+def normalize_key(key: object) -> str:
+    """Return `key` in lower case, with `_` for `-`."""
+    return str(key).strip().lower().replace("-", "_")
+
+
+def check_key(key: str, known_keys: Collection[str]) -> None:
+    """Raise an error that suggests the nearest of `known_keys`, unless `key` is one of them."""
+    if key in known_keys:
+        return
+    # A key under the wrong table header has the right last part, but may differ much as a whole.
+    last_parts = {known: known.rpartition(".")[2] for known in known_keys}
+    similar = difflib.get_close_matches(key.rpartition(".")[2][:100], last_parts.values(), 1, 0.85)
+    candidates = [known for known in known_keys if last_parts[known] in similar] or known_keys
+    raise InvalidInputError(f"unknown key {format_value(key)}; {suggest_nearest(key, candidates)}")
+
+
+def _normalize_override(entry: object) -> object:
+    if not isinstance(entry, Mapping):
+        return entry
+    known_keys = [f"link.override.{key}" for key in LinkOverride.model_fields]
+    items = [(normalize_key(key), value) for key, value in entry.items()]
+    for key, _ in items:
+        check_key(f"link.override.{key}", known_keys)
+    return merge_uniquely(items)
+
+
+def _iterate_settings(table: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, Any]]:
+    for name, value in table.items():
+        key = prefix + normalize_key(name)
+        if key in SWEEP_WIDE_KEYS:
+            raise InvalidInputError(f"{key} applies to the whole sweep and cannot be swept")
+        check_key(key, CONFIGURATION_KEYS + SWEEP_WIDE_KEYS)
+        if key in _TABLES and isinstance(value, Mapping):
+            yield from _iterate_settings(value, f"{key}.")
+        elif key == "circuit":
+            yield "circuit.path", value
+        elif key in _TABLES:
+            raise InvalidInputError(f"{key} = {format_value(value)}: expected a table")
+        elif key == "link.override" and isinstance(value, list):
+            yield key, [_normalize_override(entry) for entry in value]
+        else:
+            yield key, value
+
+
+def merge_uniquely(items: Iterable[tuple[str, Any]]) -> Settings:
+    """Return `items` as a dictionary, or raise an error if a key repeats."""
+    settings: Settings = {}
+    for key, value in items:
+        if key in settings:
+            raise InvalidInputError(f"{key.removesuffix('.path')} is set twice")
+        settings[key] = value
+    return settings
+
+
+def flatten_settings(table: Mapping[str, Any]) -> Settings:
+    """Return the values of nested tables by dotted key, or raise an error for an unknown key."""
+    return merge_uniquely(_iterate_settings(table, ""))
+
+
+def nest_settings(settings: Settings) -> dict[str, Any]:
+    """Return `settings` as nested tables. Every table is present."""
+    tables: dict[str, Any] = {table: {} for table in _TABLES}
+    for key, value in settings.items():
+        table, _, name = key.rpartition(".")
+        (tables[table] if table else tables)[name] = value
+    return tables
