@@ -1,0 +1,1 @@
+"""Replication of the ledger between hosts: identity, RPC, elections, membership and etcd."""

@@ -1,0 +1,1 @@
+"""The replicated ledger: entries, the state machine, the SQLite replica, blobs and the etcd log."""

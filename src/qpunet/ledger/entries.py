@@ -1,0 +1,115 @@
+"""The entries of the ledger. Applying any entry a second time changes nothing."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Member, Plan
+from qpunet.spec.batches import BatchResult
+
+
+class _Entry(msgspec.Struct, frozen=True, tag=True):
+    @property
+    def blob_digests(self) -> set[str]:
+        """The blobs that a host must hold before it acknowledges this entry."""
+        return set()
+
+
+class SubmitSweep(_Entry, frozen=True):
+    """Adds a sweep. Reusing `idempotency_key` for different contents is rejected."""
+
+    owner: str
+    idempotency_key: str
+    name: str
+    configurations: list[ConfigurationSpec]
+    swept_keys: tuple[str, ...] = ()
+    submitted_at: float = 0.0
+
+    @property
+    def sweep_id(self) -> str:
+        """The sweep's ID, a function of `owner` and `idempotency_key`."""
+        identity = msgspec.json.encode([self.owner, self.idempotency_key])
+        return hashlib.sha256(identity).hexdigest()[:16]
+
+    @property
+    def blob_digests(self) -> set[str]:
+        return {spec.circuit_digest for spec in self.configurations if spec.circuit_digest}
+
+
+class CancelSweep(_Entry, frozen=True):
+    """Cancels a sweep's queued and running configurations. Committed batches stay."""
+
+    sweep_id: str
+    reason: str | None = None
+
+
+class CommitPlan(_Entry, frozen=True):
+    """Fixes a configuration's plan. The first one wins: read it back before running a batch."""
+
+    key: ConfigurationKey
+    plan: Plan
+
+    @property
+    def blob_digests(self) -> set[str]:
+        return {self.plan.decoder_digest} if self.plan.decoder_digest else set()
+
+
+class CommitBatch(_Entry, frozen=True):
+    """Commits one whole batch. `program_digest` names the programs that ran it."""
+
+    key: ConfigurationKey
+    batch_index: int
+    program_digest: str
+    result: BatchResult
+
+
+class EndConfiguration(_Entry, frozen=True):
+    """Refuses or fails a configuration that has not ended yet."""
+
+    key: ConfigurationKey
+    state: Literal["refused", "failed"]
+    reason: str
+
+
+class AddUser(_Entry, frozen=True):
+    """Adds an account. It is rejected if `name` already has another unrevoked token."""
+
+    name: str
+    token_hash: str
+    is_administrator: bool = False
+
+
+class RevokeUser(_Entry, frozen=True):
+    """Revokes the token of `name`.
+
+    With `token_hash` it revokes only that token, so that a delayed retry cannot hit a newer one.
+    """
+
+    name: str
+    token_hash: str | None = None
+
+
+class SetMembers(_Entry, frozen=True):
+    """Replaces the membership. Only the leader writes it, and changes one host at a time."""
+
+    members: dict[str, Member]
+
+
+Entry = (
+    SubmitSweep
+    | CancelSweep
+    | CommitPlan
+    | CommitBatch
+    | EndConfiguration
+    | AddUser
+    | RevokeUser
+    | SetMembers
+)
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """What applying an entry did. A rejected entry has a `reason`."""
+
+    status: Literal["applied", "duplicate", "rejected"]
+    reason: str | None = None

@@ -1,0 +1,124 @@
+"""The ledger's state, and the queries on it. Only `transitions` changes it."""
+
+from typing import Any
+
+from qpunet.ledger.model import (
+    ConfigurationKey,
+    ConfigurationSpec,
+    ConfigurationStatus,
+    Member,
+    Plan,
+    Position,
+    Sweep,
+    Totals,
+    User,
+    hash_token,
+)
+from qpunet.ledger.tables import ResidentTable, RowSource, Table
+from qpunet.spec.batches import BatchResult, combine_digests
+
+DIGEST_PAGE_SIZE = 256
+"""Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
+
+
+def format_row_key(key: ConfigurationKey, *suffix: int) -> str:
+    """Return the table key of a configuration, or of one of its pages or batches."""
+    return "/".join(map(str, (*key, *suffix)))
+
+
+class LedgerState:
+    """The result of applying every record up to `position`.
+
+    Memory holds the sweeps, users, members and active statuses. Other rows load on demand.
+
+    Attributes:
+        active_statuses: the queued and running configurations, in order of submission.
+        changed_keys: the configurations that changed since the owner last cleared this set.
+    """
+
+    def __init__(self, source: RowSource, position: Position) -> None:
+        self.position = position
+        self.sweeps = ResidentTable("sweeps", Sweep, source)
+        self.users = ResidentTable("users", User, source)
+        self.hosts = ResidentTable("hosts", Member, source)
+        self.blob_references = ResidentTable("blob_references", int, source)
+        self.specs = Table("specs", ConfigurationSpec, source)
+        self.statuses = Table("statuses", ConfigurationStatus, source)
+        self.plans = Table("plans", Plan, source)
+        self.totals = Table("totals", Totals, source)
+        self.digest_pages = Table("digest_pages", dict[int, str], source)
+        self.held_results = Table("held_results", BatchResult, source)
+        self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
+        self.changed_keys: set[ConfigurationKey] = set()
+        self.active_statuses = {
+            status.key: status
+            for sweep in self.list_sweeps()
+            if sweep.is_active
+            for status in self.list_statuses(sweep.sweep_id)
+            if status.is_active
+        }
+
+    @property
+    def members(self) -> dict[str, Member]:
+        """The cluster's hosts by name."""
+        return self.hosts.rows
+
+    def get_sweep(self, sweep_id: str) -> Sweep | None:
+        """Return a sweep, or None if `sweep_id` is unknown."""
+        return self.sweeps.get(sweep_id)
+
+    def list_sweeps(self) -> list[Sweep]:
+        """Return every sweep, oldest first."""
+        return sorted(self.sweeps.rows.values(), key=lambda s: (s.submission_index, s.sweep_id))
+
+    def get_status(self, key: ConfigurationKey) -> ConfigurationStatus | None:
+        """Return a configuration's progress, or None if `key` is unknown."""
+        return self.statuses.get(format_row_key(key))
+
+    def list_statuses(self, sweep_id: str) -> list[ConfigurationStatus]:
+        """Return the progress of each configuration of an existing sweep, in index order."""
+        indices = range(self.sweeps[sweep_id].configuration_count)
+        return [self.statuses[format_row_key(ConfigurationKey(sweep_id, i))] for i in indices]
+
+    def get_spec(self, key: ConfigurationKey) -> ConfigurationSpec:
+        """Return an existing configuration as it was submitted."""
+        return self.specs[format_row_key(key)]
+
+    def get_plan(self, key: ConfigurationKey) -> Plan | None:
+        """Return a configuration's plan, or None if none is committed."""
+        return self.plans.get(format_row_key(key))
+
+    def get_totals(self, key: ConfigurationKey) -> Totals:
+        """Return the sums over a configuration's committed batches."""
+        return self.totals.get(format_row_key(key)) or Totals()
+
+    def get_batch_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        """Return the shot digest of a committed batch, or None if it is not committed."""
+        page = self.digest_pages.get(format_row_key(key, batch_index // DIGEST_PAGE_SIZE))
+        return page.get(batch_index) if page else None
+
+    def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
+        """Return the shot digests of an existing configuration's committed batches, in order."""
+        status = self.statuses[format_row_key(key)]
+        page_indices = {index // DIGEST_PAGE_SIZE for index in status.later_batches}
+        page_indices.update(range(-(-status.prefix_length // DIGEST_PAGE_SIZE)))
+        digests: dict[int, str] = {}
+        for page_index in sorted(page_indices):
+            page = self.digest_pages.get(format_row_key(key, page_index)) or {}
+            digests.update(sorted(page.items()))
+        return digests
+
+    def get_outcome_digest(self, key: ConfigurationKey) -> str:
+        """Return the hash of an existing configuration's committed shot digests."""
+        final_digest = self.statuses[format_row_key(key)].outcome_digest
+        return final_digest or combine_digests(self.get_batch_digests(key).values())
+
+    def authenticate(self, token: str) -> User | None:
+        """Return the user who holds `token`, or None if it is unknown or revoked."""
+        user = self.users.get(hash_token(token))
+        return user if user and not user.is_revoked else None
+
+    def list_users(self) -> list[User]:
+        """Return the users with an unrevoked token, by name."""
+        users = (user for user in self.users.rows.values() if not user.is_revoked)
+        return sorted(users, key=lambda user: user.name)

@@ -1,0 +1,94 @@
+"""Typed tables that buffer their changes in memory, over a source of stored rows."""
+
+from collections.abc import Iterable
+from typing import Any, Generic, Protocol, TypeVar
+
+import msgspec
+import zstandard
+
+Value = TypeVar("Value")
+
+_CACHED_ROW_COUNT = 2048
+
+
+def encode_value(value: object) -> bytes:
+    """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
+    return zstandard.compress(msgspec.json.encode(value), 1)
+
+
+class RowSource(Protocol):
+    """The rows as of the last checkpoint, in the form of `encode_value`."""
+
+    def read_row(self, table_name: str, key: str) -> bytes | None: ...
+
+    def read_rows(self, table_name: str) -> Iterable[tuple[str, bytes]]: ...
+
+
+class Table(Generic[Value]):
+    """A mapping from strings to immutable values.
+
+    Attributes:
+        changes: the rows written since the last checkpoint; None marks a deleted row.
+    """
+
+    def __init__(self, name: str, value_type: type[Value], source: RowSource) -> None:
+        self.name = name
+        self.changes: dict[str, Value | None] = {}
+        self._source = source
+        self._decoder = msgspec.json.Decoder(value_type)
+        self._cache: dict[str, Value] = {}
+
+    def _decode(self, data: bytes) -> Value:
+        return self._decoder.decode(zstandard.decompress(data))
+
+    def get(self, key: str) -> Value | None:
+        """Return the value of `key`, or None."""
+        if key in self.changes:
+            return self.changes[key]
+        value = self._cache.pop(key, None)
+        if value is None:
+            data = self._source.read_row(self.name, key)
+            if data is None:
+                return None
+            value = self._decode(data)
+        self._cache[key] = value
+        if len(self._cache) > _CACHED_ROW_COUNT:
+            del self._cache[next(iter(self._cache))]
+        return value
+
+    def __getitem__(self, key: str) -> Value:
+        value = self.get(key)
+        if value is None:
+            raise KeyError(f"table {self.name} has no row {key!r}")
+        return value
+
+    def __setitem__(self, key: str, value: Value | None) -> None:
+        self._cache.pop(key, None)
+        self.changes[key] = value
+
+    def __delitem__(self, key: str) -> None:
+        self[key] = None
+
+    def discard_saved_changes(self, saved: dict[str, Any]) -> None:
+        """Drop the buffered rows that a checkpoint stored as `saved` and that did not change."""
+        for key, value in saved.items():
+            if self.changes[key] is value:
+                del self.changes[key]
+
+
+class ResidentTable(Table[Value]):
+    """A table that also keeps every row in memory, in `rows`."""
+
+    def __init__(self, name: str, value_type: type[Value], source: RowSource) -> None:
+        super().__init__(name, value_type, source)
+        self.rows = {key: self._decode(data) for key, data in source.read_rows(name)}
+
+    def get(self, key: str) -> Value | None:
+        return self.rows.get(key)
+
+    def __setitem__(self, key: str, value: Value | None) -> None:
+        super().__setitem__(key, value)
+        if value is None:
+            del self.rows[key]
+        else:
+            self.rows[key] = value
