@@ -1,0 +1,25 @@
+"""Linux process controls that the standard library lacks."""
+
+import ctypes
+import os
+import signal
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+
+SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+"""Keeps numerical libraries from starting a thread per core, which also makes `fork` safe."""
+
+_prctl = ctypes.CDLL(None).prctl
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when the thread of `parent_pid` that started it ends."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of every descendant whose own parent exits."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
