@@ -70,3 +70,21 @@ def leaf_kernel(function: _Function) -> _Function:
 def inline_kernel(function: _Function) -> _Function:
     """Like `leaf_kernel`, and LLVM always inlines the function into its callers."""
     return _compile_cached(function, _nrt=False, forceinline=True)
+
+
+def int64_kernel(function: _Function) -> _Function:
+    """Like `leaf_kernel`, and calling kernels convert every integer argument to int64.
+
+    Numba otherwise compiles a function again for each integer width and each constant argument.
+    """
+    dispatcher: Any = leaf_kernel(function)
+    if numba.config.DISABLE_JIT:
+        return function
+    get_call_template = dispatcher.get_call_template
+
+    def widen(kind: Any) -> Any:
+        is_integer = isinstance(kind, numba.types.Integer)
+        return numba.types.int64 if is_integer else numba.types.unliteral(kind)
+
+    dispatcher.get_call_template = lambda args, kws: get_call_template([*map(widen, args)], kws)
+    return cast(_Function, dispatcher)
