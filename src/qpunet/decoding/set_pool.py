@@ -1,0 +1,186 @@
+"""An append-only store of interned sets of integers: equal sets have equal ids.
+
+Kernels cannot grow the pool. They check `has_room` between units of work and return their position,
+and `run_with_pool` grows the pool and resumes them.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.decoding.set_table import SetTable
+from qpunet.errors import RefusalError
+from qpunet.jit import inline_kernel, leaf_kernel
+
+EMPTY_SET = 0
+MAX_ELEMENT_COUNT = 1 << 28
+
+_SETS_PER_STEP = 32
+"""An upper bound on the sets that a kernel adds between two `has_room` checks."""
+_ID_MASK = (1 << 32) - 1
+_HASH_MASK = (1 << 31) - 1
+_HASH_MULTIPLIER = 0x5851F42D4C957F2D
+
+
+class SetPool(NamedTuple):
+    """Set i is `elements[offsets[i]:offsets[i + 1]]`, ascending.
+
+    Attributes:
+        offsets: int32, shape (set capacity + 1,).
+        elements: int32.
+        slots: int64, an open-addressing table of `hash << 32 | id`, twice the set capacity long.
+        counts: int64, shape (2,): the number of sets, and the size of the largest.
+    """
+
+    offsets: Array
+    elements: Array
+    slots: Array
+    counts: Array
+
+
+def create_pool(set_capacity: int, max_set_size: int) -> SetPool:
+    """Return a pool that holds the empty set. `max_set_size` bounds the sets given to `add_set`."""
+    set_capacity = 1 << max(set_capacity, 2 * _SETS_PER_STEP).bit_length()
+    return SetPool(
+        np.zeros(set_capacity + 1, np.int32),
+        np.empty(min(4 * set_capacity, MAX_ELEMENT_COUNT), np.int32),
+        np.zeros(2 * set_capacity, np.int64),
+        np.array([1, max_set_size], np.int64),
+    )
+
+
+def get_table(pool: SetPool) -> SetTable:
+    """Return views of the sets that `pool` holds."""
+    offsets = pool.offsets[: pool.counts[0] + 1]
+    return SetTable(offsets, pool.elements[: offsets[-1]])
+
+
+def run_with_pool(pool: SetPool, step_count: int, resume: Callable[[SetPool, int], int]) -> SetPool:
+    """Call `resume(pool, position)` until it returns `step_count`, and return the grown pool."""
+    position = 0
+    while (position := resume(pool, position)) < step_count:
+        pool = grow_pool(pool)
+    return pool
+
+
+def grow_pool(pool: SetPool) -> SetPool:
+    """Return `pool` with each array doubled that has too little room for another step."""
+    if not _has_set_room(pool):
+        slots = np.zeros(2 * len(pool.slots), np.int64)
+        _rehash(pool.slots, slots)
+        pool = pool._replace(offsets=extend_array(pool.offsets, len(slots) // 2 + 1), slots=slots)
+    if not _has_element_room(pool):
+        if len(pool.elements) >= MAX_ELEMENT_COUNT:
+            raise RefusalError(
+                f"the circuit's error model has more than {MAX_ELEMENT_COUNT:,} entries; "
+                'use decoder = "none"'
+            )
+        capacity = min(2 * len(pool.elements), MAX_ELEMENT_COUNT)
+        pool = pool._replace(elements=extend_array(pool.elements, capacity))
+    return pool
+
+
+def extend_array(array: Array, length: int) -> Array:
+    """Return `array` padded with zeros to `length`. The padding's pages are not touched."""
+    extended = np.zeros(length, array.dtype)
+    extended[: len(array)] = array
+    return extended
+
+
+@inline_kernel
+def _has_set_room(pool: SetPool) -> bool:
+    return bool(pool.counts[0] + _SETS_PER_STEP < len(pool.offsets))
+
+
+@inline_kernel
+def _has_element_room(pool: SetPool) -> bool:
+    # A step's sets are sums of at most eight sets that existed before it.
+    reserve = 8 * _SETS_PER_STEP * pool.counts[1]
+    return bool(pool.offsets[pool.counts[0]] + reserve <= len(pool.elements))
+
+
+@inline_kernel
+def has_room(pool: SetPool) -> bool:
+    """Return whether a kernel may take another step."""
+    return _has_set_room(pool) and _has_element_room(pool)
+
+
+@leaf_kernel
+def _rehash(old_slots: Array, slots: Array) -> None:
+    mask = len(slots) - 1
+    for entry in old_slots:
+        if entry:
+            slot = (entry >> 32) & mask
+            while slots[slot]:
+                slot = (slot + 1) & mask
+            slots[slot] = entry
+
+
+@inline_kernel
+def _equals_range(pool: SetPool, set_id: int, start: int, end: int) -> bool:
+    shift = pool.offsets[set_id] - start
+    is_equal = bool(pool.offsets[set_id + 1] == end + shift)
+    while is_equal and start < end:
+        is_equal = pool.elements[start] == pool.elements[start + shift]
+        start += 1
+    return is_equal
+
+
+@leaf_kernel
+def _intern_tail(pool: SetPool, end: int) -> int:
+    """Return the id of the set that was written behind the last one, up to index `end`."""
+    set_count: int = pool.counts[0]
+    start = pool.offsets[set_count]
+    if start == end:
+        return EMPTY_SET
+    state = 1
+    for index in range(start, end):
+        state = (state + pool.elements[index]) * _HASH_MULTIPLIER
+    digest = ((state ^ state >> 29) * _HASH_MULTIPLIER >> 33) & _HASH_MASK
+    mask = len(pool.slots) - 1
+    slot = digest & mask
+    while pool.slots[slot]:
+        set_id: int = pool.slots[slot] & _ID_MASK
+        if pool.slots[slot] >> 32 == digest and _equals_range(pool, set_id, start, end):
+            return set_id
+        slot = (slot + 1) & mask
+    pool.slots[slot] = digest << 32 | set_count
+    pool.offsets[set_count + 1] = end
+    pool.counts[0] = set_count + 1
+    pool.counts[1] = max(pool.counts[1], end - start)
+    return set_count
+
+
+@inline_kernel
+def add_set(pool: SetPool, values: Array, start: int, end: int) -> int:
+    """Return the id of the set `values[start:end]`, which is ascending."""
+    shift = pool.offsets[pool.counts[0]] - start
+    for index in range(start, end):
+        pool.elements[index + shift] = values[index]
+    return _intern_tail(pool, end + shift)
+
+
+@leaf_kernel
+def _merge_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+    elements = pool.elements
+    left, left_end = pool.offsets[left_id], pool.offsets[left_id + 1]
+    right, right_end = pool.offsets[right_id], pool.offsets[right_id + 1]
+    end = pool.offsets[pool.counts[0]]
+    while left < left_end or right < right_end:
+        left_value = elements[left] if left < left_end else _HASH_MASK
+        right_value = elements[right] if right < right_end else _HASH_MASK
+        elements[end] = min(left_value, right_value)
+        end += left_value != right_value
+        left += left_value <= right_value
+        right += right_value <= left_value
+    return _intern_tail(pool, end)
+
+
+@inline_kernel
+def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+    """Return the id of the symmetric difference of two sets."""
+    if left_id == EMPTY_SET or right_id == EMPTY_SET or left_id == right_id:
+        return left_id ^ right_id
+    return _merge_sets(pool, np.int64(left_id), np.int64(right_id))  # type: ignore[arg-type]
