@@ -1,0 +1,175 @@
+"""One try at a batch: a task for each node, until all have finished or one has failed."""
+
+import asyncio
+import logging
+import random
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+from qpunet.cluster.gang_batch import Batch
+from qpunet.cluster.gang_costs import UNIT_SHOTS, CostModel
+from qpunet.cluster.gang_program import BatchFailedError, ProgramUnavailableError
+from qpunet.cluster.gang_slices import balance_units, count_units, split_ranges
+from qpunet.cluster.gangs import Gang
+from qpunet.cluster.node_handle import NodeHandle
+from qpunet.nodes import messages
+from qpunet.nodes.messages import Report, Role, ShotRange
+from qpunet.spec.batches import LinkStatistics
+
+_IDLE_TIMEOUT_TICKS = 15
+"""Ticks in which every node answers and none works on the attempt, after which a frame is lost."""
+
+_logger = logging.getLogger(__name__)
+
+
+class Attempt:
+    """Starts the tasks of one attempt, and collects their reports.
+
+    Attributes:
+        outcome: True once every task has finished, or False if another attempt is needed.
+        has_timed_out: whether the attempt ended because its nodes waited for each other.
+    """
+
+    def __init__(self, batch: Batch, gang: Gang, cost_model: CostModel) -> None:
+        self.outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.has_timed_out = False
+        self.link_statistics = LinkStatistics()
+        self._batch = batch
+        self._gang = gang
+        self._cost_model = cost_model
+        self._header = batch.create_header()
+        self._assigned_ns: dict[NodeHandle, float] = {}  # By node with an unfinished task.
+        self._decoder_shot_ns = cost_model.shot_ns["decoder"]
+        self._costs: Counter[str] = Counter()
+        self._tallied_shot_count = 0
+        self._idle_ticks = 0
+
+    def start(self, link_nodes: Sequence[NodeHandle], decoder_nodes: Sequence[NodeHandle]) -> None:
+        header, gang = self._header, self._gang
+        link_shot_ns = self._cost_model.shot_ns["link"]
+        all_shots = [ShotRange(0, header.shot_count)]
+        for node, (shots,) in self._assign_shots("link", link_nodes, all_shots):
+            node.send(messages.RunLinks(header, shots, link_shot_ns, gang.qpu_nodes))
+        slices = []
+        for node, ranges in self._assign_shots(
+            "decoder", decoder_nodes, self._batch.untallied_shots
+        ):
+            node.send(
+                messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
+            )
+            slices += [(node.address, shots) for shots in ranges]
+        payload = messages.encode_message(messages.RunQpus(header, gang.id, slices))
+        for node in gang.nodes:
+            self._add_task(node, 0.0)
+            node.send_encoded(payload)
+
+    def close(self) -> None:
+        """Cancel the unfinished tasks. Later reports are ignored."""
+        for node in list(self._assigned_ns):
+            node.send(messages.CancelAttempt(self._header.attempt_id))
+            self._remove_task(node)
+
+    def check_progress(self) -> None:
+        """Run one tick of the timeout that catches lost frames and cut connections."""
+        if any(node.health.silent_ticks for node in self._assigned_ns):
+            return
+        self._idle_ticks += 1
+        if self._idle_ticks > _IDLE_TIMEOUT_TICKS << min(self._batch.timeout_count, 4):
+            self.has_timed_out = True
+            self._batch.timeout_count += 1
+            description = "its nodes waited for a frame that never arrived"
+            if not self._gang.spans_machines:
+                self._batch.add_fault(self._header.attempt_id, description)
+            self._fail(description)
+
+    def handle_activity(self) -> None:
+        self._idle_ticks = 0
+
+    def handle_node_failure(self, node: NodeHandle, cause: str) -> None:
+        self._fail(f"node {node.address.id} {cause}")
+
+    def handle_report(self, node: NodeHandle, report: Report) -> None:
+        self._idle_ticks = 0
+        self._costs.update(report.costs)
+        self._batch.costs.update(report.costs)
+        try:
+            self._apply_result(node, report.result)
+        except (BatchFailedError, ProgramUnavailableError) as error:
+            self._finish(error)
+        if report.is_final and node in self._assigned_ns:
+            self._remove_task(node)
+            if not self._assigned_ns:
+                self._record_costs()
+                self._finish(True)
+
+    def _assign_shots(
+        self, role: Role, nodes: Sequence[NodeHandle], ranges: list[ShotRange]
+    ) -> list[tuple[NodeHandle, list[ShotRange]]]:
+        now_ns = time.monotonic_ns()
+        loads = sorted(
+            ((node.estimate_backlog_ns(now_ns), node) for node in random.sample(nodes, len(nodes))),
+            key=lambda load: load[0],
+        )
+        backlogs_ns, min_share_ns = [load[0] for load in loads], self._cost_model.min_slice_ns
+        if role == "decoder" and role not in self._cost_model.measured_roles:
+            # Decoders differ in speed by five orders of magnitude, so assume a slow one.
+            backlogs_ns, min_share_ns = [0.0] * len(loads), 0.0
+        shot_ns, unit_shots = self._cost_model.shot_ns[role], UNIT_SHOTS[role]
+        unit_count = count_units(ranges, unit_shots)
+        shares = balance_units(unit_count, shot_ns * unit_shots, backlogs_ns, min_share_ns)
+        parts = zip(loads, split_ranges(ranges, unit_shots, shares), strict=False)
+        assignments = [(node, part) for (_, node), part in parts if part]
+        for node, part in assignments:
+            self._add_task(node, shot_ns * sum(shots.shot_count for shots in part))
+        return assignments
+
+    def _add_task(self, node: NodeHandle, cpu_ns: float) -> None:
+        node.attempts[self._header.attempt_id] = self
+        self._assigned_ns[node] = cpu_ns
+        node.assigned_ns += cpu_ns
+
+    def _remove_task(self, node: NodeHandle) -> None:
+        del node.attempts[self._header.attempt_id]
+        node.assigned_ns -= self._assigned_ns.pop(node)
+
+    def _apply_result(self, node: NodeHandle, result: messages.TaskResult) -> None:
+        match result:
+            case messages.LinkResult():
+                self.link_statistics = self.link_statistics.merge(result.statistics)
+            case messages.QpuResult():
+                self._batch.add_qpu_records(result.records)
+            case messages.DecoderResult():
+                self._batch.add_tally(result)
+                self._tallied_shot_count += result.shots.shot_count
+                finished_ns = result.shots.shot_count * self._decoder_shot_ns
+                self._assigned_ns[node] -= finished_ns
+                node.assigned_ns -= finished_ns
+            case messages.TaskFailure(cause="program"):
+                raise ProgramUnavailableError(result.description)
+            case messages.TaskFailure():
+                self._batch.add_fault(self._header.attempt_id, result.description)
+                self._fail(result.description)
+
+    def _record_costs(self) -> None:
+        shot_count, model = self._header.shot_count, self._cost_model
+        model.record_cpu_time("link", self._costs["link_cpu_ns"], shot_count)
+        model.record_cpu_time("qpu", self._costs["qpu_cpu_ns"], shot_count)
+        if self._tallied_shot_count:
+            model.record_cpu_time(
+                "decoder", self._costs["decoder_cpu_ns"], self._tallied_shot_count
+            )
+        model.record_traffic(self._costs, shot_count)
+
+    def _fail(self, cause: str) -> None:
+        _logger.info("retrying batch %d because %s", self._header.batch_index, cause)
+        self._finish(False)
+
+    def _finish(self, outcome: bool | Exception) -> None:
+        self.close()
+        if self.outcome.done():
+            return
+        if isinstance(outcome, Exception):
+            self.outcome.set_exception(outcome)
+        else:
+            self.outcome.set_result(outcome)

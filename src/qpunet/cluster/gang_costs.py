@@ -1,0 +1,75 @@
+"""What a configuration's batches cost, and how many of them fill a machine."""
+
+import math
+from collections.abc import Mapping
+
+from qpunet.cluster.gang_program import BatchProgram
+from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
+
+TILE_SHOTS = 4096
+"""Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
+
+UNIT_SHOTS: dict[Role, int] = {"link": TILE_SHOTS, "decoder": WORD_SHOTS}
+
+_INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
+"""CPU time per shot and measurement record, until a measurement replaces it."""
+
+_SMOOTHING = 0.3
+_MIN_SLICE_NS = 20e6
+_MIN_SLICE_NS_PER_QPU = 1e6
+"""A slice takes one frame per QPU, of about 25 us. This keeps that cost at a few percent."""
+
+_RECORD_COPIES = 3
+"""A batch's records exist in the QPU's frames, in the slices that it sends, and at the decoder."""
+
+_CONTROL_LATENCY_NS = 5e6
+_QPU_WAIT_FACTOR = 3
+_OVERSUBSCRIPTION = 2
+_MAX_UNMEASURED_BATCHES = 8
+
+
+class CostModel:
+    """Running estimates for one program.
+
+    Attributes:
+        shot_ns: CPU time per shot by role.
+        measured_roles: the roles for which `shot_ns` is no longer a guess.
+    """
+
+    def __init__(self, program: BatchProgram) -> None:
+        record_count = max(sum(program.qpu_record_counts), 1)
+        self.shot_ns = {role: _INITIAL_RECORD_NS[role] * record_count for role in ROLES}
+        self.measured_roles: set[Role] = set()
+        self.min_slice_ns = max(_MIN_SLICE_NS, _MIN_SLICE_NS_PER_QPU * program.qpu_count)
+        self._batch_size = program.batch_size
+        self._record_bytes = _RECORD_COPIES * record_count / 8
+        self._message_bytes = 0.0
+
+    def record_cpu_time(self, role: Role, cpu_ns: int, shot_count: int) -> None:
+        weight = _SMOOTHING if role in self.measured_roles else 1.0
+        self.shot_ns[role] += weight * (max(cpu_ns, 1) / shot_count - self.shot_ns[role])
+        self.measured_roles.add(role)
+
+    def record_traffic(self, costs: Mapping[str, int], shot_count: int) -> None:
+        self._message_bytes = (costs["link_bytes"] + costs["correction_bytes"]) / shot_count
+
+    def estimate_memory_bytes(self, shot_count: int) -> int:
+        """Return the memory that a batch of `shot_count` shots holds over all of its nodes."""
+        return int((self._record_bytes + self._message_bytes) * shot_count)
+
+    def count_filling_batches(self, core_count: int, gang_size: int) -> int:
+        """Return how many batches in flight keep `core_count` cores busy.
+
+        By Little's law, one batch occupies its CPU time divided by its latency on an idle machine.
+        """
+        cpu_ns = {role: shot_ns * self._batch_size for role, shot_ns in self.shot_ns.items()}
+        latency_ns = _CONTROL_LATENCY_NS + cpu_ns["qpu"] * min(_QPU_WAIT_FACTOR / gang_size, 1)
+        for role, unit_shots in UNIT_SHOTS.items():
+            unit_count = math.ceil(self._batch_size / unit_shots)
+            slice_count = min(unit_count, core_count, max(cpu_ns[role] // self.min_slice_ns, 1))
+            latency_ns += cpu_ns[role] / slice_count
+        batch_count = _OVERSUBSCRIPTION * core_count * latency_ns / sum(cpu_ns.values())
+        max_count = _OVERSUBSCRIPTION * core_count
+        if "decoder" not in self.measured_roles:
+            max_count = min(max_count, _MAX_UNMEASURED_BATCHES)
+        return min(math.ceil(batch_count), max_count)

@@ -1,0 +1,99 @@
+"""Placement of a configuration's QPUs on QPU nodes."""
+
+import itertools
+import random
+import time
+from collections.abc import Sequence
+
+from qpunet.cluster.gang_program import BatchProgram, ProgramUnavailableError
+from qpunet.cluster.node_handle import NodeHandle
+from qpunet.nodes.messages import CloseGang, OpenGang
+
+_IDLE_TIMEOUT_S = 5.0
+_gang_ids = itertools.count()
+
+
+class Gang:
+    """QPU nodes that hold a program's QPUs, in blocks of consecutive indices.
+
+    A gang serves many batches, so its nodes load their programs and connect to each other once.
+    Link and decoder nodes join it for one attempt at a time.
+    """
+
+    def __init__(self, program: BatchProgram, nodes: list[NodeHandle]) -> None:
+        self.id = next(_gang_ids)
+        self.nodes = nodes
+        self.attempt_count = 0
+        self.last_use_s = time.monotonic()
+        qpu_count = program.qpu_count
+        placement = [nodes[qpu * len(nodes) // qpu_count] for qpu in range(qpu_count)]
+        self.qpu_nodes = [node.address for node in placement]
+        remote_programs: dict[NodeHandle, dict[int, bytearray]] = {node: {} for node in nodes}
+        for qpu, node in enumerate(placement):
+            if not node.is_local:
+                remote_programs[node][qpu] = _read_qpu_program(program, qpu)
+        for node, programs in remote_programs.items():
+            node.send(OpenGang(self.id, str(program.directory), self.qpu_nodes, programs))
+
+    @property
+    def spans_machines(self) -> bool:
+        return not all(node.is_local for node in self.nodes)
+
+    def release(self) -> None:
+        self.attempt_count -= 1
+        self.last_use_s = time.monotonic()
+
+    def close(self) -> None:
+        for node in self.nodes:
+            node.send(CloseGang(self.id))
+
+
+def _read_qpu_program(program: BatchProgram, qpu: int) -> bytearray:
+    try:
+        return bytearray((program.directory / f"qpu-{qpu}.bin").read_bytes())
+    except OSError as error:
+        raise ProgramUnavailableError(f"cannot read the program of QPU {qpu}: {error}") from error
+
+
+class GangRegistry:
+    """The open gangs of a coordinator. A small program gets several, so that it uses every node."""
+
+    def __init__(self) -> None:
+        self._gangs: dict[BatchProgram, list[Gang]] = {}
+
+    def acquire(self, program: BatchProgram, nodes: Sequence[NodeHandle], size: int) -> Gang:
+        """Return the least busy gang of `size` out of `nodes`. The caller must release it."""
+        usable_nodes = set(nodes)
+        gangs = self._gangs.setdefault(program, [])
+        candidates = [
+            gang
+            for gang in gangs
+            if len(gang.nodes) == size and usable_nodes.issuperset(gang.nodes)
+        ]
+        gang = min(candidates, key=lambda candidate: candidate.attempt_count, default=None)
+        if gang is None or (gang.attempt_count and (len(candidates) + 1) * size <= len(nodes)):
+            free_nodes = usable_nodes.difference(*(candidate.nodes for candidate in candidates))
+            gang = Gang(program, _choose_nodes(list(free_nodes), size))
+            gangs.append(gang)
+        gang.attempt_count += 1
+        return gang
+
+    def close_idle_gangs(self) -> None:
+        oldest_s = time.monotonic() - _IDLE_TIMEOUT_S
+        for program, gangs in list(self._gangs.items()):
+            for gang in list(gangs):
+                if gang.attempt_count == 0 and gang.last_use_s < oldest_s:
+                    gang.close()
+                    gangs.remove(gang)
+            if not gangs:
+                del self._gangs[program]
+
+
+def _choose_nodes(nodes: list[NodeHandle], size: int) -> list[NodeHandle]:
+    """Prefer local nodes, then as few machines as possible, then idle nodes.
+
+    The shuffle keeps the coordinators of a machine from all choosing the same idle nodes.
+    """
+    random.shuffle(nodes)
+    nodes.sort(key=lambda node: (not node.is_local, node.address.machine, len(node.attempts)))
+    return nodes[:size]

@@ -1,0 +1,111 @@
+"""A coordinator's connection to one node."""
+
+import asyncio
+import time
+from typing import Protocol, cast
+
+from qpunet.cluster.stragglers import NodeHealth
+from qpunet.nodes import messages
+from qpunet.nodes.messages import FRAME_HEADER, NodeAddress, Report
+
+
+class AttemptListener(Protocol):
+    """An attempt that has a task on a node."""
+
+    def handle_report(self, node: "NodeHandle", report: Report) -> None: ...
+
+    def handle_activity(self) -> None: ...
+
+    def handle_node_failure(self, node: "NodeHandle", cause: str) -> None: ...
+
+
+class ConnectionListener(Protocol):
+    def handle_hello(self, node: "NodeHandle", hello: messages.Hello) -> None: ...
+
+    def handle_coordinator_count(self, coordinator_count: int) -> None: ...
+
+    def handle_disconnection(self, node: "NodeHandle") -> None: ...
+
+
+class NodeHandle(asyncio.Protocol):
+    """Sends requests to a node, routes its replies, and tracks its load.
+
+    Attributes:
+        address: set by the node's `Hello`, before which the handle is not used.
+        attempts: this coordinator's attempts with an unfinished task on the node.
+        assigned_ns: their estimated remaining CPU time on the node.
+    """
+
+    address: NodeAddress
+    _transport: asyncio.Transport
+
+    def __init__(self, socket_name: str, listener: ConnectionListener, *, is_local: bool) -> None:
+        self.socket_name = socket_name
+        self.is_local = is_local
+        self.health = NodeHealth()
+        self.attempts: dict[int, AttemptListener] = {}
+        self.assigned_ns = 0.0
+        self.is_connected = False
+        self._listener = listener
+        self._buffer = bytearray()
+        self._foreign_work_end_ns = 0
+
+    def estimate_backlog_ns(self, now_ns: int) -> float:
+        """Return the CPU time of the work that the node holds, for all coordinators."""
+        foreign_ns = max(self._foreign_work_end_ns - now_ns, 0)
+        return self.assigned_ns + foreign_ns + self.health.get_silence_ns()
+
+    def send(self, request: messages.Request) -> None:
+        self.send_encoded(messages.encode_message(request))
+
+    def send_encoded(self, payload: bytes) -> None:
+        if self.is_connected and not self._transport.is_closing():
+            send_ns = time.monotonic_ns() if self.is_local else 0
+            header = FRAME_HEADER.pack(send_ns, len(payload), 0, *messages.CONTROL_LABEL)
+            self._transport.write(header + payload)
+
+    def fail_attempts(self, cause: str) -> None:
+        for attempt in list(self.attempts.values()):
+            attempt.handle_node_failure(self, cause)
+
+    def close(self) -> None:
+        if self.is_connected:
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.is_connected = True
+        self.send(messages.Connect(messages.PROTOCOL_VERSION))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_connected = False
+        self._listener.handle_disconnection(self)
+        self.fail_attempts("has disconnected")
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= FRAME_HEADER.size:
+            end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(buffer)[1]
+            if len(buffer) < end:
+                return
+            reply = messages.REPLY_DECODER.decode(buffer[FRAME_HEADER.size : end])
+            del buffer[:end]
+            self._handle_reply(reply)
+
+    def _handle_reply(self, reply: messages.Reply) -> None:
+        match reply:
+            case Report():
+                self._foreign_work_end_ns = time.monotonic_ns() + reply.foreign_backlog_ns
+                if self.address.role == "decoder":
+                    self._listener.handle_coordinator_count(reply.coordinator_count)
+                if attempt := self.attempts.get(reply.attempt_id):
+                    attempt.handle_report(self, reply)
+            case messages.Status():
+                self.health.record_status(time.monotonic_ns(), reply.busy_ns, reply.cpu_ns)
+                for attempt_id in reply.active_attempts:
+                    if attempt := self.attempts.get(attempt_id):
+                        attempt.handle_activity()
+            case messages.Hello():
+                self.address = reply.address
+                self._listener.handle_hello(self, reply)

@@ -1,0 +1,1 @@
+"""QPU, link and decoder processes, and the transport between them."""

@@ -1,0 +1,53 @@
+"""The wall time during which a node has work.
+
+Busy time divided by CPU time is the node's own slowdown. Waiting for a peer is in neither, so the
+peers of a straggler look healthy.
+"""
+
+import contextlib
+import resource
+import signal
+import time
+from collections.abc import Iterator
+
+_HEARTBEAT_INTERVAL_S = 0.25
+
+
+def _count_sleeps() -> int:
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+
+
+class BusyClock:
+    """A monotonic clock that stands still while the node is idle."""
+
+    def __init__(self) -> None:
+        self._origin_ns = time.monotonic_ns()
+        self._was_stopped = False
+        signal.signal(signal.SIGCONT, lambda *_: setattr(self, "_was_stopped", True))
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        for signal_number in (signal.SIGCONT, signal.SIGALRM):
+            signal.siginterrupt(signal_number, False)
+
+    def get_busy_ns(self) -> int:
+        return time.monotonic_ns() - self._origin_ns
+
+    def add_idle_time(self, idle_ns: int) -> None:
+        self._origin_ns += max(idle_ns, 0)
+
+    @contextlib.contextmanager
+    def allow_sleep(self) -> Iterator[None]:
+        """Run code that may sleep, such as a plug-in decoder that waits for a device.
+
+        Its sleep counts as idle time. A timer signal keeps the process's CPU clock advancing, by
+        which a coordinator tells a sleeping node from a paused one.
+        """
+        self._was_stopped = False
+        sleep_count = _count_sleeps()
+        off_cpu_ns = time.monotonic_ns() - time.thread_time_ns()
+        signal.setitimer(signal.ITIMER_REAL, _HEARTBEAT_INTERVAL_S, _HEARTBEAT_INTERVAL_S)
+        try:
+            yield
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            if _count_sleeps() > sleep_count and not self._was_stopped:
+                self.add_idle_time(time.monotonic_ns() - time.thread_time_ns() - off_cpu_ns)

@@ -1,0 +1,174 @@
+"""Frames over one non-blocking stream socket."""
+
+import socket
+import ssl
+import struct
+import time
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.nodes.messages import FRAME_HEADER, Label
+
+_HEADER_SIZE = FRAME_HEADER.size
+_SEND_TIME = struct.Struct("<Q")
+_MAX_FRAMES_PER_SEND = 256
+_TLS_RECORD_SIZE = 16384
+
+FrameHandler = Callable[["Connection", int, Label, memoryview], None]
+"""Takes the connection, attempt ID, label and payload. See `retain_payload` for its lifetime."""
+
+
+def retain_payload(payload: memoryview) -> Array:
+    """Return a received payload as an aligned uint8 array that outlives the frame handler.
+
+    Small frames are views of a buffer that the next read overwrites, and are copied. Large frames
+    were received into their own array.
+    """
+    return payload.obj if isinstance(payload.obj, np.ndarray) else np.array(payload)
+
+
+class Connection:
+    """A Unix socket with a queue of outgoing frames. No method blocks.
+
+    Attributes:
+        first_send_ns: the peer's send time of the first frame of the last `read`, or 0.
+        is_waiting_for_input: whether writing can only continue after a read.
+    """
+
+    _has_buffered_input = False
+
+    def __init__(self, stream: socket.socket) -> None:
+        stream.setblocking(False)
+        self.socket = stream
+        self.first_send_ns = 0
+        self.is_waiting_for_input = False
+        self._frames: deque[tuple[int, bytearray, memoryview]] = deque()
+        self._sent_size = 0  # Of the first frame in `_frames`.
+        self._partial_header = b""
+        self._partial_frame: tuple[int, Label, memoryview] | None = None
+        self._received_size = 0  # Of the payload of `_partial_frame`.
+
+    def enqueue(self, attempt_id: int, label: Label, payload: memoryview) -> None:
+        """Queue a frame. `payload` is a view of bytes that do not change afterwards."""
+        header = bytearray(FRAME_HEADER.pack(0, len(payload), attempt_id, *label))
+        self._frames.append((attempt_id, header, payload))
+
+    def has_output(self, attempt_id: int) -> bool:
+        return any(frame[0] == attempt_id for frame in self._frames)
+
+    def discard_output(self, attempt_id: int) -> None:
+        """Drop the queued frames of `attempt_id`, but for the first, which may be partly sent."""
+        self._frames = deque(
+            frame
+            for index, frame in enumerate(self._frames)
+            if index == 0 or frame[0] != attempt_id
+        )
+
+    def write(self) -> bool:
+        """Send as much as the socket takes, and return whether the queue is empty."""
+        frames = self._frames
+        while frames:
+            try:
+                self._sent_size += self._send()
+            except BlockingIOError:
+                return False
+            while frames and self._sent_size >= (frame_size := _HEADER_SIZE + len(frames[0][2])):
+                self._sent_size -= frame_size
+                frames.popleft()
+        return True
+
+    def read(self, buffer: memoryview, handle_frame: FrameHandler) -> None:
+        """Pass every frame that has arrived to `handle_frame`. `buffer` is scratch memory.
+
+        Raises:
+            OSError: the connection has ended.
+        """
+        self.first_send_ns = 0
+        try:
+            may_have_input = True
+            while may_have_input or self._has_buffered_input:
+                if self._partial_frame is None:
+                    may_have_input = self._read_frames(buffer, handle_frame)
+                else:
+                    may_have_input = self._read_payload(self._partial_frame, handle_frame)
+        except BlockingIOError:
+            pass
+
+    def _read_frames(self, buffer: memoryview, handle_frame: FrameHandler) -> bool:
+        end = len(self._partial_header)
+        buffer[:end] = self._partial_header
+        end += self._receive(buffer[end:])
+        start = 0
+        while end - start >= _HEADER_SIZE:
+            header = FRAME_HEADER.unpack_from(buffer, start)
+            self.first_send_ns = self.first_send_ns or header[0]
+            size, attempt_id, label = header[1], header[2], header[3:]
+            start += _HEADER_SIZE
+            if start + size <= end:
+                handle_frame(self, attempt_id, label, buffer[start : start + size])
+                start += size
+            else:
+                payload = np.empty(size, np.uint8).data
+                self._received_size = end - start
+                payload[: end - start] = buffer[start:end]
+                self._partial_frame = (attempt_id, label, payload)
+                start = end
+        self._partial_header = bytes(buffer[start:end])
+        return end == len(buffer)
+
+    def _read_payload(
+        self, frame: tuple[int, Label, memoryview], handle_frame: FrameHandler
+    ) -> bool:
+        payload = frame[2]
+        self._received_size += self._receive(payload[self._received_size :])
+        if self._received_size < len(payload):
+            return False
+        self._partial_frame = None
+        handle_frame(self, *frame)
+        return True
+
+    def _get_unsent_part(self) -> list[bytearray | memoryview]:
+        _, header, payload = self._frames[0]
+        return [header[self._sent_size :], payload[max(self._sent_size - _HEADER_SIZE, 0) :]]
+
+    def _send(self) -> int:
+        buffers = self._get_unsent_part()
+        for _, header, payload in islice(self._frames, 1, _MAX_FRAMES_PER_SEND):
+            buffers += (header, payload)
+        if self._sent_size == 0:
+            # Set as late as possible: the receiver counts all time after it as its own delay.
+            _SEND_TIME.pack_into(buffers[0], 0, time.monotonic_ns())
+        return self.socket.sendmsg(buffers)
+
+    def _receive(self, target: memoryview) -> int:
+        if size := self.socket.recv_into(target):
+            return size
+        raise ConnectionResetError("the peer closed the connection")
+
+
+class TlsConnection(Connection):
+    """A TCP socket with TLS. The first reads and writes perform the handshake.
+
+    Frames have no send time, because the peer has another clock.
+    """
+
+    _has_buffered_input = True
+
+    def _send(self) -> int:
+        header, payload = self._get_unsent_part()
+        data = header + payload[: _TLS_RECORD_SIZE - len(header)] if header else payload  # type: ignore[operator]
+        try:
+            return self.socket.send(data)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+            self.is_waiting_for_input = isinstance(error, ssl.SSLWantReadError)
+            raise BlockingIOError from error
+
+    def _receive(self, target: memoryview) -> int:
+        try:
+            return super()._receive(target)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+            raise BlockingIOError from error

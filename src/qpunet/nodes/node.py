@@ -1,0 +1,306 @@
+"""The event loop of a node: it reads frames, runs steps of its tasks, and reports results."""
+
+import logging
+import os
+import time
+from collections import OrderedDict
+from dataclasses import dataclass, field
+
+from qpunet.arrays import Array
+from qpunet.nodes import messages
+from qpunet.nodes.busy_clock import BusyClock
+from qpunet.nodes.connection import Connection, retain_payload
+from qpunet.nodes.decoder_task import DecoderTask
+from qpunet.nodes.link_task import LinkTask
+from qpunet.nodes.messages import Crash, Label, NodeAddress, Role, TaskFailure
+from qpunet.nodes.process import release_free_memory
+from qpunet.nodes.qpu_task import GangMembership, QpuTask
+from qpunet.nodes.sockets import SocketDirectory
+from qpunet.nodes.task import FairQueue, ProgramCache, Task
+from qpunet.nodes.transport import TlsEndpoint, Transport
+
+_FLUSH_INTERVAL_NS = 1_000_000
+"""Short steps run back to back for this long, so that their frames share system calls."""
+
+_DRAIN_TIMEOUT_S = 0.005
+"""How long a link node delays its next step, a long one, for output that has not left yet."""
+
+_CLEANUP_INTERVAL_S = 10.0
+_EARLY_FRAME_TIMEOUT_S = 60.0
+_COORDINATOR_TIMEOUT_S = 3.0
+_ENDED_ATTEMPT_CAPACITY = 4096
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class NodeIdentity:
+    id: str
+    role: Role
+    host: str
+
+
+@dataclass(eq=False)
+class _Coordinator:
+    connection: Connection
+    gangs: dict[int, GangMembership] = field(default_factory=dict)
+    tasks: dict[int, Task] = field(default_factory=dict)
+
+
+@dataclass
+class _EarlyFrames:
+    """Frames that overtook their task, which comes over another connection."""
+
+    expiry_s: float
+    frames: list[tuple[Label, Array]] = field(default_factory=list)
+
+
+class Node:
+    """One node process.
+
+    Args:
+        crash: the end of the process that this one replaces.
+        current_attempt: one uint64 that the parent reads if this process dies. It holds the ID of
+            the attempt whose code is running, or 0.
+    """
+
+    def __init__(
+        self,
+        identity: NodeIdentity,
+        directory: SocketDirectory,
+        tls: TlsEndpoint | None,
+        crash: Crash | None,
+        current_attempt: memoryview,
+    ) -> None:
+        transport = Transport(directory, tls, self._handle_frame, self._handle_close)
+        self._transport = transport
+        self._address = NodeAddress(
+            identity.id,
+            identity.role,
+            identity.host,
+            os.getpid(),
+            transport.machine,
+            transport.socket_name,
+            transport.tcp_address,
+        )
+        self._crash = crash
+        self._current_attempt = current_attempt
+        self._clock = BusyClock()
+        self._programs = ProgramCache()
+        self._queue = FairQueue()
+        self._coordinators: dict[Connection, _Coordinator] = {}
+        self._last_task_times_s: dict[_Coordinator, float] = {}
+        self._tasks: dict[int, Task] = {}
+        self._task_owners: dict[Task, _Coordinator] = {}
+        self._reporting_tasks: dict[Task, None] = {}
+        self._early_frames: dict[int, _EarlyFrames] = {}
+        self._ended_attempts: OrderedDict[int, None] = OrderedDict()
+        self._charged_cpu_ns = time.process_time_ns()
+        self._cleanup_time_s: float | None = None
+
+    def run(self) -> None:
+        """Serve until the process is killed."""
+        while True:
+            self._wait_for_input()
+            self._run_steps()
+            self._transport.flush()
+            if self._queue and self._address.role == "link":
+                self._transport.drain(_DRAIN_TIMEOUT_S)
+            if self._reporting_tasks:
+                self._send_reports()
+            if self._cleanup_time_s is not None and time.monotonic() > self._cleanup_time_s:
+                self._clean_up()
+
+    def _wait_for_input(self) -> None:
+        if self._queue:
+            self._transport.poll(0)
+            return
+        idle_start_ns = time.monotonic_ns()
+        timeout_s = None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S
+        self._clock.add_idle_time(self._transport.poll(timeout_s) - idle_start_ns)
+
+    def _run_steps(self) -> None:
+        deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
+        while self._queue and time.monotonic_ns() < deadline_ns:
+            task = self._queue.get_next()
+            self._current_attempt[0] = task.header.attempt_id
+            try:
+                task.run_step()
+            except Exception as error:
+                self._fail_task(task, error)
+            self._current_attempt[0] = 0
+            # The I/O since the previous step is charged too, so that costs add up to all CPU time.
+            cpu_ns = time.process_time_ns() - self._charged_cpu_ns
+            self._charged_cpu_ns += cpu_ns
+            task.costs[f"{task.role}_cpu_ns"] += cpu_ns
+            self._queue.charge(task, cpu_ns)
+            self._update_task(task)
+
+    def _update_task(self, task: Task) -> None:
+        task.has_progressed = True
+        if task.is_runnable() and not task.is_finished:
+            self._queue.add(task)
+        else:
+            self._queue.discard(task)
+        if task.results:
+            self._reporting_tasks[task] = None
+
+    def _fail_task(self, task: Task, error: Exception) -> None:
+        _logger.warning("batch %d failed", task.header.batch_index, exc_info=error)
+        description = f"a {task.role} node raised {type(error).__name__}: {error}"
+        if isinstance(error, MemoryError):
+            failure = TaskFailure("exception", f"a {task.role} node exceeded its memory limit")
+        elif isinstance(error, OSError) and str(error.filename).startswith(task.header.directory):
+            failure = TaskFailure("program", description)
+        else:
+            failure = TaskFailure("exception", description)
+        task.results.append(failure)
+        task.is_finished = True
+
+    def _send_reports(self) -> None:
+        for task in list(self._reporting_tasks):
+            attempt_id = task.header.attempt_id
+            if self._transport.has_output(attempt_id):
+                continue
+            coordinator = self._task_owners[task]
+            foreign_backlog_ns = sum(
+                other.estimate_remaining_ns()
+                for other, owner in self._task_owners.items()
+                if owner is not coordinator
+            )
+            while task.results:
+                report = messages.Report(
+                    attempt_id,
+                    task.results.pop(0),
+                    dict(task.costs),
+                    task.is_finished and not task.results,
+                    int(foreign_backlog_ns),
+                    self._count_active_coordinators(),
+                )
+                task.costs.clear()
+                self._reply(coordinator, report)
+            del self._reporting_tasks[task]
+            if task.is_finished:
+                self._end_attempt(attempt_id)
+        self._transport.flush()
+
+    def _count_active_coordinators(self) -> int:
+        oldest_s = time.monotonic() - _COORDINATOR_TIMEOUT_S
+        return sum(
+            bool(coordinator.tasks) or time_s > oldest_s
+            for coordinator, time_s in self._last_task_times_s.items()
+        )
+
+    def _reply(self, coordinator: _Coordinator, reply: messages.Reply) -> None:
+        payload = memoryview(messages.encode_message(reply))
+        self._transport.reply(coordinator.connection, 0, messages.CONTROL_LABEL, payload)
+
+    def _handle_frame(
+        self, connection: Connection, attempt_id: int, label: Label, payload: memoryview
+    ) -> None:
+        if task := self._tasks.get(attempt_id):
+            self._deliver_frame(task, label, payload)
+        elif label[0] == messages.CONTROL_FRAME:
+            self._handle_request(connection, messages.REQUEST_DECODER.decode(payload))
+        elif attempt_id not in self._ended_attempts:
+            expiry_s = time.monotonic() + _EARLY_FRAME_TIMEOUT_S
+            early = self._early_frames.setdefault(attempt_id, _EarlyFrames(expiry_s))
+            early.frames.append((label, retain_payload(payload)))
+            self._schedule_cleanup()
+
+    def _deliver_frame(self, task: Task, label: Label, payload: memoryview) -> None:
+        if not task.is_finished:
+            try:
+                task.receive(label, payload)
+            except Exception as error:
+                self._fail_task(task, error)
+            self._update_task(task)
+
+    def _handle_request(self, connection: Connection, request: messages.Request) -> None:
+        if request == messages.Connect(messages.PROTOCOL_VERSION):
+            self._coordinators[connection] = _Coordinator(connection)
+        coordinator = self._coordinators.get(connection)
+        if coordinator is None:
+            raise ConnectionError(f"expected protocol version {messages.PROTOCOL_VERSION}")
+        match request:
+            case messages.Connect():
+                self._reply(coordinator, messages.Hello(self._address, self._crash))
+            case messages.Probe():
+                self._answer_probe(coordinator, request)
+            case messages.OpenGang():
+                membership = GangMembership(request, self._address.socket_name)
+                coordinator.gangs[request.gang_id] = membership
+            case messages.CloseGang():
+                del coordinator.gangs[request.gang_id]
+                self._schedule_cleanup()
+            case messages.CancelAttempt():
+                self._end_attempt(request.attempt_id)
+            case _:
+                self._start_task(coordinator, request)
+
+    def _answer_probe(self, coordinator: _Coordinator, probe: messages.Probe) -> None:
+        spin_end_ns = time.process_time_ns() + probe.spin_ns
+        while time.process_time_ns() < spin_end_ns:
+            pass
+        self._charged_cpu_ns += probe.spin_ns
+        active_attempts = []
+        for attempt_id, task in coordinator.tasks.items():
+            if task.has_progressed or task in self._queue:
+                active_attempts.append(attempt_id)
+            task.has_progressed = False
+        status = messages.Status(self._clock.get_busy_ns(), time.process_time_ns(), active_attempts)
+        self._reply(coordinator, status)
+
+    def _start_task(self, coordinator: _Coordinator, request: messages.TaskRequest) -> None:
+        task: Task
+        match request:
+            case messages.RunLinks():
+                task = LinkTask(request, self._transport, self._programs)
+            case messages.RunQpus():
+                task = QpuTask(request, self._transport, coordinator.gangs[request.gang_id])
+            case messages.RunDecoder():
+                task = DecoderTask(request, self._transport, self._programs, self._clock)
+        attempt_id = request.header.attempt_id
+        self._tasks[attempt_id] = coordinator.tasks[attempt_id] = task
+        self._task_owners[task] = coordinator
+        self._last_task_times_s[coordinator] = time.monotonic()
+        self._update_task(task)
+        if early := self._early_frames.pop(attempt_id, None):
+            for label, data in early.frames:
+                self._deliver_frame(task, label, data.data)
+        self._schedule_cleanup()
+
+    def _end_attempt(self, attempt_id: int) -> None:
+        self._ended_attempts[attempt_id] = None
+        if len(self._ended_attempts) > _ENDED_ATTEMPT_CAPACITY:
+            self._ended_attempts.popitem(last=False)
+        if task := self._tasks.pop(attempt_id, None):
+            del self._task_owners.pop(task).tasks[attempt_id]
+            self._queue.discard(task)
+            self._reporting_tasks.pop(task, None)
+            self._transport.discard_output(attempt_id)
+
+    def _handle_close(self, connection: Connection) -> None:
+        if coordinator := self._coordinators.pop(connection, None):
+            self._last_task_times_s.pop(coordinator, None)
+            for attempt_id in list(coordinator.tasks):
+                self._end_attempt(attempt_id)
+
+    def _schedule_cleanup(self) -> None:
+        if self._cleanup_time_s is None:
+            self._cleanup_time_s = time.monotonic() + _CLEANUP_INTERVAL_S
+
+    def _clean_up(self) -> None:
+        """Drop unused programs and frames. An idle node frees the rest, and then never wakes."""
+        now_s = time.monotonic()
+        self._cleanup_time_s = None
+        self._programs.evict(unused_since_s=now_s - _CLEANUP_INTERVAL_S)
+        self._early_frames = {
+            key: early for key, early in self._early_frames.items() if early.expiry_s > now_s
+        }
+        last_task_s = max(self._last_task_times_s.values(), default=0.0)
+        if self._tasks or self._early_frames or last_task_s > now_s - _CLEANUP_INTERVAL_S:
+            self._schedule_cleanup()
+        else:
+            self._programs.evict(unused_since_s=now_s)
+            self._transport.close_outgoing()
+            release_free_memory()

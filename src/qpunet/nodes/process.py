@@ -1,0 +1,74 @@
+"""Linux process settings of the fork server and its nodes."""
+
+import contextlib
+import ctypes
+import os
+import resource
+import signal
+from pathlib import Path
+
+import msgspec
+
+from qpunet.nodes.messages import Role, TlsFiles
+
+NODE_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
+    # By default glibc unmaps every large buffer when it is freed, and the next batch faults its
+    # pages in again. These keep the pages until `release_free_memory`.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
+}
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+_libc = ctypes.CDLL(None)
+
+
+class ForkServerSettings(msgspec.Struct, frozen=True):
+    """The fork server's only argument, as JSON."""
+
+    agent_pid: int
+    host: str
+    socket_directory: str
+    node_counts: dict[Role, int]
+    memory_limit_bytes: int
+    listen_host: str | None
+    tls: TlsFiles | None
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process, even while it is paused, when `parent_pid` ends."""
+    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def set_process_name(name: str) -> None:
+    _libc.prctl(_PR_SET_NAME, name.encode())
+
+
+def limit_memory(limit_bytes: int) -> None:
+    """Make allocations fail beyond `limit_bytes` more than now, and be the OOM killer's choice."""
+    data_size = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
+    with contextlib.suppress(ValueError):  # The hard limit is lower already.
+        resource.setrlimit(resource.RLIMIT_DATA, (data_size + limit_bytes, hard_limit))
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("900")
+
+
+def release_free_memory() -> None:
+    if hasattr(_libc, "malloc_trim"):
+        _libc.malloc_trim(0)
+
+
+def count_oom_kills() -> int:
+    """Return how many processes the kernel has killed for lack of memory since it started."""
+    with contextlib.suppress(OSError):
+        for line in Path("/proc/vmstat").read_text().splitlines():
+            if line.startswith("oom_kill "):
+                return int(line.split()[1])
+    return 0

@@ -1,0 +1,160 @@
+"""A node's part of one attempt, and the order in which a node runs its tasks."""
+
+import itertools
+import time
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, ClassVar, Generic, TypeVar
+
+from qpunet.arrays import Array
+from qpunet.nodes.messages import Label, NodeAddress, Role, TaskHeader, TaskResult
+from qpunet.nodes.transport import Transport
+
+STEP_NS = 50_000_000
+"""The target duration of a step. It bounds how long one task delays another."""
+
+_Program = TypeVar("_Program")
+_arrival_counter = itertools.count()
+
+
+class Task(ABC):
+    """Work that runs in short steps, so that a node can interleave many attempts.
+
+    Attributes:
+        results: what the node has yet to report. The last result of a finished task is final.
+        costs: resource use since the last report.
+    """
+
+    role: ClassVar[Role]
+
+    def __init__(self, header: TaskHeader, transport: Transport) -> None:
+        self.header = header
+        self.results: list[TaskResult] = []
+        self.costs: Counter[str] = Counter()
+        self.is_finished = False
+        self.has_progressed = True
+        self.arrival_index = next(_arrival_counter)
+        self.user_cpu_ns = 0
+        self.program_cpu_ns = 0
+        self._transport = transport
+
+    @abstractmethod
+    def is_runnable(self) -> bool:
+        """Return whether `run_step` can proceed without further input."""
+
+    @abstractmethod
+    def run_step(self) -> None:
+        """Do the next piece of work."""
+
+    def receive(self, label: Label, payload: memoryview) -> None:
+        """Take a data frame from another node."""
+        raise ValueError(f"a {self.role} task received a frame with label {label}")
+
+    def estimate_remaining_ns(self) -> float:
+        """Return the CPU time that the task still needs, if coordinators balance it."""
+        return 0
+
+    def _send(self, node: NodeAddress, label: Label, payload: Array, plane: str) -> None:
+        data = payload.reshape(-1).view("u1").data
+        self._transport.send(node, self.header.attempt_id, label, data)
+        self.costs[f"{plane}_bytes"] += len(data)
+        self.costs[f"{plane}_messages"] += 1
+
+
+class FairQueue:
+    """Runnable tasks. Users get equal CPU time, and so do the configurations of one user.
+
+    Within a configuration the oldest task runs first. A newcomer starts level with the least
+    served of its competitors, so idle time earns no credit.
+    """
+
+    def __init__(self) -> None:
+        self._tasks: dict[Task, None] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._tasks)
+
+    def __contains__(self, task: Task) -> bool:
+        return task in self._tasks
+
+    def add(self, task: Task) -> None:
+        if task in self._tasks:
+            return
+        task.user_cpu_ns = task.program_cpu_ns = 0
+        if self._tasks:
+            same_user, same_program = self._find_related(task)
+            task.user_cpu_ns = min(other.user_cpu_ns for other in same_user or self._tasks)
+            task.program_cpu_ns = min(
+                (other.program_cpu_ns for other in same_program or same_user), default=0
+            )
+        self._tasks[task] = None
+
+    def discard(self, task: Task) -> None:
+        self._tasks.pop(task, None)
+
+    def get_next(self) -> Task:
+        return min(self._tasks, key=_get_priority)
+
+    def charge(self, task: Task, cpu_ns: int) -> None:
+        """Count `cpu_ns` against the user and the configuration of `task`."""
+        if len(self._tasks) > 1:
+            same_user, same_program = self._find_related(task)
+            for other in same_user:
+                other.user_cpu_ns += cpu_ns
+            for other in same_program:
+                other.program_cpu_ns += cpu_ns
+
+    def _find_related(self, task: Task) -> tuple[list[Task], list[Task]]:
+        user, key = task.header.user, task.header.program_key
+        same_user = [other for other in self._tasks if other.header.user == user]
+        return same_user, [other for other in same_user if other.header.program_key == key]
+
+
+def _get_priority(task: Task) -> tuple[int, int, int]:
+    return task.user_cpu_ns, task.program_cpu_ns, task.arrival_index
+
+
+class StepSizer:
+    """Learns how many units of a program's work fit in `STEP_NS`."""
+
+    _MAX_GROWTH = 8
+
+    def __init__(self) -> None:
+        self.unit_count = 1
+
+    def record_step(self, unit_count: int, duration_ns: int) -> None:
+        fitting_count = max(1, unit_count * STEP_NS // max(duration_ns, 1))
+        if fitting_count > self.unit_count:
+            self.unit_count = min(fitting_count, self.unit_count * self._MAX_GROWTH)
+        elif duration_ns > STEP_NS:
+            self.unit_count = fitting_count
+
+
+class LoadedProgram(Generic[_Program]):
+    def __init__(self, program: _Program) -> None:
+        self.program = program
+        self.step_sizer = StepSizer()
+        self.last_use_s = 0.0
+
+
+class ProgramCache:
+    """The most recently used programs of a node, by the key of their content."""
+
+    _CAPACITY = 8
+
+    def __init__(self) -> None:
+        self._entries: dict[str, LoadedProgram[Any]] = {}
+
+    def get(self, key: str, load_program: Callable[[], _Program]) -> LoadedProgram[_Program]:
+        entry = self._entries.pop(key, None) or LoadedProgram(load_program())
+        entry.last_use_s = time.monotonic()
+        self._entries[key] = entry
+        if len(self._entries) > self._CAPACITY:
+            del self._entries[next(iter(self._entries))]
+        return entry
+
+    def evict(self, unused_since_s: float) -> None:
+        self._entries = {
+            key: entry for key, entry in self._entries.items() if entry.last_use_s > unused_since_s
+        }
