@@ -1,1 +1,44 @@
-"""Simulation of Clifford circuits cut across a network of QPUs."""
+"""Simulation of Clifford circuits cut across a network of QPUs.
+
+The public names are imported on first use, so that the command line and nodes start quickly.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from qpunet.analysis.results import Results
+    from qpunet.api.local_cluster import LocalCluster
+    from qpunet.api.sweep import Sweep
+    from qpunet.client import Client
+    from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+
+__all__ = [
+    "Client",
+    "InvalidInputError",
+    "LocalCluster",
+    "QpunetError",
+    "RefusalError",
+    "Results",
+    "Sweep",
+]
+
+_MODULE_NAMES = {
+    "Client": "client",
+    "InvalidInputError": "errors",
+    "LocalCluster": "api.local_cluster",
+    "QpunetError": "errors",
+    "RefusalError": "errors",
+    "Results": "analysis.results",
+    "Sweep": "api.sweep",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULE_NAMES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"{__name__}.{_MODULE_NAMES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

@@ -23,8 +23,8 @@ _PLAN_KEYS = (
     "correction_bits_per_shot",
     "used_qpu_count",
 )
-_PLAN_DETAIL_KEYS = ("qpus", "links", "partition", "alternatives", "timeline")
-"""Parts of a plan's summary that grow with the network. Only detailed results have them."""
+_NETWORK_KEYS = ("qpus", "links")
+_PLAN_DETAIL_KEYS = ("partition", "qubit_coordinates", "alternatives", "timeline")
 
 
 @dataclass(frozen=True)
@@ -181,16 +181,24 @@ def build_configuration_result(
         **_build_communication(totals, plan),
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
-        "plan": {key: plan[key] for key in plan if key not in _PLAN_DETAIL_KEYS} or None,
+        "plan": {key: plan[key] for key in plan if key not in _NETWORK_KEYS} or None,
     }
     if plan and not observable_count:
         result |= _build_outcomes(totals.tally, plan["measurement_count"])
-    if is_detailed:
-        result["qpus"] = _build_qpus(totals, plan) if plan else []
-        result["links"] = _build_links(totals, plan) if plan else []
-        if plan:
-            result["plan"] = {key: plan[key] for key in plan if key not in ("qpus", "links")}
+    if not is_detailed:
+        return remove_details(result)
+    result["qpus"] = _build_qpus(totals, plan) if plan else []
+    result["links"] = _build_links(totals, plan) if plan else []
     return result
+
+
+def remove_details(result: Mapping[str, Any]) -> Document:
+    """Return a configuration's result without the parts that grow with the network."""
+    plan = result["plan"] or {}
+    return {
+        **{key: result[key] for key in result if key not in _NETWORK_KEYS},
+        "plan": {key: plan[key] for key in plan if key not in _PLAN_DETAIL_KEYS} or None,
+    }
 
 
 def build_sweep_results(

@@ -1,0 +1,5 @@
+"""`python -m qpunet`."""
+
+from qpunet.cli import main
+
+main()

@@ -1,0 +1,65 @@
+"""Short text for values in tables and plots."""
+
+import json
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from qpunet.spec.units import format_time
+
+MISSING = "-"
+
+_TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "max_duration", "_s")
+_MAX_LIST_TEXT_LENGTH = 24
+
+
+def make_printable(text: str) -> str:
+    """Escape control characters, so that another user's text cannot drive a terminal."""
+    return "".join(c if c.isprintable() else repr(c)[1:-1] for c in text)
+
+
+def format_number(value: float) -> str:
+    """Format a count or a mean, with at least four significant digits."""
+    return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"
+
+
+def format_rate(rate: float | None) -> str:
+    """Format a probability in scientific notation."""
+    if rate is None:
+        return MISSING
+    return f"{rate:.2e}".replace("e-0", "e-") if 0 < rate < 1 else f"{rate:g}"
+
+
+def format_figure(key: str, value: Any) -> str:
+    """Format a figure of the results. The suffix of `key` says whether it is a time."""
+    if value is None:
+        return MISSING
+    if isinstance(value, bool) or not isinstance(value, int | float):
+        return make_printable(str(value))
+    return format_time(value) if key.endswith(_TIME_SUFFIXES) else format_number(value)
+
+
+def format_parameter(key: str, value: Any) -> str:
+    """Format an input value, so that different values read differently."""
+    if isinstance(value, list):
+        text = json.dumps(value, separators=(",", ":"))
+        is_short = len(text) <= _MAX_LIST_TEXT_LENGTH
+        return text if is_short else f"list-{zlib.crc32(text.encode()):08x}"
+    if isinstance(value, float):
+        is_round_time = key.endswith(_TIME_SUFFIXES) and float(f"{value:.3g}") == value
+        return format_time(value) if is_round_time else f"{value:.12g}"
+    return MISSING if value is None else make_printable(str(value))
+
+
+def shorten_key(key: str) -> str:
+    """Return a dotted key without its table."""
+    return key.rpartition(".")[2]
+
+
+def describe_parameters(parameters: Mapping[str, Any], keys: Sequence[str]) -> str:
+    """Return `key=value` for those of `keys` that have a value."""
+    return ", ".join(
+        f"{shorten_key(key)}={format_parameter(key, parameters[key])}"
+        for key in keys
+        if parameters.get(key) is not None
+    )

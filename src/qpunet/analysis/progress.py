@@ -1,0 +1,94 @@
+"""Progress on stderr: bars on a terminal or in a notebook, and occasional lines in a log."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, TypeVar
+
+from rich.console import Console
+from rich.progress import (
+    BarColumn,
+    Progress,
+    TaskProgressColumn,
+    TextColumn,
+    TimeElapsedColumn,
+    TimeRemainingColumn,
+)
+
+from qpunet.analysis.formatting import make_printable
+from qpunet.spec.states import FINAL_STATES
+
+_Item = TypeVar("_Item")
+_LOG_INTERVAL_S = 10.0
+
+
+class _ProgressBar:
+    """One bar with a line of text beside it."""
+
+    def __init__(self, is_enabled: bool) -> None:
+        self._console = Console(stderr=True, quiet=not is_enabled)
+        self._is_animated = is_enabled and (self._console.is_terminal or self._console.is_jupyter)
+        self.display = Progress(
+            BarColumn(bar_width=20),
+            TaskProgressColumn(),
+            TimeElapsedColumn(),
+            TimeRemainingColumn(),
+            TextColumn("{task.description}", markup=False),
+            console=self._console,
+            transient=True,
+            redirect_stdout=False,
+            disable=not self._is_animated,
+        )
+        self._task = self.display.add_task("", total=None)
+        self._next_log_time = 0.0
+
+    def update(self, completed: int, total: int, text: str) -> None:
+        self.display.update(self._task, completed=completed, total=total, description=text)
+        if not self._is_animated and (time.monotonic() > self._next_log_time or completed == total):
+            self._next_log_time = time.monotonic() + _LOG_INTERVAL_S
+            self._console.out(text, highlight=False)
+
+
+@contextlib.contextmanager
+def _open_bar(is_enabled: bool) -> Iterator[_ProgressBar]:
+    bar = _ProgressBar(is_enabled)
+    with contextlib.nullcontext() if bar.display.disable else bar.display:
+        yield bar
+
+
+def _describe_progress(progress: Mapping[str, Any]) -> str:
+    counts = (f"{count} {state}" for state, count in progress["state_counts"].items() if count)
+    text = f"{progress['committed_shots']:,} shots committed; {', '.join(counts)}"
+    if progress["state"] == "queued":
+        text += f" ({progress['configurations'][0]['reason']})"
+    return make_printable(text)
+
+
+def _count_settled_shots(progress: Mapping[str, Any]) -> int:
+    """A configuration that has ended early has no shots left to wait for."""
+    return sum(
+        entry["requested_shots" if entry["state"] in FINAL_STATES else "committed_shots"]
+        for entry in progress["configurations"]
+    )
+
+
+@contextlib.contextmanager
+def display_progress(*, is_enabled: bool) -> Iterator[Callable[[Mapping[str, Any]], None]]:
+    """Yield a function that shows a value of `Client.get_progress`."""
+    with _open_bar(is_enabled) as bar:
+        yield lambda progress: bar.update(
+            _count_settled_shots(progress),
+            progress["requested_shots"],
+            _describe_progress(progress),
+        )
+
+
+def track_items(
+    items: Iterable[_Item], item_count: int, activity: str, *, is_enabled: bool
+) -> Iterator[_Item]:
+    """Yield `items`, and show how many of `item_count` have arrived."""
+    with _open_bar(is_enabled) as bar:
+        bar.update(0, item_count, f"{activity}: 0 of {item_count}")
+        for count, item in enumerate(items, start=1):
+            bar.update(count, item_count, f"{activity}: {count} of {item_count}")
+            yield item

@@ -1,0 +1,128 @@
+"""A sweep's results, and their conversions."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Self
+
+from qpunet.analysis.comparison import compare_configurations, sum_expected_faults
+from qpunet.analysis.output_files import write_output_file
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import sinter
+
+
+def _flatten_result(result: Mapping[str, Any]) -> dict[str, Any]:
+    parameters = {k: float(v) if v == "inf" else v for k, v in result["parameters"].items()}
+    parameters["requested_decoder"] = parameters.pop("decoder")
+    figures = {key: value for key, value in result.items() if not isinstance(value, dict | list)}
+    for key in ("confidence_interval", "confidence_interval_per_round"):
+        figures.pop(key, None)
+        figures[f"{key}_low"], figures[f"{key}_high"] = result[key] or (None, None)
+    figures.pop("plan", None)
+    return {**parameters, **figures, "expected_faults": sum_expected_faults(result)}
+
+
+class Results(Mapping[str, Any]):
+    """The results document of a sweep, partial or final. It reads as the JSON does."""
+
+    def __init__(self, document: Mapping[str, Any]) -> None:
+        self._document = dict(document)
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str]) -> Self:
+        """Read a `results.json`."""
+        return cls(json.loads(Path(path).read_bytes()))
+
+    def __getitem__(self, key: str) -> Any:
+        return self._document[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._document)
+
+    def __len__(self) -> int:
+        return len(self._document)
+
+    def __repr__(self) -> str:
+        count = len(self.configurations)
+        return f"<Results of {self['name']!r}: {self.state}, {count} configurations>"
+
+    def __str__(self) -> str:
+        from qpunet.analysis.tables import build_comparison, render_text
+
+        return render_text(build_comparison(self))
+
+    def _repr_html_(self) -> str:
+        from qpunet.analysis.tables import build_comparison, render_html
+
+        return render_html(build_comparison(self))
+
+    @property
+    def sweep_id(self) -> str | None:
+        """The cluster's ID of the sweep, or None for plans."""
+        return self["sweep_id"] and str(self["sweep_id"])
+
+    @property
+    def state(self) -> str:
+        """queued, running, completed, refused, failed or cancelled."""
+        return str(self["state"])
+
+    @property
+    def configurations(self) -> list[dict[str, Any]]:
+        """Each configuration's parameters and figures."""
+        return list(self["configurations"])
+
+    def compare(self) -> dict[str, Any]:
+        """Return the ranking of the cuts. See `compare_configurations`."""
+        return compare_configurations(self)
+
+    def to_dataframe(
+        self, level: Literal["configurations", "qpus", "links"] = "configurations"
+    ) -> pd.DataFrame:
+        """Return a frame with a row for each configuration, or for each of their QPUs or links.
+
+        The frame's index is the configuration's index. Parameters are columns with dotted names.
+        """
+        import pandas as pd
+
+        if level == "configurations":
+            rows = [_flatten_result(result) for result in self.configurations]
+        else:
+            rows = [
+                {"index": result["index"], "committed_shots": result["committed_shots"], **entry}
+                for result in self.configurations
+                for entry in result[level]
+            ]
+        return pd.DataFrame(rows, columns=None if rows else ["index"]).set_index("index")
+
+    def to_task_stats(self) -> list[sinter.TaskStats]:
+        """Return sinter's statistics, with each configuration's parameters as `json_metadata`."""
+        from qpunet.analysis.sinter_stats import build_task_stats
+
+        return build_task_stats(self.configurations)
+
+    def to_json(self) -> str:
+        """Return the text of `results.json`."""
+        return json.dumps(self._document, allow_nan=False) + "\n"
+
+    def to_csv(self) -> str:
+        """Return the text of `results.csv`, in sinter's format."""
+        from qpunet.analysis.sinter_stats import format_csv
+
+        return format_csv(self.configurations)
+
+    def to_html(self) -> str:
+        """Return the text of `report.html`, which needs no other file and no network."""
+        from qpunet.analysis.report import build_report
+
+        return build_report(self._document)
+
+    def write_files(self, output_directory: str | os.PathLike[str]) -> None:
+        """Write `results.json`, `results.csv` and `report.html`."""
+        write_output_file(Path(output_directory, "results.json"), self.to_json())
+        write_output_file(Path(output_directory, "results.csv"), self.to_csv())
+        write_output_file(Path(output_directory, "report.html"), self.to_html())

@@ -1,0 +1,158 @@
+"""HTTP requests to a cluster, with failover between its hosts."""
+
+import itertools
+import os
+import ssl
+import threading
+import time
+from collections.abc import Mapping
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+import httpx
+
+from qpunet.cluster.client_file import CLIENT_FILE_NAME, POSITION_HEADER, ClientSettings
+from qpunet.errors import InvalidInputError, QpunetError
+
+CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
+REPLY_TIMEOUT_S = 15.0
+"""A live host answers or declines an ordinary request within this time."""
+
+_CONNECT_TIMEOUT_S = 3.0
+_FIRST_CONTACT_TIMEOUT_S = 5.0
+_MAX_RETRY_DELAY_S = 1.0
+_INVALID_INPUT_STATUSES = (400, 413, 422)
+_UNAVAILABLE_STATUSES = (502, 503, 504)
+
+
+class ClusterUnavailableError(QpunetError):
+    """No host answered in time. A write may still have taken effect, and is safe to repeat."""
+
+
+def find_client_file() -> Path | None:
+    """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
+    if path := os.environ.get(CLIENT_FILE_VARIABLE):
+        return Path(path)
+    directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
+    default_path = directory / "qpunet" / CLIENT_FILE_NAME
+    return default_path if default_path.exists() else None
+
+
+def _get_error_message(response: httpx.Response) -> str:
+    try:
+        return str(response.json()["detail"])
+    except (ValueError, KeyError, TypeError):
+        return f"HTTP status {response.status_code} from {response.url}"
+
+
+def _raise_for_status(response: httpx.Response) -> None:
+    if response.status_code in _INVALID_INPUT_STATUSES:
+        raise InvalidInputError(_get_error_message(response))
+    if not response.is_success:
+        raise QpunetError(_get_error_message(response))
+
+
+def _open_session(settings: ClientSettings) -> httpx.Client:
+    try:
+        return httpx.Client(
+            headers={"Authorization": f"Bearer {settings.token}"},
+            verify=ssl.create_default_context(cadata=settings.ca_certificate),
+            trust_env=False,  # A proxy from the environment would see the token of plain HTTP.
+        )
+    except (ssl.SSLError, TypeError, UnicodeError) as error:
+        raise InvalidInputError(
+            f"the client's token or ca_certificate is invalid: {error}"
+        ) from None
+
+
+class Connection:
+    """Sends idempotent requests to whichever host answers. Threads may share one connection.
+
+    Every request carries the highest ledger position seen, so no host answers from older state.
+    """
+
+    def __init__(self, settings: ClientSettings, retry_timeout: float) -> None:
+        self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
+        self._session = _open_session(settings)
+        self._retry_timeout = retry_timeout
+        self._preferred_index = 0
+        self._has_reached_host = False
+        self._position: tuple[int, ...] = ()
+        self._position_lock = threading.Lock()
+
+    def close(self) -> None:
+        """Close the sockets."""
+        self._session.close()
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        params: Mapping[str, Any] | None = None,
+        json: object = None,
+        timeout: float = REPLY_TIMEOUT_S,
+    ) -> httpx.Response:
+        """Return the successful response of the first host that gives one.
+
+        Args:
+            json: the body. `bytes` are sent as already encoded JSON.
+            timeout: seconds to wait for each host's reply.
+        """
+        options = {
+            "params": params,
+            "timeout": httpx.Timeout(timeout, connect=_CONNECT_TIMEOUT_S),
+            "content" if isinstance(json, bytes) else "json": json,
+        }
+        failures: dict[str, str] = {}
+        start_time = time.monotonic()
+        for pass_index in itertools.count():
+            if response := self._try_endpoints(method, path, options, failures):
+                _raise_for_status(response)
+                return response
+            if time.monotonic() - start_time >= self._get_retry_timeout():
+                break
+            time.sleep(min(0.05 * (pass_index + 1), _MAX_RETRY_DELAY_S))
+        causes = "; ".join(f"{endpoint}: {cause}" for endpoint, cause in failures.items())
+        raise ClusterUnavailableError(f"no host of the cluster answered ({causes})")
+
+    def _get_retry_timeout(self) -> float:
+        """A cluster that has never answered is more likely stopped than failing over."""
+        if self._has_reached_host:
+            return self._retry_timeout
+        return min(self._retry_timeout, _FIRST_CONTACT_TIMEOUT_S)
+
+    def _try_endpoints(
+        self, method: str, path: str, options: dict[str, Any], failures: dict[str, str]
+    ) -> httpx.Response | None:
+        """Ask each host once, until one gives a final answer. Record the others in `failures`."""
+        first_index = self._preferred_index
+        for offset in range(len(self._endpoints)):
+            index = (first_index + offset) % len(self._endpoints)
+            endpoint = self._endpoints[index]
+            try:
+                response = self._send(method, endpoint + path, options)
+            except (httpx.RequestError, httpx.InvalidURL) as error:
+                failures[endpoint] = str(error) or type(error).__name__
+                continue
+            if response.status_code == HTTPStatus.TOO_MANY_REQUESTS:
+                failures[endpoint] = _get_error_message(response)
+                time.sleep(float(response.headers.get("Retry-After", _MAX_RETRY_DELAY_S)))
+                return None
+            if response.status_code not in _UNAVAILABLE_STATUSES:
+                self._preferred_index = index
+                return response
+            failures[endpoint] = _get_error_message(response)
+        return None
+
+    def _send(self, method: str, url: str, options: dict[str, Any]) -> httpx.Response:
+        headers = {"Content-Type": "application/json"}
+        if self._position:
+            headers[POSITION_HEADER] = ".".join(map(str, self._position))
+        response = self._session.request(method, url, headers=headers, **options)
+        self._has_reached_host = True
+        if position := response.headers.get(POSITION_HEADER):
+            with self._position_lock:
+                self._position = max(self._position, tuple(map(int, position.split("."))))
+        return response

@@ -1,0 +1,62 @@
+"""A cluster on this machine, for the life of a `with` block or of the calling process."""
+
+import atexit
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Self
+
+from qpunet.client import Client
+from qpunet.cluster import launcher
+
+
+class LocalCluster:
+    """Starts every process of a cluster on this machine, and returns when it is ready.
+
+    The processes end with `close`, or with the calling process. A cluster that was already
+    running in `data_directory` is used as it is, and left running.
+
+    Args:
+        data_directory: where sweeps and results are kept. A later cluster resumes from it. By
+            default, a temporary directory that `close` removes.
+        hosts: the number of agents.
+        qpu_nodes: the number of QPU processes. By default, two per core and at most 64.
+        qpus_per_node: simulated QPUs in one process. By default one, if there are enough nodes.
+
+    Attributes:
+        client: a client with an administrator's token.
+    """
+
+    def __init__(
+        self,
+        data_directory: str | os.PathLike[str] | None = None,
+        *,
+        hosts: int = 3,
+        qpu_nodes: int | None = None,
+        qpus_per_node: int | None = None,
+    ) -> None:
+        size = launcher.ClusterSize(hosts, qpu_nodes, qpus_per_node)
+        with contextlib.ExitStack() as cleanup:
+            if data_directory is None:
+                data_directory = tempfile.mkdtemp(prefix="qpunet-")
+                cleanup.callback(shutil.rmtree, data_directory, ignore_errors=True)
+            self.data_directory = Path(data_directory).absolute()
+            if not launcher.is_local_cluster_running(self.data_directory):
+                cleanup.callback(launcher.stop_local_cluster, self.data_directory)
+            settings = launcher.start_local_cluster(self.data_directory, size)
+            self.client = cleanup.enter_context(Client(settings))
+            self._cleanup = cleanup.pop_all()
+        atexit.register(self.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Stop the cluster, and return when its processes have ended."""
+        self._cleanup.close()
+        atexit.unregister(self.close)

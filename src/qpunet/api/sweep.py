@@ -1,0 +1,118 @@
+"""A validated sweep, from a file or from Python values."""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+
+from qpunet.analysis.results import Results
+from qpunet.api import planning
+from qpunet.api.circuits import check_generated_circuits, load_circuit
+from qpunet.errors import InvalidInputError
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.expansion import expand_sweep
+from qpunet.spec.submission import Submission
+from qpunet.spec.sweep_files import read_sweep_file
+
+
+def _convert_to_plain_values(value: Any) -> Any:
+    """Return `value` with the types that TOML has. Circuit objects stay as they are."""
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    if isinstance(value, Mapping):
+        return {key: _convert_to_plain_values(item) for key, item in value.items()}
+    if isinstance(value, list | tuple | range):
+        return [_convert_to_plain_values(item) for item in value]
+    return os.fspath(value) if isinstance(value, os.PathLike) else value
+
+
+class Sweep:
+    """The configurations that a sweep file, or the same keys as Python values, describe.
+
+    `settings` and the keyword arguments are the file's top-level keys; a table is a dictionary,
+    and keys may be dotted. `circuit` may also be a Stim, Qiskit or Cirq circuit, and
+    `plan.partition` a list of QPU indices by qubit index.
+
+    Raises:
+        InvalidInputError: a key, a value, or a file that one names is invalid.
+
+    >>> sweep = Sweep(
+    ...     circuit={"generator": "surface_code:rotated_memory_x", "distance": 3},
+    ...     network={"qpu_count": 2},
+    ...     sweep={"link.fidelity": [0.95, 0.99]},
+    ... )
+    >>> [configuration.link.fidelity for configuration in sweep.configurations]
+    [0.95, 0.99]
+    """
+
+    submission: Submission
+
+    def __init__(self, settings: Mapping[str, Any] | None = None, /, **keys: Any) -> None:
+        self._expand(_convert_to_plain_values({**(settings or {}), **keys}), None)
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str]) -> Self:
+        """Read a sweep file and the circuit and partition files that it names."""
+        sweep = cls.__new__(cls)
+        sweep._expand(read_sweep_file(Path(path)), Path(path))
+        return sweep
+
+    def _expand(self, tables: Mapping[str, Any], path: Path | None) -> None:
+        self.submission = expand_sweep(tables, path, load_circuit)
+        check_generated_circuits(self.configurations, f"{path}: " if path else "")
+
+    @property
+    def name(self) -> str:
+        """The name under which the cluster lists the sweep."""
+        return self.submission.name
+
+    @property
+    def configurations(self) -> tuple[Configuration, ...]:
+        """The resolved configurations, in the order of their indices."""
+        return self.submission.configurations
+
+    def __len__(self) -> int:
+        return len(self.configurations)
+
+    def __repr__(self) -> str:
+        return f"<Sweep {self.name!r} with {len(self)} configurations>"
+
+    def plan(
+        self,
+        *,
+        index: int | None = None,
+        with_distance: bool = False,
+        worker_count: int | None = None,
+        show_progress: bool = False,
+    ) -> Results:
+        """Return each configuration's plan, predicted cost and budget verdict, without a cluster.
+
+        Args:
+            index: the only configuration to plan.
+            with_distance: also search for the circuit distance before and after the cut.
+            worker_count: processes to plan in. By default, one per core.
+            show_progress: draw a progress bar on stderr.
+        """
+        indices = range(len(self)) if index is None else [self._check_index(index)]
+        return planning.plan_sweep(
+            self.submission, indices, with_distance, worker_count, show_progress
+        )
+
+    def export(self, index: int = 0) -> str:
+        """Return configuration `index`'s explicit distributed circuit as Stim text.
+
+        Raises:
+            RefusalError: the configuration cannot run as specified.
+        """
+        from qpunet.compiler.pipeline import compile_configuration
+
+        configuration = self.configurations[self._check_index(index)]
+        text = self.submission.get_circuit_text(configuration)
+        return compile_configuration(configuration, text).export()
+
+    def _check_index(self, index: int) -> int:
+        if not 0 <= index < len(self):
+            raise InvalidInputError(f"index = {index}: expected a value from 0 to {len(self) - 1}")
+        return index

@@ -1,0 +1,5 @@
+"""The `qpunet` command."""
+
+from qpunet.cli.application import main
+
+__all__ = ["main"]

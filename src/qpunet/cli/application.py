@@ -1,0 +1,80 @@
+"""Assembles the commands, and turns exceptions into messages and exit codes.
+
+Every module of this package imports its heavy dependencies inside its commands, so that `--help`
+is quick.
+"""
+
+import os
+import signal
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from qpunet.cli import cluster, file_commands, sweep_commands, user
+from qpunet.cli.output import ExitCode, print_message
+from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+
+app = typer.Typer(
+    name="qpunet",
+    no_args_is_help=True,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+)
+app.command("run")(file_commands.run_sweep)
+app.command("plan")(file_commands.plan_sweep)
+app.command("export")(file_commands.export_circuit)
+app.command("submit")(file_commands.submit_sweep)
+app.command("list")(sweep_commands.list_sweeps)
+app.command("watch")(sweep_commands.watch_sweep)
+app.command("results")(sweep_commands.show_results)
+app.command("cancel")(sweep_commands.cancel_sweep)
+app.command("samples")(sweep_commands.download_samples)
+app.command("report")(sweep_commands.write_report)
+app.command("dashboard")(sweep_commands.show_dashboard_url)
+app.add_typer(cluster.app, name="cluster")
+app.add_typer(user.app, name="user")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"qpunet {version('qpunet')}")
+        raise typer.Exit
+
+
+@app.callback()
+def apply_global_options(
+    config: Annotated[
+        Path | None, typer.Option(help="The client file. Default: $QPUNET_CONFIG.")
+    ] = None,
+    version: Annotated[
+        bool,
+        typer.Option("--version", help="Show the version.", callback=_print_version, is_eager=True),
+    ] = False,
+) -> None:
+    """Simulate Clifford circuits cut across QPUs with slow, noisy entanglement links.
+
+    Exit codes: 0 success, 1 failure, 2 invalid input, 3 at least one configuration refused.
+    """
+    if config is not None:
+        os.environ["QPUNET_CONFIG"] = str(config)
+
+
+def _get_exit_code(error: Exception) -> ExitCode:
+    if isinstance(error, InvalidInputError):
+        return ExitCode.INVALID_INPUT
+    return ExitCode.REFUSED if isinstance(error, RefusalError) else ExitCode.FAILURE
+
+
+def main() -> None:
+    """Run the command in `sys.argv`. SIGTERM cleans up as Ctrl-C does."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        app(prog_name="qpunet")
+    except (QpunetError, OSError) as error:
+        print_message(f"{'refused' if isinstance(error, RefusalError) else 'error'}: {error}")
+        sys.exit(_get_exit_code(error))

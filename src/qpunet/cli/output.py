@@ -1,0 +1,87 @@
+"""Output formats and exit codes of the commands. Data goes to stdout, and messages to stderr."""
+
+from __future__ import annotations
+
+import enum
+import json
+import sys
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from qpunet.analysis.formatting import make_printable
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from qpunet.analysis.results import Results
+
+
+class ExitCode(enum.IntEnum):
+    """What the process returns."""
+
+    SUCCESS = 0
+    FAILURE = 1
+    INVALID_INPUT = 2
+    REFUSED = 3
+
+
+class Format(enum.StrEnum):
+    """How a command prints its data."""
+
+    TEXT = "text"
+    JSON = "json"
+
+
+class ResultsFormat(enum.StrEnum):
+    """How a command prints results. The CSV is sinter's."""
+
+    TEXT = "text"
+    JSON = "json"
+    CSV = "csv"
+
+
+_FORMAT_OPTION = typer.Option("--format", case_sensitive=False, help="The format of stdout.")
+FormatOption = Annotated[Format, _FORMAT_OPTION]
+ResultsFormatOption = Annotated[ResultsFormat, _FORMAT_OPTION]
+
+
+def print_message(message: str) -> None:
+    """Print `message` on stderr."""
+    print(*map(make_printable, message.splitlines()), sep="\n", file=sys.stderr)
+
+
+def print_json(document: object) -> None:
+    """Print `document` on stdout."""
+    print(json.dumps(document, indent=2))
+
+
+def print_rich(renderable: RenderableType) -> None:
+    """Print tables and text on stdout. Lines wrap only on a terminal."""
+    from rich.console import Console
+
+    from qpunet.analysis.tables import UNLIMITED_WIDTH
+
+    Console(width=None if sys.stdout.isatty() else UNLIMITED_WIDTH).print(renderable)
+
+
+def print_results(results: Results, output_format: str) -> None:
+    """Print `results` as the comparison of their cuts, as JSON or as CSV."""
+    if output_format == ResultsFormat.TEXT:
+        from qpunet.analysis.tables import build_comparison
+
+        print_rich(build_comparison(results))
+    else:
+        print(results.to_csv() if output_format == ResultsFormat.CSV else results.to_json(), end="")
+
+
+def exit_with_verdict(
+    configurations: Iterable[Mapping[str, Any]], failure_states: Iterable[str] = ("failed",)
+) -> None:
+    """Exit with an error code if a configuration is refused or in one of `failure_states`."""
+    states = {configuration["state"] for configuration in configurations}
+    if states.intersection(failure_states):
+        raise typer.Exit(ExitCode.FAILURE)
+    if "refused" in states:
+        raise typer.Exit(ExitCode.REFUSED)

@@ -1,0 +1,171 @@
+"""The commands on sweeps that a cluster holds."""
+
+import enum
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import typer
+
+import qpunet
+from qpunet.analysis.formatting import make_printable
+from qpunet.analysis.output_files import open_output_file, write_output_file
+from qpunet.cli.output import (
+    Format,
+    FormatOption,
+    ResultsFormat,
+    ResultsFormatOption,
+    exit_with_verdict,
+    print_json,
+    print_message,
+    print_results,
+    print_rich,
+)
+from qpunet.errors import QpunetError
+
+SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
+
+
+class SampleKind(enum.StrEnum):
+    """Which bits of a shot to write."""
+
+    DETECTORS = "detectors"
+    OBSERVABLES = "observables"
+    MEASUREMENTS = "measurements"
+
+
+class SampleFormat(enum.StrEnum):
+    """Stim's result formats."""
+
+    B8 = "b8"
+    ZERO_ONE = "01"
+    R8 = "r8"
+    PTB64 = "ptb64"
+    HITS = "hits"
+    DETS = "dets"
+
+
+def _format_summary(summary: dict[str, Any]) -> list[str]:
+    return [
+        summary["sweep_id"],
+        make_printable(summary["name"]),
+        make_printable(summary["user"]),
+        f"{datetime.fromtimestamp(summary['submitted_at']):%Y-%m-%d %H:%M}",
+        summary["state"],
+        f"{summary['state_counts'].get('completed', 0)} of {summary['configuration_count']}",
+        f"{summary['committed_shots']:,}",
+    ]
+
+
+def _print_summaries(summaries: list[dict[str, Any]]) -> None:
+    from qpunet.analysis.tables import build_table
+
+    headers = ("ID", "name", "user", "submitted", "state", "completed", "shots")
+    print_rich(build_table(headers, map(_format_summary, summaries)))
+
+
+def list_sweeps(
+    user: Annotated[str | None, typer.Option(help="List only this user's sweeps.")] = None,
+    limit: Annotated[int, typer.Option(min=1, help="The most sweeps to list.")] = 1000,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """List the cluster's sweeps, newest first."""
+    with qpunet.Client() as client:
+        summaries = client.list_sweeps(user=user, limit=limit)
+    if output_format == Format.JSON:
+        print_json({"sweeps": summaries})
+    else:
+        _print_summaries(summaries)
+
+
+def watch_sweep(
+    sweep_id: SweepIdArgument, output_format: ResultsFormatOption = ResultsFormat.TEXT
+) -> None:
+    """Show a sweep's progress until it ends, then its results."""
+    with qpunet.Client() as client:
+        results = client.wait_for_results(sweep_id, show_progress=True)
+    print_results(results, output_format)
+    exit_with_verdict(results.configurations, ("failed", "cancelled"))
+
+
+def show_results(
+    sweep_id: SweepIdArgument, output_format: ResultsFormatOption = ResultsFormat.TEXT
+) -> None:
+    """Print a sweep's results, partial or final."""
+    with qpunet.Client() as client:
+        results = client.get_results(sweep_id, is_detailed=output_format == ResultsFormat.JSON)
+    print_results(results, output_format)
+    exit_with_verdict(results.configurations)
+
+
+def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format.TEXT) -> None:
+    """Stop a sweep. Its committed batches stay readable."""
+    with qpunet.Client() as client:
+        summary = client.cancel(sweep_id)
+    if output_format == Format.JSON:
+        print_json(summary)
+    else:
+        _print_summaries([summary])
+
+
+def download_samples(
+    sweep_id: SweepIdArgument,
+    index: Annotated[int, typer.Option(min=0, help="The configuration's index in the sweep.")],
+    kind: Annotated[SampleKind, typer.Option(case_sensitive=False, help="The bits to write.")],
+    out: Annotated[Path, typer.Option(dir_okay=False, help="The file to write.")],
+    batch: Annotated[
+        int | None, typer.Option(min=0, help="One batch. Default: every committed batch, in order.")
+    ] = None,
+    out_format: Annotated[
+        SampleFormat, typer.Option(case_sensitive=False, help="The format of the file.")
+    ] = SampleFormat.B8,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Write committed shots to a file, replayed and checked against their digests."""
+    from qpunet.analysis.progress import track_items
+    from qpunet.api.samples import write_samples
+
+    with qpunet.Client() as client:
+        batches = [b for b in client.list_batches(sweep_id, index) if batch in (None, b["batch"])]
+        if not batches:
+            missing = "no batch" if batch is None else f"no batch {batch}"
+            raise QpunetError(f"configuration {index} of sweep {sweep_id} has committed {missing}")
+        samples = (
+            client.get_samples(sweep_id, index, b["batch"], kind=kind.value) for b in batches
+        )
+        with open_output_file(out) as file:
+            tracked = track_items(samples, len(batches), "Replaying batches", is_enabled=True)
+            write_samples(file, tracked, kind.value, out_format.value)
+    shot_count = sum(entry["shot_count"] for entry in batches)
+    if output_format == Format.JSON:
+        print_json({"path": str(out), "shot_count": shot_count, "batches": batches})
+    else:
+        print_message(f"Wrote {shot_count:,} shots to {out}")
+
+
+def write_report(
+    sweep_id: SweepIdArgument,
+    output: Annotated[
+        Path, typer.Option("--output", "-o", dir_okay=False, help="The HTML file to write.")
+    ],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Write a self-contained HTML report of a sweep, partial or final."""
+    with qpunet.Client() as client:
+        write_output_file(output, client.get_results(sweep_id).to_html())
+    if output_format == Format.JSON:
+        print_json({"path": str(output)})
+    else:
+        print_message(f"Wrote {output}")
+
+
+def show_dashboard_url(output_format: FormatOption = Format.TEXT) -> None:
+    """Print the address of the live dashboard. The address contains your token."""
+    with qpunet.Client() as client:
+        response = client.request("GET", "/v1/sweeps", params={"limit": 1})
+        url = f"{response.url.join('/')}#token={quote(client.settings.token)}"
+    if output_format == Format.JSON:
+        print_json({"url": url})
+    else:
+        print(url)

@@ -1,0 +1,198 @@
+"""The client of a running cluster."""
+
+from __future__ import annotations
+
+import hashlib
+import itertools
+import time
+import uuid
+from collections.abc import Iterator, Mapping
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Self
+from urllib.parse import quote
+
+import httpx
+
+from qpunet.analysis.results import Results
+from qpunet.api.connection import (
+    CLIENT_FILE_VARIABLE,
+    REPLY_TIMEOUT_S,
+    Connection,
+    find_client_file,
+)
+from qpunet.cluster.client_file import ClientSettings, read_client_file
+from qpunet.errors import InvalidInputError
+from qpunet.spec.states import FINAL_STATES
+
+if TYPE_CHECKING:
+    from qpunet.api.samples import SampleBatch
+    from qpunet.api.sweep import Sweep
+
+Document = dict[str, Any]
+SampleKind = Literal["detectors", "observables", "measurements"]
+
+_LONG_POLL_S = 5
+_MIN_POLL_INTERVAL_S = 0.1
+_SUBMISSION_BYTES_PER_SECOND = 1 << 20
+_REPLAY_TIMEOUT_S = 1800.0
+
+
+def _get_sweep_path(sweep_id: str) -> str:
+    if not sweep_id.strip(". "):
+        raise InvalidInputError(f"sweep_id = {sweep_id!r}: expected the ID that submit returned")
+    return f"/v1/sweeps/{quote(sweep_id.strip(), safe='')}"
+
+
+class Client:
+    """Submits sweeps to a cluster and reads their results. Threads may share one client.
+
+    Requests move to another host when one fails, and the counts that one client sees never go
+    backward.
+
+    Args:
+        settings: a client file's path or contents. By default, the file that `QPUNET_CONFIG`
+            names, else `~/.config/qpunet/client.toml`.
+        retry_timeout: seconds for which a request is retried while no host can answer.
+    """
+
+    def __init__(
+        self,
+        settings: ClientSettings | str | PathLike[str] | None = None,
+        *,
+        retry_timeout: float = 120.0,
+    ) -> None:
+        settings = settings or find_client_file()
+        if settings is None:
+            raise InvalidInputError(
+                f"no cluster is configured: set {CLIENT_FILE_VARIABLE} to a client file, such as "
+                "the client.toml that `qpunet cluster up` writes"
+            )
+        if not isinstance(settings, ClientSettings):
+            settings = read_client_file(Path(settings))
+        self.settings = settings
+        self._connection = Connection(settings, retry_timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the sockets. Submitted sweeps go on."""
+        self._connection.close()
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        params: Mapping[str, Any] | None = None,
+        json: object = None,
+    ) -> httpx.Response:
+        """Send a request of the HTTP API with failover. Raise `QpunetError` unless it succeeds."""
+        return self._connection.request(method, path, params=params, json=json)
+
+    def submit(self, sweep: Sweep, *, idempotency_key: str | None = None) -> str:
+        """Return the sweep's ID once it is durable.
+
+        Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
+        """
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        body = sweep.submission.model_copy(update={"idempotency_key": key}).model_dump_json()
+        timeout = REPLY_TIMEOUT_S + len(body) / _SUBMISSION_BYTES_PER_SECOND
+        reply = self._connection.request("POST", "/v1/sweeps", json=body.encode(), timeout=timeout)
+        return str(reply.json()["sweep_id"])
+
+    def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
+        """Like `submit`, but return the user's earlier sweep with this content and `scope`.
+
+        An earlier sweep that was cancelled or has failed is submitted again.
+        """
+        content = hashlib.sha256(f"{scope!r}{sweep.submission.model_dump_json()}".encode())
+        stopped_ids = {
+            summary["sweep_id"]
+            for summary in self.list_sweeps()
+            if summary["state"] in ("cancelled", "failed")
+        }
+        keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
+        sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
+        return next(sweep_id for sweep_id in sweep_ids if sweep_id not in stopped_ids)
+
+    def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
+        """Submit `sweep` and return its final results."""
+        return self.wait_for_results(self.submit(sweep), show_progress=show_progress)
+
+    def list_sweeps(self, *, user: str | None = None, limit: int = 1000) -> list[Document]:
+        """Return summaries of the group's sweeps, or of one user's, newest first."""
+        params = {"limit": limit} if user is None else {"limit": limit, "user": user}
+        return list(self._get_document("/v1/sweeps", params)["sweeps"])
+
+    def get_progress(self, sweep_id: str) -> Document:
+        """Return the sweep's summary, with each configuration's state and committed shots."""
+        return self._get_document(f"{_get_sweep_path(sweep_id)}/progress")
+
+    def watch_progress(self, sweep_id: str) -> Iterator[Document]:
+        """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
+        yield (progress := self.get_progress(sweep_id))
+        while progress["state"] not in FINAL_STATES:
+            revision = progress["revision"]
+            progress = self._connection.request(
+                "GET",
+                f"{_get_sweep_path(sweep_id)}/progress",
+                params={"revision": revision, "wait": _LONG_POLL_S},
+                timeout=REPLY_TIMEOUT_S + _LONG_POLL_S,
+            ).json()
+            if progress["revision"] != revision or progress["state"] in FINAL_STATES:
+                yield progress
+            if progress["state"] not in FINAL_STATES:
+                time.sleep(_MIN_POLL_INTERVAL_S)
+
+    def get_results(self, sweep_id: str, *, is_detailed: bool = True) -> Results:
+        """Return the results so far. `is_detailed` includes the figures per QPU and per link."""
+        return Results(self._get_document(_get_sweep_path(sweep_id), {"detail": is_detailed}))
+
+    def stream_results(self, sweep_id: str, *, is_detailed: bool = False) -> Iterator[Results]:
+        """Yield partial results as batches commit. The last value is final."""
+        for _ in self.watch_progress(sweep_id):
+            yield (results := self.get_results(sweep_id, is_detailed=is_detailed))
+            if results.state in FINAL_STATES:
+                return
+
+    def wait_for_results(self, sweep_id: str, *, show_progress: bool = False) -> Results:
+        """Return the results once the sweep has ended. `show_progress` draws bars on stderr."""
+        from qpunet.analysis.progress import display_progress
+
+        with display_progress(is_enabled=show_progress) as update_display:
+            for progress in self.watch_progress(sweep_id):
+                update_display(progress)
+        return self.get_results(sweep_id)
+
+    def cancel(self, sweep_id: str) -> Document:
+        """Stop the sweep and return its summary. Committed batches stay readable."""
+        return dict(self.request("POST", f"{_get_sweep_path(sweep_id)}/cancel").json())
+
+    def list_batches(self, sweep_id: str, index: int) -> list[Document]:
+        """Return `batch`, `shot_count` and `digest` of a configuration's committed batches."""
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches"
+        return list(self._get_document(path)["batches"])
+
+    def get_samples(
+        self, sweep_id: str, index: int, batch: int, *, kind: SampleKind = "detectors"
+    ) -> SampleBatch:
+        """Return one committed batch's raw shots, replayed and checked against its digest."""
+        from qpunet.api.samples import SampleBatch
+
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
+        reply = self._connection.request(
+            "GET", path, params={"kind": kind}, timeout=_REPLAY_TIMEOUT_S
+        )
+        return SampleBatch.from_response(reply)
+
+    def get_cluster_status(self) -> Document:
+        """Return the cluster's processes, hosts and users' shares."""
+        return self._get_document("/v1/cluster")
+
+    def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
+        return dict(self.request("GET", path, params=params).json())
