@@ -43,20 +43,54 @@ def _hash_dependencies(module_name: str) -> str:
     return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
-def _compile_cached(function: _Function, **options: object) -> _Function:
-    original_directory = numba.config.CACHE_DIR
-    root = Path(original_directory or get_cache_directory() / "kernels")
-    numba.config.CACHE_DIR = str(root / _hash_dependencies(function.__module__))
-    try:
-        decorate = numba.njit(cache=True, nogil=True, error_model="numpy", **options)
-        return cast(_Function, decorate(function))
-    finally:
-        numba.config.CACHE_DIR = original_directory
+def _widen_integers(kind: Any) -> Any:
+    if isinstance(kind, numba.types.BaseAnonymousTuple):
+        return numba.types.Tuple([*map(_widen_integers, kind)])
+    is_integer = isinstance(kind, numba.types.Integer)
+    return numba.types.int64 if is_integer else numba.types.unliteral(kind)
+
+
+class _Kernel:
+    """A function with two lazily created dispatchers, one for Python and one for other kernels.
+
+    Most kernels are only called by others. Their dispatcher leaves out the code that unboxes
+    Python arguments, which takes longer to compile than a typical body, and needs no cache.
+    """
+
+    def __init__(
+        self, function: Callable[..., Any], widens_integers: bool, **options: bool
+    ) -> None:
+        functools.update_wrapper(self, function)
+        self._function, self._widens_integers = function, widens_integers
+        self._options = {"error_model": "numpy", "no_cfunc_wrapper": True, **options}
+
+    @functools.cached_property
+    def dispatcher(self) -> Any:
+        """The cached dispatcher that Python calls."""
+        original_directory = numba.config.CACHE_DIR
+        root = Path(original_directory or get_cache_directory() / "kernels")
+        numba.config.CACHE_DIR = str(root / _hash_dependencies(self._function.__module__))
+        try:
+            return numba.njit(cache=True, nogil=True, **self._options)(self._function)
+        finally:
+            numba.config.CACHE_DIR = original_directory
+
+    @functools.cached_property
+    def _numba_type_(self) -> Any:
+        """Numba reads this attribute when a kernel refers to the function."""
+        callee = self._callee = numba.njit(no_cpython_wrapper=True, **self._options)(self._function)
+        get_template = callee.get_call_template
+        convert = _widen_integers if self._widens_integers else numba.types.unliteral
+        callee.get_call_template = lambda args, kws: get_template([*map(convert, args)], kws)
+        return numba.types.Dispatcher(callee)
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return self.dispatcher(*args, **kwargs)
 
 
 def kernel(function: _Function) -> _Function:
     """Compile `function` on its first call, without bounds or zero-division checks."""
-    return _compile_cached(function)
+    return cast(_Function, _Kernel(function, False))
 
 
 def leaf_kernel(function: _Function) -> _Function:
@@ -64,27 +98,17 @@ def leaf_kernel(function: _Function) -> _Function:
 
     Passing or slicing an array then costs no atomic operation.
     """
-    return _compile_cached(function, _nrt=False)
+    return cast(_Function, _Kernel(function, False, _nrt=False))
 
 
 def inline_kernel(function: _Function) -> _Function:
     """Like `leaf_kernel`, and LLVM always inlines the function into its callers."""
-    return _compile_cached(function, _nrt=False, forceinline=True)
+    return cast(_Function, _Kernel(function, False, _nrt=False, forceinline=True))
 
 
 def int64_kernel(function: _Function) -> _Function:
     """Like `leaf_kernel`, and calling kernels convert every integer argument to int64.
 
-    Numba otherwise compiles a function again for each integer width and each constant argument.
+    Numba otherwise compiles a function again for each integer width.
     """
-    dispatcher: Any = leaf_kernel(function)
-    if numba.config.DISABLE_JIT:
-        return function
-    get_call_template = dispatcher.get_call_template
-
-    def widen(kind: Any) -> Any:
-        is_integer = isinstance(kind, numba.types.Integer)
-        return numba.types.int64 if is_integer else numba.types.unliteral(kind)
-
-    dispatcher.get_call_template = lambda args, kws: get_call_template([*map(widen, args)], kws)
-    return cast(_Function, dispatcher)
+    return cast(_Function, _Kernel(function, True, _nrt=False))

@@ -39,6 +39,9 @@ RELEASE = 4
 """Free the root's slot. The qubit has no copy, and its next operation, if any, is a `RESET`."""
 PLACE = 5
 """Give a released qubit a free data slot on `qpu`, before its `RESET`. Uses no pair."""
+PROMOTE_COPY = 6
+"""The copy on `qpu` becomes the root and keeps its slot. The old root is cat-disentangled, which
+frees its slot. Uses no pair; other copies stay open."""
 
 
 @dataclass(frozen=True)

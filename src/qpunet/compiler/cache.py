@@ -1,0 +1,95 @@
+"""A cache of compiler stages on disk, which the workers of a sweep share."""
+
+import contextlib
+import fcntl
+import functools
+import hashlib
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+from qpunet.arrays import Array, map_arrays, pack_arrays
+
+MAX_CACHE_BYTES = 2 << 30
+
+
+@functools.cache
+def _hash_source_code() -> str:
+    """Identify the code that fills the cache, so that an upgrade never reads older stages."""
+    digest, root = hashlib.sha256(), Path(__file__).parent.parent
+    for package in ("circuit", "compiler", "decoding", "engine"):
+        for path in sorted((root / package).rglob("*.py")):
+            digest.update(path.read_bytes())
+    return digest.hexdigest()
+
+
+class StageCache:
+    """Arrays that are pure functions of one circuit and a key.
+
+    Args:
+        directory: where entries are stored; None keeps them in memory.
+        circuit_digest: identifies the circuit.
+    """
+
+    def __init__(self, directory: Path | None, circuit_digest: str) -> None:
+        self._directory = directory
+        self._circuit_digest = circuit_digest
+        self._entries: dict[str, dict[str, Array]] = {}
+
+    def get_arrays(
+        self, key_parts: tuple[object, ...], build: Callable[[], dict[str, Array]]
+    ) -> dict[str, Array]:
+        """Return the entry for `key_parts`, calling `build` if no process has built it yet.
+
+        A part is an array, or a value with an exact `repr`. Callers must not modify the result.
+        """
+        digest = hashlib.sha256(f"{_hash_source_code()} {self._circuit_digest}".encode())
+        for part in key_parts:
+            exact = (part.shape, part.tobytes()) if hasattr(part, "shape") else part  # type: ignore[attr-defined]
+            digest.update(f"{exact!r}\n".encode())
+        key = digest.hexdigest()
+        if key not in self._entries:
+            directory = self._directory
+            self._entries[key] = _load_or_build(directory / key, build) if directory else build()
+        return self._entries[key]
+
+
+def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[str, Array]:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    lock_path = path.with_suffix(".lock")
+    with lock_path.open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(path)
+            return map_arrays(path)
+        try:
+            arrays = build()
+            # The cache is optional, so a full disk is no failure.
+            with contextlib.suppress(OSError):
+                _write_entry(path, pack_arrays(arrays))
+                _evict_oldest(path.parent)
+        finally:
+            lock_path.unlink(missing_ok=True)
+    return arrays
+
+
+def _write_entry(path: Path, content: bytes) -> None:
+    """Sync before the rename, so that a power loss cannot leave an entry with wrong contents."""
+    temporary_path = path.with_suffix(f".{os.getpid()}")
+    try:
+        with temporary_path.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def _evict_oldest(directory: Path) -> None:
+    entries = [(path.stat(), path) for path in directory.iterdir() if path.is_file()]
+    total_size = 0
+    for status, path in sorted(entries, key=lambda entry: -entry[0].st_mtime):
+        total_size += status.st_size
+        if total_size > MAX_CACHE_BYTES:
+            path.unlink(missing_ok=True)

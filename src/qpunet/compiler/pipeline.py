@@ -1,0 +1,186 @@
+"""The compiler's entry points: from a configuration to its plan and its node programs."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import stim
+import xxhash
+
+from qpunet.arrays import Array, pack_arrays
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.model import Circuit
+from qpunet.circuit.parser import parse_circuit
+from qpunet.circuit.products import sort_products
+from qpunet.compiler.cache import StageCache
+from qpunet.compiler.evaluation import evaluate_routing
+from qpunet.compiler.export import export_circuit, format_circuit
+from qpunet.compiler.frame_lowering import get_record_rows, lower_frames
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.link_sites import lower_link_program
+from qpunet.compiler.planning.planner import Plan, choose_plan
+from qpunet.compiler.recipe import decode_recipe, encode_recipe
+from qpunet.compiler.summary import summarize_plan
+from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.readout import build_readout
+from qpunet.engine.streams import ENGINE_VERSION, TILE_SHOTS
+from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
+
+_MAX_DEFAULT_BATCH_SIZE = 1 << 20
+_BATCH_WORK = 1 << 48
+
+
+def choose_batch_size(circuit: Circuit) -> int:
+    """Return the largest power of two whose square times the operation count is within a limit.
+
+    Small circuits thus commit few, large batches, and large ones stay within memory.
+    """
+    batch_size = _MAX_DEFAULT_BATCH_SIZE
+    while batch_size > TILE_SHOTS and batch_size**2 * len(circuit.operations) > _BATCH_WORK:
+        batch_size //= 2
+    return batch_size
+
+
+@dataclass(frozen=True)
+class CompiledConfiguration:
+    """A configuration with its plan. Everything else is derived on first use."""
+
+    configuration: Configuration
+    circuit: Circuit
+    plan: Plan
+    engine_version: int = ENGINE_VERSION
+
+    @property
+    def qpu_count(self) -> int:
+        return self.configuration.network.qpu_count
+
+    @property
+    def batch_size(self) -> int:
+        return self.configuration.batch_size or choose_batch_size(self.circuit)
+
+    @property
+    def qpu_record_counts(self) -> tuple[int, ...]:
+        return tuple(np.bincount(self._record_qpus, minlength=self.qpu_count).tolist())
+
+    @cached_property
+    def summary(self) -> dict[str, Any]:
+        """The plan's cost and predictions, as JSON values."""
+        return summarize_plan(self.circuit, self.plan.evaluation) | {
+            "decoder_requested": self.configuration.decoder,
+            "batch_size": self.batch_size,
+            "alternatives": self.plan.alternatives,
+        }
+
+    @cached_property
+    def recipe(self) -> bytes:
+        """The decisions that `compile_configuration` needs to rebuild the same programs."""
+        return encode_recipe(self.plan.routing, self.plan.options)
+
+    @cached_property
+    def program_digest(self) -> str:
+        """The digest of every program file."""
+        return xxhash.xxh3_128_hexdigest(self._sampling_digest + self._readout_file)
+
+    @property
+    def stream_key(self) -> int:
+        """The key of all random streams. Decoder, postselection and shot count do not affect it."""
+        parameters = f"{self.engine_version} {self.configuration.seed} {self.batch_size}"
+        return xxhash.xxh3_64_intdigest(self._sampling_digest + parameters.encode()) >> 1
+
+    def write_programs(self, directory: Path) -> None:
+        """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
+        directory.mkdir(parents=True, exist_ok=True)
+        for name, content in {**self._sampling_files, "readout.bin": self._readout_file}.items():
+            (directory / name).write_bytes(content)
+
+    def build_decoder_model(self) -> bytes:
+        """Return the contents of `decoder.bin`.
+
+        Raises:
+            RefusalError: the decoder cannot represent the circuit's errors.
+        """
+        distributed = self.plan.evaluation.distributed.circuit
+        return pack_arrays(build_decoder_model(self.configuration.decoder, distributed))
+
+    def export(self) -> str:
+        """Return the distributed circuit as Stim text."""
+        return export_circuit(self.plan.evaluation.distributed)
+
+    def get_reference_sample(self) -> Array:
+        """Return one noiseless result of every measurement, which records are flips against."""
+        sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
+        return sample
+
+    @property
+    def _record_qpus(self) -> Array:
+        return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
+
+    @cached_property
+    def _sampling_files(self) -> dict[str, bytes]:
+        link_program, link_sites = lower_link_program(self.plan.evaluation)
+        programs = lower_frames(self.plan.evaluation.distributed, link_sites)
+        files = {f"qpu-{qpu}.bin": pack_arrays(program) for qpu, program in enumerate(programs)}
+        return {"link.bin": pack_arrays(link_program), **files}
+
+    @cached_property
+    def _sampling_digest(self) -> bytes:
+        return b"".join(map(xxhash.xxh3_128_digest, self._sampling_files.values()))
+
+    @cached_property
+    def _readout_file(self) -> bytes:
+        readout = build_readout(
+            self.circuit,
+            get_record_rows(self._record_qpus, self.qpu_count)[0],
+            self._record_qpus,
+            self.qpu_count,
+            self.configuration.postselected_detectors,
+            self.get_reference_sample,
+        )
+        return pack_arrays(readout)
+
+
+def compile_configuration(
+    configuration: Configuration,
+    circuit_text: str | None,
+    cache_directory: Path | None = None,
+    recipe: bytes | None = None,
+) -> CompiledConfiguration:
+    """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
+
+    Args:
+        circuit_text: the Stim text of a stored circuit; None for a generated one.
+        cache_directory: where stages are shared with other configurations.
+        recipe: an earlier result's `recipe`, which replaces the search for a plan.
+
+    Raises:
+        InvalidInputError: the circuit is malformed, or the configuration does not match it.
+        RefusalError: no plan fits the network and the budget.
+    """
+    source = configuration.circuit
+    if isinstance(source, GeneratedCircuit):
+        circuit_text = generate_circuit_text(
+            source.generator, source.distance, source.rounds, source.noise
+        )
+    if circuit_text is None:
+        raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
+    circuit = parse_circuit(circuit_text)
+    hardware = Hardware.from_configuration(configuration)
+    if recipe is None:
+        cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
+        plan = choose_plan(circuit, configuration, hardware, cache)
+    else:
+        routing, options = decode_recipe(recipe)
+        sorted_circuit = sort_products(circuit, routing.placement)
+        plan = Plan(
+            routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
+        )
+    return CompiledConfiguration(configuration, circuit, plan)
+
+
+def plan_configuration(
+    configuration: Configuration, circuit_text: str | None, cache_directory: Path | None = None
+) -> dict[str, Any]:
+    """Return the summary of `compile_configuration`, without building any program."""
+    return compile_configuration(configuration, circuit_text, cache_directory).summary

@@ -1,0 +1,430 @@
+"""Writes a routing out as explicit protocols on physical qubits, in the input circuit's order.
+
+This is the only definition of gate teleportation and state teleportation. The export, the error
+model and the node programs all come from its output.
+"""
+
+import dataclasses
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import model
+from qpunet.circuit.gates import CONJUGATED_PAULI, CONJUGATED_SIGN, SINGLE_QUBIT_CODES, anticommute
+from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
+from qpunet.compiler import routing_actions
+from qpunet.compiler.hardware import (
+    Hardware,
+    LinkGraph,
+    RouteSearch,
+    create_route_search,
+    search_routes,
+)
+from qpunet.compiler.protocol_slots import Slots, allocate_slot, create_slots, free_slot, get_qpu
+from qpunet.compiler.routing_actions import Routing
+from qpunet.errors import RefusalError
+from qpunet.jit import int64_kernel
+
+CAT_PAIR, TELEPORT_PAIR = range(2)
+"""Values of a `PAIR` operation's `code`. Its `a` is at the source and its `b` at the destination."""
+
+_X_GATE = SINGLE_QUBIT_CODES["X"]
+# By basis: a Pauli that anticommutes with it, and the gate that maps Z to it and X to that Pauli.
+_PARTNER_PAULIS = (0, PAULI_Z, PAULI_X, PAULI_Z)
+_BASIS_CHANGES = tuple(SINGLE_QUBIT_CODES[name] for name in ("I", "H", "I", "C_ZYX"))
+_CONGESTION_WEIGHT = 0.05
+"""What a route pays to swap at the busiest QPU, in units of fault probability."""
+
+_STATE = np.dtype(
+    [
+        (name, "i8")
+        for name in (
+            "operation_count",
+            "record_count",
+            "pair_count",
+            "route_length",
+            "remote_gate_count",
+            "packed_pair_count",
+            "gate_channel",
+            "flip_channel",
+            "slots_per_hop_end",
+        )
+    ]
+)
+
+
+@dataclasses.dataclass(frozen=True)
+class DistributedCircuit:
+    """A circuit on physical qubits in which only `PAIR` and noise span QPUs.
+
+    Attributes:
+        qubit_qpus: int32, the QPU of each physical qubit.
+        is_comm_qubit: bool, by physical qubit.
+        record_qpus: int32, the QPU that produces each record.
+        route_offsets: int64, shape (pair_count + 1,). Pair p, the `argument` of its `PAIR`, follows
+            `route_qpus[route_offsets[p]:route_offsets[p + 1]]` from source to destination.
+        remote_gate_count: two-qubit gates that run on a cat copy.
+        packed_pair_count: cat copies that serve more than one gate.
+    """
+
+    circuit: Circuit
+    qubit_qpus: Array
+    is_comm_qubit: Array
+    record_qpus: Array
+    route_offsets: Array
+    route_qpus: Array
+    remote_gate_count: int
+    packed_pair_count: int
+
+
+class _Writer(NamedTuple):
+    """Output buffers, whose overflow is counted and dropped, and where each qubit is.
+
+    Attributes:
+        roots: the physical qubit that holds each input qubit.
+        first_copies: the head of each input qubit's list of cat copies, or -1.
+        loads: the pairs so far that hold a communication qubit of each QPU.
+    """
+
+    state: Array
+    operations: Array
+    route_offsets: Array
+    route_qpus: Array
+    slots: Slots
+    roots: Array
+    first_copies: Array
+    loads: Array
+
+
+class _Router(NamedTuple):
+    graph: LinkGraph
+    hop_count: Array
+    search: RouteSearch
+    relay_costs: Array
+
+
+@int64_kernel
+def _emit(writer: _Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
+    state = writer.state[0]
+    row = writer.operations[min(state.operation_count, len(writer.operations) - 1)]
+    row.kind, row.code, row.duration, row.flags, row.a, row.b, row.argument = fields
+    state.operation_count += 1
+
+
+@int64_kernel
+def _emit_protocol(writer: _Writer, fields: tuple[int, int, int, int, int, int]) -> None:
+    kind, code, duration, a, b, argument = fields
+    _emit(writer, (kind, code, duration, model.PROTOCOL, a, b, argument))
+    channel = writer.state[0].gate_channel
+    if duration == model.TWO_QUBIT_GATE_TIME and channel >= 0:
+        _emit(writer, (model.NOISE2, 0, model.INSTANT, model.PROTOCOL, a, b, channel))
+
+
+@int64_kernel
+def _measure_and_correct(writer: _Writer, fields: tuple[int, int, int, int, int]) -> None:
+    """Measure a qubit, free its slot, and send the result to the qubit that it corrects."""
+    qubit, basis, duration, corrected_qubit, correction = fields
+    state = writer.state[0]
+    record = state.record_count
+    state.record_count += 1
+    _emit_protocol(writer, (model.MEASURE, basis, duration, qubit, state.flip_channel, record))
+    _emit_protocol(writer, (model.FEEDBACK, correction, model.INSTANT, corrected_qubit, -1, record))
+    free_slot(writer.slots, qubit)
+
+
+@int64_kernel
+def _route_pair(writer: _Writer, router: _Router, source: int, target: int) -> bool:
+    """Append the least congested shortest route with enough free communication qubits."""
+    state, groups = writer.state[0], writer.slots.groups
+    demand = state.slots_per_hop_end
+    source_group, target_group = groups[2 * source + 1], groups[2 * target + 1]
+    if min(source_group.available_count, target_group.available_count) < demand:
+        return False
+    parents = router.search.parents
+    if router.hop_count[source, target] == 1:
+        parents[source], parents[target] = target, -1
+    else:
+        peak_load = 1.0
+        for load in writer.loads:
+            peak_load = max(peak_load, load)
+        for qpu, load in enumerate(writer.loads):
+            has_slots = groups[2 * qpu + 1].available_count >= 2 * demand
+            router.relay_costs[qpu] = _CONGESTION_WEIGHT * load / peak_load if has_slots else np.inf
+        search_routes(router.graph, target, source, router.relay_costs, router.search)
+        if router.search.depths[source] < 0:
+            return False
+    qpu = source
+    while qpu >= 0:
+        writer.route_qpus[min(state.route_length, len(writer.route_qpus) - 1)] = qpu
+        writer.loads[qpu] += 1 + (source != qpu != target)
+        state.route_length += 1
+        qpu = parents[qpu]
+    state.pair_count += 1
+    writer.route_offsets[state.pair_count] = state.route_length
+    return True
+
+
+@int64_kernel
+def _write_pair_protocol(writer: _Writer, action: Array) -> None:
+    """Cat-entangle or teleport over the pair that was routed last."""
+    slots, qubit = writer.slots, action["qubit"]
+    root = int(writer.roots[qubit])
+    near = allocate_slot(slots, 2 * get_qpu(slots, root) + 1)
+    far = allocate_slot(slots, 2 * action["qpu"] + 1)
+    is_teleport = action["kind"] == routing_actions.TELEPORT
+    style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action["basis"])
+    pair = writer.state[0].pair_count - 1
+    _emit_protocol(writer, (model.PAIR, style, model.INSTANT, near, far, pair))
+    code = basis | PAULI_X << 2
+    _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, root, near, -1))
+    _measure_and_correct(writer, (near, PAULI_Z, model.MEASUREMENT_TIME, far, PAULI_X))
+    if is_teleport:
+        # Both halves of the Bell measurement run at once.
+        _measure_and_correct(writer, (root, PAULI_X, model.INSTANT, far, PAULI_Z))
+        writer.roots[qubit] = far
+    else:
+        slots.qubits[far].basis, slots.qubits[far].next = basis, writer.first_copies[qubit]
+        writer.first_copies[qubit], slots.qubits[far].gate_count = far, 0
+
+
+@int64_kernel
+def _find_copy(writer: _Writer, qubit: int, qpu: int) -> int:
+    copy = int(writer.first_copies[qubit])
+    while copy >= 0 and get_qpu(writer.slots, copy) != qpu:
+        copy = writer.slots.qubits[copy].next
+    return copy
+
+
+@int64_kernel
+def _unlink_copy(writer: _Writer, qubit: int, copy: int) -> None:
+    if copy < 0:
+        raise ValueError("the routing closes or stores a cat copy that is not open")
+    qubits, previous = writer.slots.qubits, writer.first_copies[qubit]
+    if previous == copy:
+        writer.first_copies[qubit] = qubits[copy].next
+        return
+    while qubits[previous].next != copy:
+        previous = qubits[previous].next
+    qubits[previous].next = qubits[copy].next
+
+
+@int64_kernel
+def _write_local_action(writer: _Writer, action: Array) -> None:
+    slots, kind, qubit, qpu = writer.slots, action["kind"], action["qubit"], action["qpu"]
+    root = int(writer.roots[qubit])
+    if kind == routing_actions.RELEASE:
+        free_slot(slots, root)
+    elif kind == routing_actions.PLACE:
+        writer.roots[qubit] = allocate_slot(slots, 2 * qpu)
+    elif kind == routing_actions.CLOSE_COPY:
+        copy = _find_copy(writer, qubit, qpu)
+        _unlink_copy(writer, qubit, copy)
+        basis = int(slots.qubits[copy].basis)
+        _measure_and_correct(writer, (copy, PAULI_X, model.MEASUREMENT_TIME, root, basis))
+    elif kind == routing_actions.PROMOTE_COPY:
+        copy = writer.roots[qubit] = _find_copy(writer, qubit, qpu)
+        _unlink_copy(writer, qubit, copy)
+        basis = int(slots.qubits[copy].basis)
+        measured = _PARTNER_PAULIS[basis]
+        _measure_and_correct(writer, (root, measured, model.MEASUREMENT_TIME, copy, PAULI_Z))
+        if basis != PAULI_Z:
+            gate = _BASIS_CHANGES[basis]
+            _emit_protocol(writer, (model.GATE1, gate, model.ONE_QUBIT_GATE_TIME, copy, -1, -1))
+    else:
+        source, target = _find_copy(writer, qubit, qpu), allocate_slot(slots, 2 * qpu)
+        if source < 0 and get_qpu(slots, root) == qpu:
+            source, writer.roots[qubit] = root, target
+        else:
+            _unlink_copy(writer, qubit, source)
+            slots.qubits[target].basis = slots.qubits[source].basis
+            slots.qubits[target].gate_count = slots.qubits[source].gate_count
+            slots.qubits[target].next = writer.first_copies[qubit]
+            writer.first_copies[qubit] = target
+        _emit_protocol(writer, (model.TRANSFER, 0, model.TWO_QUBIT_GATE_TIME, source, target, -1))
+        free_slot(slots, source)
+
+
+@int64_kernel
+def _use_copy(writer: _Writer, copy: int) -> int:
+    writer.slots.qubits[copy].gate_count += 1
+    writer.state[0].packed_pair_count += writer.slots.qubits[copy].gate_count == 2
+    return copy
+
+
+@int64_kernel
+def _locate_gate(writer: _Writer, operation: Array) -> tuple[int, int, int]:
+    """Return the code and the physical operands of a two-qubit gate. A copy controls with Z."""
+    slots, code = writer.slots, operation["code"]
+    qubit_a, qubit_b = operation["a"], operation["b"]
+    root_a, root_b = int(writer.roots[qubit_a]), int(writer.roots[qubit_b])
+    if get_qpu(slots, root_a) == get_qpu(slots, root_b):
+        return code, root_a, root_b
+    writer.state[0].remote_gate_count += 1
+    copy_a = _find_copy(writer, qubit_a, get_qpu(slots, root_b))
+    if copy_a >= 0:
+        return code & 12 | PAULI_Z, _use_copy(writer, copy_a), root_b
+    copy_b = _find_copy(writer, qubit_b, get_qpu(slots, root_a))
+    if copy_b >= 0:
+        return code & 3 | PAULI_Z << 2, root_a, _use_copy(writer, copy_b)
+    copy_a = writer.first_copies[qubit_a]
+    while copy_a >= 0:
+        copy_b = _find_copy(writer, qubit_b, get_qpu(slots, copy_a))
+        if copy_b >= 0:
+            return PAULI_Z | PAULI_Z << 2, _use_copy(writer, copy_a), _use_copy(writer, copy_b)
+        copy_a = slots.qubits[copy_a].next
+    raise ValueError("the routing leaves a two-qubit gate across QPUs")
+
+
+@int64_kernel
+def _update_copies(writer: _Writer, operation: Array, qubit: int, pauli: int) -> None:
+    """Keep each copy of `qubit` equal to its root's basis Pauli through an input operation."""
+    kind, root = operation["kind"], int(writer.roots[qubit])
+    copy = int(writer.first_copies[qubit])
+    while copy >= 0:
+        row = writer.slots.qubits[copy]
+        basis = int(row.basis)
+        if kind == model.GATE1:
+            row.basis = CONJUGATED_PAULI[operation["code"], basis]
+            if CONJUGATED_SIGN[operation["code"], basis]:
+                _emit_protocol(writer, (model.GATE1, _X_GATE, model.INSTANT, copy, -1, -1))
+        elif kind in (model.NOISE1, model.NOISE2, model.HERALD):
+            _emit(writer, (model.NOISE_COPY, basis, model.INSTANT, 0, copy, root, -1))
+        elif kind in (model.FEEDBACK, model.CORRELATED_TARGET):
+            if anticommute(pauli, basis):
+                _emit(writer, (kind, PAULI_X, 0, 0, copy, -1, operation["argument"]))
+        elif kind == model.RESET or pauli != basis:
+            raise ValueError("the routing keeps a cat copy open across an operation that ends it")
+        copy = row.next
+
+
+@int64_kernel
+def _write_operation(writer: _Writer, operation: Array) -> None:
+    kind, code = operation["kind"], operation["code"]
+    qubit_a, qubit_b = operation["a"], operation["b"]
+    physical_code, a, b = code, int(writer.roots[qubit_a]) if qubit_a >= 0 else -1, qubit_b
+    if kind == model.GATE2:
+        physical_code, a, b = _locate_gate(writer, operation)
+    elif kind == model.NOISE2:
+        b = writer.roots[qubit_b]
+    duration, flags = operation["duration"], operation["flags"]
+    _emit(writer, (kind, physical_code, duration, flags, a, b, operation["argument"]))
+    if qubit_a >= 0 and writer.first_copies[qubit_a] >= 0:
+        _update_copies(writer, operation, qubit_a, code & 3)
+    if kind in (model.GATE2, model.NOISE2) and writer.first_copies[qubit_b] >= 0:
+        _update_copies(writer, operation, qubit_b, code >> 2)
+
+
+@int64_kernel
+def _write_all(
+    writer: _Writer, router: _Router, operations: Array, placement: Array, actions: Array
+) -> int:
+    """Return the index of the first action that has no route, or -1."""
+    for qubit, qpu in enumerate(placement):
+        writer.roots[qubit] = allocate_slot(writer.slots, 2 * qpu)
+    index = 0
+    for position in range(len(operations) + 1):
+        while index < len(actions) and actions[index].position == position:
+            action = actions[index]
+            if action.kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
+                source = get_qpu(writer.slots, int(writer.roots[action.qubit]))
+                if not _route_pair(writer, router, source, action.qpu):
+                    return index
+                _write_pair_protocol(writer, action)
+            else:
+                _write_local_action(writer, action)
+            index += 1
+        if position < len(operations):
+            _write_operation(writer, operations[position])
+    if index < len(actions):
+        raise ValueError("the routing's actions are not sorted by position")
+    return -1
+
+
+def _create_writer(
+    circuit: Circuit, hardware: Hardware, action_count: int, sizes: tuple[int, int]
+) -> _Writer:
+    state = np.zeros(1, _STATE)
+    state["record_count"] = circuit.record_count
+    state["slots_per_hop_end"] = hardware.slots_per_hop_end
+    is_noisy = hardware.qpu.protocol_error > 0
+    state["gate_channel"] = len(circuit.channels2) if is_noisy else -1
+    state["flip_channel"] = len(circuit.channels1) if is_noisy else -1
+    max_qubit_count = circuit.qubit_count + 2 * action_count
+    return _Writer(
+        state,
+        np.empty(sizes[0], model.OPERATION),
+        np.zeros(action_count + 1, np.int64),
+        np.empty(sizes[1], np.int32),
+        create_slots(hardware.data_qubits, hardware.comm_qubits, max_qubit_count),
+        np.empty(circuit.qubit_count, np.int32),
+        np.full(circuit.qubit_count, -1, np.int32),
+        np.zeros(hardware.qpu_count),
+    )
+
+
+def _describe_missing_route(hardware: Hardware, source: int, target: int) -> str:
+    demand = hardware.slots_per_hop_end
+    return (
+        f"the plan needs a pair between QPUs {source} and {target}, but no route has {demand} free "
+        f"network.comm_qubits at each end and {2 * demand} at each QPU between them "
+        f"(link.purification_rounds = {demand - 1})"
+    )
+
+
+def _find_record_qpus(circuit: Circuit, qubit_qpus: Array) -> Array:
+    """Return each record's QPU. A `PAD` record has no qubit and belongs to the first used QPU."""
+    operations = circuit.operations
+    record_qpus = np.full(
+        circuit.record_count, qubit_qpus.min() if len(qubit_qpus) else 0, np.int32
+    )
+    writes = operations[np.isin(operations["kind"], (model.MEASURE, model.HERALD, model.PROBE))]
+    record_qpus[writes["argument"]] = qubit_qpus[writes["a"]]
+    return record_qpus
+
+
+def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> DistributedCircuit:
+    """Return `circuit` on physical qubits, with protocol noise but no link or waiting noise.
+
+    Raises:
+        RefusalError: a pair has no route with enough free communication qubits.
+        ValueError: `routing` breaks a rule of `routing_actions`.
+    """
+    actions, qpu_count = routing.actions, hardware.qpu_count
+    placement = routing.placement.astype(np.int32)
+    router = _Router(
+        hardware.graph, hardware.hop_count, create_route_search(qpu_count), np.empty(qpu_count)
+    )
+    sizes = (len(circuit.operations) * 5 // 4 + 7 * len(actions) + 1, 4 * len(actions) + 1)
+    while True:
+        writer = _create_writer(circuit, hardware, len(actions), sizes)
+        failed_index = _write_all(writer, router, circuit.operations, placement, actions)
+        if failed_index >= 0:
+            action = actions[failed_index]
+            source = get_qpu(writer.slots, int(writer.roots[action["qubit"]]))
+            raise RefusalError(_describe_missing_route(hardware, source, action["qpu"]))
+        state = writer.state[0]
+        if state["operation_count"] <= sizes[0] and state["route_length"] <= sizes[1]:
+            break
+        sizes = (state["operation_count"], state["route_length"])
+
+    groups = writer.slots.qubits["group"][: writer.slots.created_count[0]]
+    error = hardware.qpu.protocol_error
+    physical = dataclasses.replace(
+        circuit,
+        operations=writer.operations[: state["operation_count"]],
+        qubit_labels=np.arange(len(groups), dtype=np.int32),
+        channels1=np.vstack([circuit.channels1, [0, error, 0, 0]]),
+        channels2=np.vstack([circuit.channels2, [0] + [error / 15] * 15]),
+        record_count=int(state["record_count"]),
+    )
+    return DistributedCircuit(
+        physical,
+        groups >> 1,
+        (groups & 1).astype(bool),
+        _find_record_qpus(physical, groups >> 1),
+        writer.route_offsets[: state["pair_count"] + 1],
+        writer.route_qpus[: state["route_length"]],
+        int(state["remote_gate_count"]),
+        int(state["packed_pair_count"]),
+    )

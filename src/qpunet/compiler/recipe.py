@@ -1,0 +1,38 @@
+"""The stored form of a plan: the planner's decisions, from which its programs are rebuilt."""
+
+import dataclasses
+import json
+
+import numpy as np
+import zstandard
+
+from qpunet.arrays import pack_arrays, unpack_arrays
+from qpunet.compiler.routing_actions import ACTION, Routing
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.errors import QpunetError
+
+RECIPE_VERSION = 1
+
+_DELTA_FIELDS = ("position",)
+"""Stored as differences, which repeat from round to round and therefore compress."""
+
+
+def encode_recipe(routing: Routing, options: ScheduleOptions) -> bytes:
+    """Return one byte of `RECIPE_VERSION`, then a compressed array bundle."""
+    arrays = {name: routing.actions[name] for name in ACTION.names or ()}
+    arrays |= {name: np.diff(arrays[name], prepend=np.int32(0)) for name in _DELTA_FIELDS}
+    arrays["placement"] = routing.placement
+    arrays["options"] = np.frombuffer(json.dumps(dataclasses.asdict(options)).encode(), np.uint8)
+    return bytes([RECIPE_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
+
+
+def decode_recipe(recipe: bytes) -> tuple[Routing, ScheduleOptions]:
+    """Invert `encode_recipe`."""
+    if recipe[0] != RECIPE_VERSION:
+        raise QpunetError(f"the plan has format version {recipe[0]}, expected {RECIPE_VERSION}")
+    arrays = unpack_arrays(bytearray(zstandard.decompress(recipe[1:])))
+    actions = np.zeros(len(arrays["position"]), ACTION)
+    for name in ACTION.names or ():
+        actions[name] = np.cumsum(arrays[name]) if name in _DELTA_FIELDS else arrays[name]
+    options = ScheduleOptions(**json.loads(arrays["options"].tobytes()))
+    return Routing(arrays["placement"], actions), options

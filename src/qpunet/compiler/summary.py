@@ -1,0 +1,176 @@
+"""Describes a plan as a JSON document: its cost, its predictions and what limits it."""
+
+from typing import Any
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import model
+from qpunet.circuit.model import Circuit
+from qpunet.compiler import routing_actions
+from qpunet.compiler.evaluation import Evaluation
+from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
+from qpunet.spec.batches import INFIDELITY_SCALE
+
+Document = dict[str, Any]
+
+_TIME_BIN_COUNT = 64
+_AGE_BIN_COUNT = 20
+
+
+def _round_values(values: Array) -> list[float]:
+    """Keep the stored summary small."""
+    return [float(f"{value:.4g}") for value in values.tolist()]
+
+
+def get_detector_qpus(circuit: Circuit, record_qpus: Array) -> Array:
+    """Return the QPU of the last record of each detector that has one."""
+    offsets = circuit.detectors.offsets
+    starts = offsets[:-1][np.diff(offsets) > 0]
+    qpus: Array = record_qpus[np.maximum.reduceat(circuit.detectors.records, starts)]
+    return qpus
+
+
+def _count_pairs_by_style(evaluation: Evaluation) -> Document:
+    """A pair is `packed` if its cat copy serves more than one gate."""
+    actions = evaluation.routing.actions
+    copy_count = int(np.count_nonzero(actions["kind"] == routing_actions.OPEN_COPY))
+    return {
+        "gate": copy_count - evaluation.protocols.packed_pair_count,
+        "packed": evaluation.protocols.packed_pair_count,
+        "state": int(np.count_nonzero(actions["kind"] == routing_actions.TELEPORT)),
+    }
+
+
+def _count_correction_bits(evaluation: Evaluation) -> int:
+    """Count the records that each other QPU reads."""
+    protocols = evaluation.protocols
+    operations = protocols.circuit.operations
+    feedback = operations[operations["kind"] == model.FEEDBACK]
+    records, readers = feedback["argument"].astype(np.int64), protocols.qubit_qpus[feedback["a"]]
+    is_remote = protocols.record_qpus[records] != readers
+    return len(np.unique((records * evaluation.hardware.qpu_count + readers)[is_remote]))
+
+
+def _bound_generation_times(evaluation: Evaluation) -> Array:
+    """Return each QPU's time to herald its pairs with every communication qubit attempting."""
+    hardware, routes = evaluation.hardware, evaluation.routes
+    table, link = hardware.link_table, hardware.link
+    hop_times = (table["attempt_time"] / table["success_probability"])[routes.hop_classes]
+    hop_qpus = routes.links[routes.hop_links].ravel()
+    totals = np.bincount(hop_qpus, np.repeat(hop_times, 2), hardware.qpu_count)
+    capacities = np.clip(hardware.comm_qubits, 1, link.max_parallel_attempts)
+    times: Array = totals * 2**link.purification_rounds / capacities
+    return times
+
+
+def _describe_bottleneck(generation_times: Array, busy_times: Array, pair_counts: Array) -> str:
+    if generation_times.max() > busy_times.max():
+        qpu = int(generation_times.argmax())
+        return (
+            f"QPU {qpu}: its communication qubits need {generation_times[qpu]:.4g} s to herald "
+            f"{pair_counts[qpu]:,} pairs"
+        )
+    return f"QPU {busy_times.argmax()}: its operations take {busy_times.max():.4g} s"
+
+
+def _summarize_timeline(evaluation: Evaluation) -> Document:
+    """Bin the pilot's traced shots: busy communication qubits over time, and the ages of pairs."""
+    pilot, comm_qubits = evaluation.pilot, evaluation.hardware.comm_qubits
+    timeline, trace = pilot.timeline, pilot.trace
+    claims, request_count = timeline.claims, len(timeline.requests)
+    claim_rows = np.searchsorted(timeline.requests["claim_stop"], np.arange(len(claims)), "right")
+    is_slot = claims["qpu"] >= 0
+    rows = np.append(claim_rows[is_slot], np.arange(request_count, len(trace)))
+    qpus = np.append(claims["qpu"][is_slot], timeline.releases["qpu"])
+    starts, stops = trace[rows, TRACE_START], trace[rows, TRACE_CONSUME]
+    stops[: is_slot.sum()] += np.maximum(claims["hold_time"][is_slot], 0)[:, None]
+
+    # The busy time up to t is the sum of (t - start) over earlier starts, less that over stops.
+    bin_ticks = (int(stops.max()) + 1) / _TIME_BIN_COUNT
+    edges = np.arange(1, _TIME_BIN_COUNT + 1) * bin_ticks
+    busy_ticks = np.zeros((len(comm_qubits), _TIME_BIN_COUNT))
+    for times, sign in ((starts, 1), (stops, -1)):
+        bins = (qpus[:, None] * _TIME_BIN_COUNT + (times / bin_ticks).astype(np.int64)).ravel()
+        counts, sums = (
+            np.bincount(bins, weights, busy_ticks.size).reshape(busy_ticks.shape).cumsum(axis=1)
+            for weights in (None, times.ravel())
+        )
+        busy_ticks += sign * (counts * edges - sums)
+    busy_slots = np.maximum(np.diff(busy_ticks, prepend=0), 0) / (bin_ticks * trace.shape[2])
+    occupancies = busy_slots / np.maximum(comm_qubits, 1)[:, None]
+    ages = trace[:request_count, TRACE_CONSUME] - trace[:request_count, TRACE_HERALD]
+    age_counts, age_edges = np.histogram(ages, _AGE_BIN_COUNT, (0, max(int(ages.max()), 1)))
+    return {
+        "bin_s": bin_ticks * pilot.tick_s,
+        "occupancy": _round_values(busy_slots.sum(axis=0) / comm_qubits.sum()),
+        "peak_occupancy": _round_values(occupancies[occupancies.sum(axis=1).argmax()]),
+        "pair_age_edges_s": _round_values(age_edges * pilot.tick_s),
+        "pair_age_counts": age_counts.tolist(),
+    }
+
+
+def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
+    pilot = evaluation.pilot
+    statistics, has_pairs = pilot.statistics, len(pilot.request_ages_s) > 0
+    min_fidelity = 1 - statistics.max_infidelity / INFIDELITY_SCALE
+    return {
+        "shot_count": pilot.shot_count,
+        "mean_duration_s": pilot.mean_duration_s,
+        "duration_lower_bound_s": lower_bound_s,
+        "attempts_per_shot": sum(statistics.link_attempt_count) / pilot.shot_count,
+        "expired_pairs_per_shot": sum(statistics.link_expired_count) / pilot.shot_count,
+        "mean_pair_fidelity": pilot.mean_pair_fidelity if has_pairs else None,
+        "min_pair_fidelity": min_fidelity if has_pairs else None,
+        "max_pair_age_s": statistics.max_pair_age * pilot.tick_s if has_pairs else None,
+        "max_hold_time_s": statistics.max_hold_time * pilot.tick_s if has_pairs else None,
+    }
+
+
+def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
+    """Return the summary of a plan for the input `circuit`."""
+    hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
+    protocols, placement = evaluation.protocols, evaluation.routing.placement
+    qpu_count, styles = hardware.qpu_count, _count_pairs_by_style(evaluation)
+    link_pair_counts = np.bincount(routes.hop_links, minlength=len(routes.links))
+    pair_counts = np.bincount(routes.links[routes.hop_links].ravel(), minlength=qpu_count)
+    generation_times, busy_times = (
+        _bound_generation_times(evaluation),
+        pilot.busy_times * pilot.tick_s,
+    )
+    detector_qpus = get_detector_qpus(circuit, protocols.record_qpus)
+    qpu_columns = {
+        "qubit_count": np.bincount(placement, minlength=qpu_count).tolist(),
+        "data_qubits": hardware.data_qubits.tolist(),
+        "comm_qubits": hardware.comm_qubits.tolist(),
+        "detector_count": np.bincount(detector_qpus, minlength=qpu_count).tolist(),
+        "pairs_per_shot": pair_counts.tolist(),
+    }
+    partition = np.full(circuit.qubit_labels.max(initial=-1) + 1, None)
+    partition[circuit.qubit_labels] = placement.tolist()
+    summary = {
+        "tick_s": pilot.tick_s,
+        "qubit_count": circuit.qubit_count,
+        "detector_count": len(circuit.detectors),
+        "observable_count": len(circuit.observables),
+        "measurement_count": circuit.measurement_count,
+        "ebits_per_shot": pilot.ebits_per_shot,
+        "remote_gate_count": protocols.remote_gate_count,
+        "state_teleport_count": styles["state"],
+        "correction_bits_per_shot": _count_correction_bits(evaluation),
+        "used_qpu_count": len(np.unique(protocols.qubit_qpus)),
+        "pairs_by_style": styles,
+        "predicted": _summarize_pilot(evaluation, float(np.max([generation_times, busy_times]))),
+        "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
+        "expected_faults": evaluation.expected_faults,
+        "qpus": [
+            dict(zip(qpu_columns, row, strict=True))
+            for row in zip(*qpu_columns.values(), strict=True)
+        ],
+        "links": [
+            {"qpus": qpus, "pairs_per_shot": count}
+            for qpus, count in zip(routes.links.tolist(), link_pair_counts.tolist(), strict=True)
+        ],
+        "partition": partition.tolist(),
+    }
+    return summary | ({"timeline": _summarize_timeline(evaluation)} if len(routes.links) else {})

@@ -1,0 +1,159 @@
+"""Kernels that run a QPU program on one tile. See `frame_format` for the instructions."""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.engine import frame_format as opcodes
+from qpunet.engine.frame_format import OUTCOME_COUNT, THRESHOLD_SCALE
+from qpunet.engine.simd import (
+    VECTOR_LANES,
+    convert,
+    count_trailing_zeros,
+    get_lane_indices,
+    load,
+    pack_mask,
+    store,
+)
+from qpunet.engine.streams import (
+    FRAME_STREAMS,
+    NOISE_STREAMS,
+    TILE_BITS,
+    TILE_SHOTS,
+    TILE_WORDS,
+    derive_key,
+    draw_bits,
+    to_exponential,
+)
+from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.jit import inline_kernel, kernel, leaf_kernel
+
+_GROUP_WORDS = LANE_COUNT // 64
+_SITE_BLOCK = 64
+
+
+@inline_kernel
+def _draw_hits(key: int, first_index: int, scale: float, hits: Array, address: int) -> None:
+    """Store a vector of gaps between occurrences at `address`, followed by their outcome bits."""
+    bits = draw_bits(key, get_lane_indices(np.uint64) + first_index)
+    store(hits, address, convert(min(to_exponential(bits) * scale, TILE_SHOTS), np.int32) + 1)
+    store(hits, address + VECTOR_LANES, convert(bits, np.int32) & (THRESHOLD_SCALE - 1))
+
+
+@kernel
+def sample_local_noise(
+    sites: Array,
+    scales: Array,
+    thresholds: Array,
+    batch_key: int,
+    tile: int,
+    offsets: Array,
+    events: Array,
+) -> int:
+    """Sample every site by skipping geometrically from one occurrence to the next.
+
+    Site s gets `events[offsets[s]:offsets[s + 1]]`, each `outcome << TILE_BITS | shot in tile`.
+    Returns the number of events, or -1 if `events` may be too short.
+    """
+    hits = np.empty(_SITE_BLOCK * 2 * VECTOR_LANES, np.int32)
+    keys = np.empty(_SITE_BLOCK, np.uint64)
+    count, first_index = 0, tile * 2 * TILE_SHOTS
+    for block_start in range(0, len(sites), _SITE_BLOCK):
+        block = sites[block_start : block_start + _SITE_BLOCK]
+        # Drawing for a block first keeps the unpredictable branches below from stalling the draws.
+        for index, site in enumerate(block):
+            keys[index] = derive_key(batch_key, NOISE_STREAMS + site.stream)
+            address = index * 2 * VECTOR_LANES
+            _draw_hits(keys[index], first_index, scales[site.channel], hits, address)
+        for index, site in enumerate(block):
+            if count + TILE_SHOTS > len(events):
+                return -1
+            offsets[block_start + index] = count
+            limits, address = (
+                load(thresholds, site.channel * OUTCOME_COUNT),
+                index * 2 * VECTOR_LANES,
+            )
+            shot, lane, draw_index = hits[address] - 1, 0, first_index
+            while shot < TILE_SHOTS:
+                choice = hits[address + VECTOR_LANES + lane]
+                events[count] = count_trailing_zeros(pack_mask(choice < limits)) << TILE_BITS | shot
+                count += 1
+                lane += 1
+                if lane == VECTOR_LANES:
+                    lane, draw_index = 0, draw_index + VECTOR_LANES
+                    _draw_hits(keys[index], draw_index, scales[site.channel], hits, address)
+                shot += hits[address + lane]
+    offsets[len(sites)] = count
+    return count
+
+
+@inline_kernel
+def _copy_row(source: Array, source_start: int, target: Array, target_start: int) -> None:
+    for word in range(0, TILE_WORDS, VECTOR_LANES):
+        store(target, target_start + word, load(source, source_start + word))
+
+
+@inline_kernel
+def _apply_events(
+    rows: Array, target: int, table: int, offsets: Array, events: Array, site: int
+) -> None:
+    for index in range(offsets[site], offsets[site + 1]):
+        event = np.uint64(events[np.uint64(index)])
+        flip = np.uint64(table) >> (event >> np.uint64(TILE_BITS)) & np.uint64(1)
+        word = np.uint64(target) + (event >> np.uint64(6) & np.uint64(TILE_WORDS - 1))
+        rows[word] ^= flip << (event & np.uint64(63))
+
+
+@leaf_kernel
+def execute_instructions(
+    instructions: Array,
+    batch_key: int,
+    tile: int,
+    rows: Array,
+    ports: Array,
+    local_offsets: Array,
+    local_events: Array,
+    link_masks: Array,
+    link_offsets: Array,
+    link_events: Array,
+) -> None:
+    """Run `instructions` on one tile.
+
+    Args:
+        rows: uint64, the tile's workspace of `TILE_WORDS` words a row, flat.
+        ports: uint64, shape (row_count, batch words): the inbox, the outbox and the records.
+        link_masks: uint64, shape (lane groups, packed sites, X then Z words).
+    """
+    for instruction in instructions:
+        opcode, argument = instruction.opcode, instruction.argument
+        target, source = instruction.target * TILE_WORDS, instruction.source * TILE_WORDS
+        if opcode == opcodes.XOR:
+            for word in range(0, TILE_WORDS, VECTOR_LANES):
+                other = load(rows, argument * TILE_WORDS + word)
+                store(rows, target + word, load(rows, source + word) ^ other)
+        elif opcode <= opcodes.PACKED_NOISE:
+            if target != source:
+                _copy_row(rows, source, rows, target)
+            if opcode == opcodes.LOCAL_NOISE:
+                _apply_events(
+                    rows, target, instruction.table, local_offsets, local_events, argument
+                )
+            elif opcode == opcodes.SPARSE_NOISE:
+                _apply_events(rows, target, instruction.table, link_offsets, link_events, argument)
+            else:
+                first_word = instruction.table * _GROUP_WORDS
+                for group in range(TILE_SHOTS // LANE_COUNT):
+                    for word in range(_GROUP_WORDS):
+                        flips = link_masks[group, np.uint64(argument), first_word + word]
+                        rows[np.uint64(target + group * _GROUP_WORDS + word)] ^= flips
+        elif opcode == opcodes.ZERO:
+            for word in range(0, TILE_WORDS, VECTOR_LANES):
+                store(rows, target + word, 0)
+        elif opcode == opcodes.RANDOM:
+            key = derive_key(batch_key, FRAME_STREAMS + argument)
+            for word in range(0, TILE_WORDS, VECTOR_LANES):
+                indices = get_lane_indices(np.uint64) + (tile * TILE_WORDS + word)
+                store(rows, target + word, draw_bits(key, indices))
+        elif opcode == opcodes.RECEIVE:
+            _copy_row(ports, argument * ports.shape[1] + tile * TILE_WORDS, rows, target)
+        else:
+            _copy_row(rows, source, ports, argument * ports.shape[1] + tile * TILE_WORDS)

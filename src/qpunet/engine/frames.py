@@ -1,0 +1,173 @@
+"""What a QPU node runs: one QPU's Pauli frames through one batch."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+
+from qpunet.arrays import Array, ArrayBundle
+from qpunet.engine.frame_format import INSTRUCTION, MESSAGE, NOISE_SITE, OUTCOME_COUNT, SIZES
+from qpunet.engine.frame_kernels import execute_instructions, sample_local_noise
+from qpunet.engine.links import read_tiles
+from qpunet.engine.simd import allocate_aligned
+from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.spec.batches import QpuRecord
+
+
+class Correction(NamedTuple):
+    """One message of correction bits. `payload` is a uint8 array that is never modified."""
+
+    peer: int
+    sequence: int
+    payload: Array
+
+
+class FrameProgram:
+    """A loaded `qpu-<i>.bin`.
+
+    Rows of the ports are the inbox, then the outbox, then the records.
+
+    Attributes:
+        peers: the QPUs that it sends corrections to or receives them from.
+        record_count: its measurement results and probes. Protocol results are not records.
+    """
+
+    def __init__(self, arrays: ArrayBundle) -> None:
+        self.arrays = arrays
+        self.sizes: dict[str, int] = dict(
+            zip(SIZES.names or (), arrays["sizes"].item(), strict=True)
+        )
+        self.record_count = self.sizes["records"]
+        self.phase_stops: list[int] = arrays["phase_stops"].tolist()
+        incoming, outgoing = arrays["incoming"], arrays["outgoing"]
+        self.peers: list[int] = np.union1d(incoming["peer"], outgoing["peer"]).tolist()
+        self.incoming: dict[tuple[int, int], tuple[int, ...]] = {
+            message[:2]: message[2:] for message in incoming.tolist()
+        }
+        self.outgoing: list[tuple[int, ...]] = outgoing.tolist()
+        phase_count = len(self.phase_stops)
+        self.awaited_counts: list[int] = np.bincount(incoming["phase"], None, phase_count).tolist()
+        self.correction_bit_count = int(outgoing["row_count"].sum())
+        self.first_record_row = int(incoming["row_count"].sum()) + self.correction_bit_count
+
+    def sample_noise(self, batch_key: int, tile: int) -> tuple[Array, Array]:
+        """Return the offsets and events of the local noise sites in one tile."""
+        sites, scales, thresholds = (
+            self.arrays[name] for name in ("sites", "scales", "thresholds")
+        )
+        offsets = np.empty(len(sites) + 1, np.int32)
+        capacity = self.sizes["local_events"] * 9 // 8 + 2 * TILE_SHOTS
+        while True:
+            events = np.empty(capacity, np.uint16)
+            if sample_local_noise(sites, scales, thresholds, batch_key, tile, offsets, events) >= 0:
+                return offsets, events
+            capacity *= 2
+
+
+class FrameRun:
+    """One QPU's part of one batch.
+
+    Args:
+        link_events: this QPU's buffers from the link nodes, in shot order. They are not copied.
+    """
+
+    def __init__(
+        self, program: FrameProgram, batch_key: int, shot_count: int, link_events: Sequence[Array]
+    ) -> None:
+        sizes, tile_count = program.sizes, -(-shot_count // TILE_SHOTS)
+        link_tiles = read_tiles(link_events, sizes["packed_sites"], sizes["sparse_sites"])
+        if len(link_tiles) != tile_count:
+            raise ValueError(f"link_events has {len(link_tiles)} tiles, expected {tile_count}")
+        self._program, self._shot_count = program, shot_count
+        row_count = program.first_record_row + program.record_count
+        ports = allocate_aligned(row_count * tile_count * TILE_WORDS, np.uint64)
+        self._port_bytes, self._row_size = ports.view(np.uint8), tile_count * TILE_WORDS * 8
+        self._port_memory = self._port_bytes.data
+        self._ports = ports.reshape(row_count, tile_count * TILE_WORDS)
+        self._tile_arguments = [
+            (
+                batch_key,
+                tile,
+                allocate_aligned(sizes["rows"] * TILE_WORDS, np.uint64),
+                self._ports,
+                *program.sample_noise(batch_key, tile),
+                masks.view(np.uint64),
+                offsets,
+                events,
+            )
+            for tile, (masks, offsets, events) in enumerate(link_tiles)
+        ]
+        self._awaited = dict(program.incoming)
+        self._awaited_counts = list(program.awaited_counts)
+        self._next_phase = self._next_instruction = self._sent_count = 0
+
+    @property
+    def is_finished(self) -> bool:
+        return self._next_phase == len(self._awaited_counts)
+
+    def deliver(self, peer: int, sequence: int, payload: Any) -> None:
+        """Copy in a message from QPU `peer`. `payload` is a contiguous buffer of bytes."""
+        phase, first_row, row_count = self._awaited.pop((peer, sequence))
+        start = first_row * self._row_size
+        self._port_memory[start : start + row_count * self._row_size] = payload
+        self._awaited_counts[phase] -= 1
+
+    def advance(self) -> list[Correction]:
+        """Run every phase whose corrections have arrived, and return the messages to send."""
+        program, phase = self._program, self._next_phase
+        while phase < len(self._awaited_counts) and self._awaited_counts[phase] == 0:
+            phase += 1
+        if phase == self._next_phase:
+            return []
+        stop = program.phase_stops[phase - 1]
+        instructions = program.arrays["instructions"][self._next_instruction : stop]
+        for arguments in self._tile_arguments:
+            execute_instructions(instructions, *arguments)
+        self._next_phase, self._next_instruction = phase, stop
+        if self.is_finished:
+            self._tile_arguments = []
+
+        corrections, outgoing, row_size = [], program.outgoing, self._row_size
+        while self._sent_count < len(outgoing) and outgoing[self._sent_count][2] < phase:
+            peer, sequence, _, first_row, row_count = outgoing[self._sent_count]
+            payload = self._port_bytes[first_row * row_size : (first_row + row_count) * row_size]
+            corrections.append(Correction(peer, sequence, payload))
+            self._sent_count += 1
+        return corrections
+
+    @property
+    def records(self) -> Array:
+        """Flips against the reference sample: uint64, shape (record_count, ceil(shots / 64)).
+
+        Bit `s % 64` of word `s // 64` is shot s, and the padding bits are zero.
+        """
+        if not self.is_finished:
+            raise ValueError(f"{len(self._awaited)} correction messages have not arrived")
+        word_count = -(-self._shot_count // 64)
+        records = self._ports[self._program.first_record_row :, :word_count]
+        records[:, -1] &= np.uint64((1 << 64) - 1 >> -self._shot_count % 64)
+        return np.ascontiguousarray(records)
+
+    def get_record(self) -> QpuRecord:
+        """Return the digest and counts that the batch commits for this QPU."""
+        digest = xxhash.xxh3_128_hexdigest(self.records.reshape(-1).data, self._shot_count)
+        bit_count = self._program.correction_bit_count * self._shot_count
+        return QpuRecord(digest, self._shot_count, bit_count)
+
+
+def load_kernels() -> None:
+    """Compile every kernel of `FrameRun`, or load it from the cache."""
+    program = FrameProgram(
+        {
+            "instructions": np.zeros(0, INSTRUCTION),
+            "phase_stops": np.zeros(1, np.int64),
+            "incoming": np.zeros(0, MESSAGE),
+            "outgoing": np.zeros(0, MESSAGE),
+            "sites": np.zeros(0, NOISE_SITE),
+            "scales": np.zeros(0, np.float32),
+            "thresholds": np.zeros((0, OUTCOME_COUNT), np.int32),
+            "sizes": np.zeros(1, SIZES),
+        }
+    )
+    FrameRun(program, 0, 1, [np.zeros(8, np.uint8)]).advance()

@@ -1,0 +1,266 @@
+"""Fixed-width vectors for Numba kernels.
+
+Numba widens 32-bit arithmetic, and LLVM gives up on loops with many possibly aliased arrays, so the
+hot loops state their vectors explicitly. A vector has `VECTOR_LANES` lanes on every processor; LLVM
+splits it into the registers that exist. Each operation is an exactly specified integer or IEEE 754
+operation, so results do not depend on the processor.
+
+Operators work lane by lane. A scalar operand is converted to the vector's element type.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+
+from qpunet.arrays import Array
+
+VECTOR_LANES = 16
+
+Vector = Any
+"""A value of `VectorType` inside a kernel."""
+
+_INDEX = ir.IntType(32)
+
+
+def allocate_aligned(size: int, dtype: type) -> Array:
+    """Return an uninitialized array that starts at a cache line, so that no load spans two."""
+    byte_count = size * np.dtype(dtype).itemsize
+    padded = np.empty(byte_count + 64, np.uint8)
+    start = -padded.ctypes.data % 64
+    return padded[start : start + byte_count].view(dtype)
+
+
+class VectorType(types.Type):  # type: ignore[misc]
+    """The Numba type of `VECTOR_LANES` values of type `element`."""
+
+    def __init__(self, element: Any) -> None:
+        self.element = element
+        super().__init__(name=f"Vector({element})")
+
+
+class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
+    def __init__(self, manager: Any, vector: VectorType) -> None:
+        element = manager.lookup(vector.element).get_value_type()
+        super().__init__(manager, vector, ir.VectorType(element, VECTOR_LANES))
+
+
+register_model(VectorType)(_VectorModel)
+
+
+def _find_vector(*operands: Any) -> VectorType | None:
+    return next((operand for operand in operands if isinstance(operand, VectorType)), None)
+
+
+def _shuffle(builder: Any, value: Any, lanes: list[int]) -> Any:
+    return builder.shuffle_vector(value, value, ir.VectorType(_INDEX, VECTOR_LANES)(lanes))
+
+
+def _to_vector(context: Any, builder: Any, value: Any, source: Any, vector: VectorType) -> Any:
+    if isinstance(source, VectorType):
+        return value
+    scalar = context.cast(builder, value, source, vector.element)
+    single = builder.insert_element(context.get_value_type(vector)(None), scalar, _INDEX(0))
+    return _shuffle(builder, single, [0] * VECTOR_LANES)
+
+
+def _register_binary(
+    functions: list[Any], emit: Callable[[Any, Any, Any, Any], Any], is_comparison: bool = False
+) -> None:
+    """Make `functions` accept vectors. `emit(builder, element, left, right)` builds the code."""
+
+    def infer_type(left: Any, right: Any) -> VectorType | None:
+        vector = _find_vector(left, right)
+        if vector is None or (isinstance(right, VectorType) and right != vector):
+            return None
+        return VectorType(types.boolean) if is_comparison else vector
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        vector = _find_vector(*signature.args)
+        assert vector is not None
+        left, right = (
+            _to_vector(context, builder, value, source, vector)
+            for value, source in zip(values, signature.args, strict=True)
+        )
+        return emit(builder, vector.element, left, right)
+
+    for function in functions:
+        type_callable(function)(lambda _context: infer_type)
+        for operands in (VectorType,) * 2, (VectorType, types.Number), (types.Number, VectorType):
+            lower_builtin(function, *operands)(lower)
+
+
+def _emit_arithmetic(name: str) -> Callable[[Any, Any, Any, Any], Any]:
+    def emit(builder: Any, element: Any, left: Any, right: Any) -> Any:
+        return getattr(builder, f"f{name}" if isinstance(element, types.Float) else name)(
+            left, right
+        )
+
+    return emit
+
+
+def _emit_comparison(symbol: str) -> Callable[[Any, Any, Any, Any], Any]:
+    def emit(builder: Any, element: Any, left: Any, right: Any) -> Any:
+        if isinstance(element, types.Float):
+            return builder.fcmp_ordered(symbol, left, right)
+        compare = builder.icmp_signed if element.signed else builder.icmp_unsigned
+        return compare(symbol, left, right)
+
+    return emit
+
+
+def _emit_extremum(symbol: str) -> Callable[[Any, Any, Any, Any], Any]:
+    compare = _emit_comparison(symbol)
+    return lambda builder, element, left, right: builder.select(
+        compare(builder, element, left, right), left, right
+    )
+
+
+def _emit_right_shift(builder: Any, element: Any, left: Any, right: Any) -> Any:
+    return (builder.ashr if element.signed else builder.lshr)(left, right)
+
+
+_register_binary([operator.add, operator.iadd], _emit_arithmetic("add"))
+_register_binary([operator.sub, operator.isub], _emit_arithmetic("sub"))
+_register_binary([operator.mul, operator.imul], _emit_arithmetic("mul"))
+_register_binary([operator.and_], _emit_arithmetic("and_"))
+_register_binary([operator.xor, operator.ixor], _emit_arithmetic("xor"))
+_register_binary([operator.rshift], _emit_right_shift)
+_register_binary([operator.lt], _emit_comparison("<"), is_comparison=True)
+_register_binary([operator.ge], _emit_comparison(">="), is_comparison=True)
+_register_binary([min], _emit_extremum("<"))
+_register_binary([max], _emit_extremum(">"))
+
+
+def _get_pointer(context: Any, builder: Any, array_type: Any, array: Any, offset: Any) -> Any:
+    data = context.make_array(array_type)(context, builder, array).data
+    vector = context.get_value_type(VectorType(array_type.dtype))
+    return builder.bitcast(builder.gep(data, [offset]), vector.as_pointer())
+
+
+def _define_load(_context: Any, array: Any, offset: Any) -> Any:
+    """Load the elements of a C-contiguous array from a flat offset."""
+    vector = VectorType(array.dtype)
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        pointer = _get_pointer(context, builder, array, *values)
+        return builder.load(pointer, align=1, typ=context.get_value_type(vector))
+
+    return vector(array, types.intp), emit
+
+
+def _define_store(_context: Any, array: Any, offset: Any, value: Any) -> Any:
+    """Store a vector, or a repeated scalar, into a C-contiguous array at a flat offset."""
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> None:
+        vector = _to_vector(context, builder, values[2], value, VectorType(array.dtype))
+        builder.store(vector, _get_pointer(context, builder, array, *values[:2]), align=1)
+
+    return types.none(array, types.intp, value), emit
+
+
+def _define_broadcast(_context: Any, value: Any) -> Any:
+    """Repeat a scalar in every lane."""
+    vector = VectorType(value)
+    return vector(value), lambda context, builder, _signature, values: _to_vector(
+        context, builder, values[0], value, vector
+    )
+
+
+def _define_lane_indices(_context: Any, element: Any) -> Any:
+    """Return 0, 1, 2, ... with a NumPy integer type as the element type."""
+    vector = VectorType(element.dtype)
+    return vector(element), lambda context, *_: context.get_value_type(vector)(
+        list(range(VECTOR_LANES))
+    )
+
+
+def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
+    """Return one lane as a scalar."""
+    return value.element(
+        value, types.intp
+    ), lambda _context, builder, _signature, values: builder.extract_element(*values)
+
+
+def _define_convert(_context: Any, value: Any, element: Any) -> Any:
+    """Truncate uint64 lanes to 32 bits, or convert between int32 and float32 (towards zero)."""
+    vector = VectorType(element.dtype)
+    instruction = {types.uint64: "trunc", types.int32: "sitofp", types.float32: "fptosi"}[
+        value.element
+    ]
+    return vector(value, element), lambda context, builder, _signature, values: getattr(
+        builder, instruction
+    )(values[0], context.get_value_type(vector))
+
+
+def _define_reinterpret(_context: Any, value: Any, element: Any) -> Any:
+    """View the bits of each lane as another NumPy type of the same width."""
+    vector = VectorType(element.dtype)
+    return vector(value, element), lambda context, builder, _signature, values: builder.bitcast(
+        values[0], context.get_value_type(vector)
+    )
+
+
+def _define_select(_context: Any, mask: Any, if_true: Any, if_false: Any) -> Any:
+    """Choose each lane by a comparison's result. One alternative may be a scalar."""
+    vector = _find_vector(if_true, if_false)
+    assert vector is not None
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return builder.select(
+            values[0],
+            _to_vector(context, builder, values[1], if_true, vector),
+            _to_vector(context, builder, values[2], if_false, vector),
+        )
+
+    return vector(mask, if_true, if_false), emit
+
+
+def _define_pack_mask(_context: Any, mask: Any) -> Any:
+    """Return a comparison's result as a uint64 with bit i for lane i."""
+    return types.uint64(mask), lambda _context, builder, _signature, values: builder.zext(
+        builder.bitcast(values[0], ir.IntType(VECTOR_LANES)), ir.IntType(64)
+    )
+
+
+def _define_reduction(combine: Callable[[Any, Any, Any, Any], Any]) -> Any:
+    """Reduce all lanes to a scalar, in a fixed tree order."""
+
+    def define(_context: Any, value: Any) -> Any:
+        def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+            vector = values[0]
+            distance = VECTOR_LANES
+            while distance := distance // 2:
+                partner = _shuffle(builder, vector, [i ^ distance for i in range(VECTOR_LANES)])
+                vector = combine(builder, value.element, vector, partner)
+            return builder.extract_element(vector, _INDEX(0))
+
+        return value.element(value), emit
+
+    return define
+
+
+def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
+    """Return the index of the lowest set bit of a uint64, or 64."""
+    return types.int64(types.uint64), lambda _context, builder, _signature, values: builder.cttz(
+        values[0], cgutils.false_bit
+    )
+
+
+load = intrinsic(_define_load)
+store = intrinsic(_define_store)
+broadcast = intrinsic(_define_broadcast)
+get_lane_indices = intrinsic(_define_lane_indices)
+get_lane = intrinsic(_define_get_lane)
+convert = intrinsic(_define_convert)
+reinterpret = intrinsic(_define_reinterpret)
+select = intrinsic(_define_select)
+pack_mask = intrinsic(_define_pack_mask)
+sum_lanes = intrinsic(_define_reduction(_emit_arithmetic("add")))
+max_lanes = intrinsic(_define_reduction(_emit_extremum(">")))
+count_trailing_zeros = intrinsic(_define_count_trailing_zeros)

@@ -1,0 +1,123 @@
+"""Counter-based random streams, and the arithmetic that turns their bits into samples.
+
+A stream is SplitMix64 read at an index. Its key is derived from the configuration, the batch and
+the gate or noise site, so no draw depends on which node makes it or when. Logarithms and
+exponentials are polynomials in IEEE 754 operations, because libm differs between processors.
+"""
+
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from qpunet.arrays import Array
+from qpunet.engine.simd import Vector, broadcast, convert, get_lane, reinterpret, select
+from qpunet.jit import inline_kernel, leaf_kernel
+
+ENGINE_VERSION = 1
+"""Raised by every change that alters a batch's bits."""
+
+TILE_BITS = 12
+TILE_SHOTS = 1 << TILE_BITS
+"""The shots that kernels process together. A batch's last tile is computed whole and cut."""
+TILE_WORDS = TILE_SHOTS // 64
+
+# Disjoint ranges of stream numbers under one batch key.
+FRAME_STREAMS, NOISE_STREAMS, PAIR_STREAMS, IDLE_STREAMS = (index << 56 for index in range(4))
+
+_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+_FIRST_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
+_SECOND_MULTIPLIER = np.uint64(0x94D049BB133111EB)
+_SQRT_HALF_BITS = 0x3F3504F3
+_LOG_2 = 0.6931471805599453
+# Least-squares fit of log(1 + x) / x at Chebyshev points of [sqrt(1/2) - 1, sqrt(2) - 1].
+_LOG_SERIES = (
+    1.0,
+    -0.4999998616,
+    0.3333395995,
+    -0.2500213399,
+    0.1996206098,
+    -0.1656299705,
+    0.1491063842,
+    -0.1435275573,
+    0.0880807445,
+)
+
+
+def derive_batch_key(stream_key: int, batch_index: int) -> int:
+    """Return the 63-bit key of one batch of the configuration with `stream_key`."""
+    return xxhash.xxh3_64_intdigest(batch_index.to_bytes(8, "little"), stream_key) >> 1
+
+
+@inline_kernel
+def draw_bits(key: Any, index: Any) -> Any:
+    """Return 64 bits of the stream with uint64 `key` at `index`, a uint64 or a vector of them."""
+    state = index * _INCREMENT + key
+    state = (state ^ (state >> np.uint64(30))) * _FIRST_MULTIPLIER
+    state = (state ^ (state >> np.uint64(27))) * _SECOND_MULTIPLIER
+    return state ^ (state >> np.uint64(31))
+
+
+@inline_kernel
+def derive_key(key: Any, stream: int) -> Any:
+    """Return the uint64 key of the numbered child stream of `key`."""
+    return draw_bits(np.uint64(key), np.uint64(stream))
+
+
+@inline_kernel
+def to_uniform(bits: Vector) -> Vector:
+    """Map the low halves of uint64 lanes to float32 in (0, 1), with resolution 2^-31 near 0."""
+    uniform = (convert(convert(bits, np.int32) & 0x7FFFFFFF, np.float32) + 0.5) * 2.0**-31
+    return min(uniform, 1 - 2.0**-24)
+
+
+@inline_kernel
+def _compute_negative_log(value: Vector, complement: Vector) -> Vector:
+    """Return -log(value) for float32 lanes in (0, 1], where `complement` is 1 - value."""
+    shifted = reinterpret(value, np.int32) - _SQRT_HALF_BITS
+    exponent = shifted >> 23
+    # value = 2^exponent * (1 + x) with 1 + x in [sqrt(1/2), sqrt(2)). Near 1, only the complement
+    # has the precision that rare events need.
+    mantissa = reinterpret((shifted & 0x7FFFFF) + _SQRT_HALF_BITS, np.float32)
+    x = select(exponent < 0, mantissa - 1, 0 - complement)
+    square = x * x
+    fourth = square * square
+    low = (_LOG_SERIES[0] + x * _LOG_SERIES[1]) + square * (_LOG_SERIES[2] + x * _LOG_SERIES[3])
+    high = (_LOG_SERIES[4] + x * _LOG_SERIES[5]) + square * (
+        (_LOG_SERIES[6] + x * _LOG_SERIES[7]) + square * _LOG_SERIES[8]
+    )
+    return convert(exponent, np.float32) * -_LOG_2 - x * (low + fourth * high)
+
+
+@inline_kernel
+def to_exponential(bits: Vector) -> Vector:
+    """Map the high halves of uint64 lanes to float32 exponential samples with mean 1, below 23."""
+    integer = convert(bits >> 33, np.int32)
+    value = (convert(integer, np.float32) + 0.5) * 2.0**-31
+    complement = (convert(0x7FFFFFFF - integer, np.float32) + 0.5) * 2.0**-31
+    return _compute_negative_log(value, complement)
+
+
+@inline_kernel
+def compute_decay(exponent: Any) -> Any:
+    """Return 1 - exp(-exponent) for a float or a float32 vector, to 3e-7 of the result."""
+    x = min(exponent, 24.0) * (1 / 32)
+    decay = x * (1 - x * (1 / 2 - x * (1 / 6 - x * (1 / 24))))
+    for _ in range(5):
+        decay = decay * (2 - decay)
+    return decay
+
+
+@leaf_kernel
+def _fill_geometric_scales(probabilities: Array, scales: Array) -> None:
+    for index, probability in enumerate(probabilities):
+        failure = broadcast(np.float32(1 - probability))
+        rate = get_lane(_compute_negative_log(failure, broadcast(np.float32(probability))), 0)
+        scales[index] = 0.0 if probability >= 1 else 1 / max(rate, 1e-30)
+
+
+def compute_geometric_scales(probabilities: Array) -> Array:
+    """Return float32 scales such that floor(scale * exponential) counts failures before a success."""
+    scales = np.empty(len(probabilities), np.float32)
+    _fill_geometric_scales(np.ascontiguousarray(probabilities, np.float64), scales)
+    return scales
