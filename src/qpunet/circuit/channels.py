@@ -1,7 +1,10 @@
 """Conversion between the arguments of Stim's noise instructions and rows of Pauli probabilities."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
+import numpy as np
+
+from qpunet.arrays import Array
 from qpunet.circuit.model import PAULI_I, PAULI_X, PAULI_Y, PAULI_Z
 
 _STIM_ORDER = (PAULI_I, PAULI_X, PAULI_Y, PAULI_Z)
@@ -41,17 +44,27 @@ def build_channel_row(name: str, arguments: Sequence[float]) -> tuple[float, ...
 
 def _undo_division(share: float, divisor: int) -> float:
     """Return a probability that gives `share` when divided by `divisor`, a short one if any."""
+    if divisor == 1:
+        return share
     rounded = float(f"{share * divisor:.15g}")
     return rounded if rounded / divisor == share else share * divisor
 
 
-def format_channel(names: Sequence[str], row: Sequence[float]) -> str:
-    """Return the first instruction of `names` that expresses `row`, with exact arguments."""
+def format_channels(names: Iterable[str], rows: Array) -> Array:
+    """Return, for each row, the first instruction of `names` that expresses it exactly.
+
+    The result is an object array of strings such as `"X_ERROR(0.1)"`.
+    """
+    headers = np.full(len(rows), "", object)
     for name in names:
         groups = _CHANNELS[name]
-        is_uniform = all(row[entry] == row[entries[0]] for entries in groups for entry in entries)
-        covered = {entry for entries in groups for entry in entries}
-        if is_uniform and not any(row[entry] for entry in range(len(row)) if entry not in covered):
-            arguments = (_undo_division(row[entries[0]], len(entries)) for entries in groups)
-            return f"{name}({','.join(map(repr, arguments))})"
-    raise ValueError(f"none of {list(names)} expresses the channel {list(row)}")
+        expressible = np.zeros_like(rows)
+        for entries in groups:
+            expressible[:, entries] = rows[:, entries[:1]]
+        selected = (headers == "") & (rows == expressible).all(axis=1)
+        columns = [
+            [repr(_undo_division(p, len(entries))) for p in rows[selected, entries[0]].tolist()]
+            for entries in groups
+        ]
+        headers[selected] = [f"{name}({','.join(row)})" for row in zip(*columns, strict=True)]
+    return headers

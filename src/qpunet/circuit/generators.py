@@ -32,7 +32,7 @@ def generate_circuit_text(generator: str, distance: int, rounds: int, noise: flo
     ):
         if not minimum <= value <= maximum:
             raise InvalidInputError(
-                f"circuit.{key} = {value!r}: {generator} needs a value from {minimum} to {maximum:,}"
+                f"circuit.{key} = {value!r}: expected a value from {minimum} to {maximum:,}"
             )
     probability = _PLACEHOLDER if noise else 0
     try:

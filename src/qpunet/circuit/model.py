@@ -46,7 +46,7 @@ NOISE1 = 5
 NOISE2 = 6
 """The Pauli channel in row `argument` of `channels2`, on qubits `a` and `b`."""
 HERALD = 7
-"""With probability `channels1[b, P]`, apply Pauli P (I included) to `a` and set record `argument`."""
+"""With probability `channels1[b, P]`, apply Pauli P (or I) to `a` and set record `argument`."""
 PAD = 8
 """Write the constant `code` to record `argument`. `b` is as in `MEASURE`; `a` is -1."""
 CORRELATED = 9
@@ -56,7 +56,7 @@ CORRELATED = 9
 probability is conditional on no earlier member having occurred. `argument` counts members in order.
 """
 CORRELATED_TARGET = 10
-"""Pauli `code` on `a` if member `argument` occurred. Directly follows that member's `CORRELATED`."""
+"""Pauli `code` on `a` if member `argument` occurred. Directly follows its `CORRELATED`."""
 PROBE = 11
 """Include Pauli `code` on `a` in observable `b` without measuring it, through record `argument`."""
 

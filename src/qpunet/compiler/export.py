@@ -1,0 +1,268 @@
+"""The array form as Stim text.
+
+The text is assembled from indices into a table of distinct tokens, so no Python runs per operation.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import channels, model
+from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, SINGLE_QUBIT_NAMES
+from qpunet.circuit.model import PAULI_NAMES, PAULI_X, Circuit, Parities
+from qpunet.circuit.products import enumerate_members
+
+_ROW = np.dtype([("position", "i8"), ("header", "i4"), ("first", "i4"), ("second", "i4")])
+"""An instruction header and up to two targets, as token indices; token 0 is empty. Rows are written
+in order of `position`, then of creation. Operation i has position 2i + 1, and what is inserted
+before it has position 2i."""
+
+_BASIS_SUFFIXES = ("", "X", "", "Y")
+_MEASUREMENT_KINDS = (model.MEASURE, model.HERALD, model.PAD)
+
+
+class PlacedCircuit(Protocol):
+    """A circuit with the QPU of each qubit."""
+
+    @property
+    def circuit(self) -> Circuit: ...
+
+    @property
+    def qubit_qpus(self) -> Array: ...
+
+
+def get_export_record_indices(circuit: Circuit) -> Array:
+    """Return each record's index among the exported text's measurements, or -1 for a probe."""
+    operations = circuit.operations
+    records = operations["argument"][np.isin(operations["kind"], _MEASUREMENT_KINDS)]
+    indices = np.full(circuit.record_count, -1, np.int64)
+    indices[records] = np.arange(len(records))
+    return indices
+
+
+class _Writer:
+    """Collects the rows of one circuit. An `add_*` method handles one kind of operation."""
+
+    def __init__(self, circuit: Circuit) -> None:
+        self.circuit = circuit
+        self.kinds = np.ascontiguousarray(circuit.operations["kind"])
+        self.token_indices = {"": 0}
+        self.rows: list[Array] = []
+        self.qubits = self._intern(f" {label}" for label in circuit.qubit_labels.tolist())
+        self.record_indices = get_export_record_indices(circuit)
+        self.record_positions = 2 * np.flatnonzero(np.isin(self.kinds, _MEASUREMENT_KINDS)) + 1
+
+    def _intern(self, tokens: Iterable[str]) -> Array:
+        indices = self.token_indices
+        return np.array([indices.setdefault(token, len(indices)) for token in tokens], np.int32)
+
+    def _format_each(self, format_token: Callable[..., str], *columns: Array) -> Array:
+        """Return a token for each row of `columns`, formatting each distinct row once."""
+        keys = np.zeros(len(columns[0]), np.int64)
+        for column in columns:
+            keys = keys << 32 | column.astype(np.uint32)
+        _, rows, inverse = np.unique(keys, return_index=True, return_inverse=True)
+        return self._intern(map(format_token, *(c[rows].tolist() for c in columns)))[inverse]
+
+    def _select(self, kind: int) -> tuple[Array, Array]:
+        """Return the positions and the operations of `kind`."""
+        indices = np.flatnonzero(self.kinds == kind)
+        return 2 * indices + 1, self.circuit.operations.take(indices)
+
+    def _add_rows(
+        self, positions: Array, header: Array | int, first: Array | int, second: Array | int = 0
+    ) -> None:
+        rows = np.empty(len(positions), _ROW)
+        rows["position"], rows["header"] = positions, header
+        rows["first"], rows["second"] = first, second
+        self.rows.append(rows)
+
+    def _format_lookbacks(self, positions: Array, records: Array) -> Array:
+        lookbacks = np.searchsorted(self.record_positions, positions) - self.record_indices[records]
+        return self._format_each(" rec[-{}]".format, lookbacks)
+
+    def _format_paulis(self, operations: Array) -> Array:
+        labels = self.circuit.qubit_labels[operations["a"]]
+        return self._format_each(
+            lambda code, label: f" {PAULI_NAMES[code]}{label}", operations["code"], labels
+        )
+
+    def _format_channels(self, names: Iterable[str], table: Array, rows: Array) -> Array:
+        used_rows, inverse = np.unique(rows, return_inverse=True)
+        return self._intern("\n" + channels.format_channels(names, table[used_rows]))[inverse]
+
+    def _format_flip(self, row: int) -> str:
+        return f"({float(self.circuit.channels1[row, PAULI_X])!r})" if row >= 0 else ""
+
+    def _format_controlled_paulis(self, codes: Array, tag: str = "") -> Array:
+        names = (CONTROLLED_PAULI_NAMES.get(code) for code in range(16))
+        return self._intern(f"\n{name}{tag}" if name else "" for name in names)[codes]
+
+    def add_gates(self) -> None:
+        positions, gates = self._select(model.GATE1)
+        headers = self._intern(f"\n{name}" for name in SINGLE_QUBIT_NAMES)[gates["code"]]
+        self._add_rows(positions, headers, self.qubits[gates["a"]])
+        positions, gates = self._select(model.GATE2)
+        headers = self._format_controlled_paulis(gates["code"])
+        self._add_rows(positions, headers, self.qubits[gates["a"]], self.qubits[gates["b"]])
+
+    def add_measurements(self) -> None:
+        positions, operations = self._select(model.MEASURE)
+        headers = self._format_each(
+            lambda code, row: f"\nM{_BASIS_SUFFIXES[code]}{self._format_flip(row)}",
+            operations["code"],
+            operations["b"],
+        )
+        targets = self._format_each(
+            lambda is_inverted, label: f" {'!' * is_inverted}{label}",
+            operations["flags"] & model.INVERTED != 0,
+            self.circuit.qubit_labels[operations["a"]],
+        )
+        self._add_rows(positions, headers, targets)
+        positions, pads = self._select(model.PAD)
+        headers = self._format_each(lambda row: f"\nMPAD{self._format_flip(row)}", pads["b"])
+        self._add_rows(positions, headers, self._intern([" 0", " 1"])[pads["code"]])
+
+    def add_resets(self) -> None:
+        positions, resets = self._select(model.RESET)
+        headers = self._intern(f"\nR{suffix}" for suffix in _BASIS_SUFFIXES)[resets["code"]]
+        self._add_rows(positions, headers, self.qubits[resets["a"]])
+
+    def add_feedback(self) -> None:
+        positions, operations = self._select(model.FEEDBACK)
+        headers = self._format_controlled_paulis(model.PAULI_Z | operations["code"] << 2)
+        lookbacks = self._format_lookbacks(positions, operations["argument"])
+        self._add_rows(positions, headers, lookbacks, self.qubits[operations["a"]])
+
+    def add_channels(self) -> None:
+        circuit = self.circuit
+        for kind, names, table, row_field in (
+            (model.NOISE1, channels.ONE_QUBIT_CHANNELS, circuit.channels1, "argument"),
+            (model.NOISE2, channels.TWO_QUBIT_CHANNELS, circuit.channels2, "argument"),
+            (model.HERALD, channels.HERALDED_CHANNELS, circuit.channels1, "b"),
+        ):
+            positions, operations = self._select(kind)
+            headers = self._format_channels(names, table, operations[row_field])
+            second = self.qubits[operations["b"]] if kind == model.NOISE2 else 0
+            self._add_rows(positions, headers, self.qubits[operations["a"]], second)
+
+    def add_correlated_errors(self) -> None:
+        """The instruction is written as a target, so that it merges with no neighbour."""
+        positions, members = self._select(model.CORRELATED)
+        probabilities = self.circuit.correlated_probabilities[members["argument"]]
+        instructions = self._intern(
+            f"\n{'ELSE_CORRELATED_ERROR' if code else 'E'}({probability!r})"
+            for code, probability in zip(members["code"], probabilities.tolist(), strict=True)
+        )
+        self._add_rows(positions, 0, instructions)
+        positions, targets = self._select(model.CORRELATED_TARGET)
+        self._add_rows(positions, 0, self._format_paulis(targets))
+
+    def add_probes(self) -> None:
+        positions, probes = self._select(model.PROBE)
+        headers = self._format_each("\nOBSERVABLE_INCLUDE({})".format, probes["b"])
+        self._add_rows(positions, headers, self._format_paulis(probes))
+
+    def add_pairs_and_transfers(self) -> None:
+        reset_x, reset_z, entangle, swap = self._intern(
+            ["\nRX[pair]", "\nR[pair]", "\nCX[pair]", "\nSWAP[transfer]"]
+        )
+        positions, pairs = self._select(model.PAIR)
+        first, second = self.qubits[pairs["a"]], self.qubits[pairs["b"]]
+        self._add_rows(positions, reset_x, first)
+        self._add_rows(positions, reset_z, second)
+        self._add_rows(positions, entangle, first, second)
+        positions, transfers = self._select(model.TRANSFER)
+        self._add_rows(positions, swap, self.qubits[transfers["a"]], self.qubits[transfers["b"]])
+
+    def add_noise_copies(self) -> None:
+        """Conjugate the channel by a gate that spreads the root's error to the cat copy."""
+        positions, copies = self._select(model.NOISE_COPY)
+        other_positions = 2 * np.flatnonzero(self.kinds != model.NOISE_COPY) + 1
+        channel_positions = other_positions[np.searchsorted(other_positions, positions) - 1]
+        headers = self._format_controlled_paulis(copies["code"] | PAULI_X << 2, "[copy_noise]")
+        roots, targets = self.qubits[copies["b"]], self.qubits[copies["a"]]
+        self._add_rows(channel_positions[::-1] - 1, headers[::-1], roots[::-1], targets[::-1])
+        self._add_rows(positions, headers, roots, targets)
+
+    def _locate_terms(self, parities: Parities) -> tuple[Array, Array, Array]:
+        """Return the set, the record and the earliest position of each term that is no probe.
+
+        That position follows a whole run of measurements, which so stays one instruction.
+        """
+        sets, _ = enumerate_members(np.diff(parities.offsets))
+        is_measured = self.record_indices[parities.records] >= 0
+        sets, records = sets[is_measured], parities.records[is_measured]
+        run_ends = np.flatnonzero(np.diff(self.record_positions, append=-1) != 2)
+        runs = np.searchsorted(run_ends, self.record_indices[records])
+        return sets, records, self.record_positions[run_ends[runs]] + 1
+
+    def add_detectors(self) -> None:
+        detector_count = len(self.circuit.detectors)
+        detectors, records, term_positions = self._locate_terms(self.circuit.detectors)
+        positions = np.zeros(detector_count, np.int64)
+        np.maximum.at(positions, detectors, term_positions)
+        positions = np.maximum.accumulate(positions)  # A detector's index is its rank in the text.
+        tokens = np.concatenate(
+            [
+                self._intern(["\nDETECTOR"]).repeat(detector_count),
+                self._format_lookbacks(positions[detectors], records),
+            ]
+        )
+        owners = np.concatenate([np.arange(detector_count), detectors])
+        order = np.argsort(owners, kind="stable")
+        self._add_rows(positions[owners[order]], 0, tokens[order])
+
+    def add_observables(self) -> None:
+        indices = range(len(self.circuit.observables))
+        headers = self._intern(f"\nOBSERVABLE_INCLUDE({index})" for index in indices)
+        observables, records, positions = self._locate_terms(self.circuit.observables)
+        self._add_rows(positions, headers[observables], self._format_lookbacks(positions, records))
+        without_records = np.setdiff1d(indices, observables).astype(np.intp)
+        positions = np.full(len(without_records), 2 * len(self.kinds))
+        self._add_rows(positions, headers[without_records], 0)
+
+    def build_text(self) -> str:
+        """Join the rows. A header that equals its predecessor is omitted, which merges lines."""
+        rows = np.concatenate(self.rows)
+        rows = rows.take(np.argsort(rows["position"], kind="stable"))
+        headers = np.where(np.diff(rows["header"], prepend=0) == 0, 0, rows["header"])
+        indices = np.column_stack([headers, rows["first"], rows["second"]]).ravel()
+        tokens = np.array(list(self.token_indices), object)
+        return "".join(tokens[indices[indices != 0]].tolist()).lstrip() + "\n"
+
+
+def format_circuit(circuit: Circuit) -> str:
+    """Return Stim text that is equivalent to `circuit`, with probabilities in full precision.
+
+    Detectors and observables keep their indices. `get_export_record_indices` maps the records.
+    """
+    writer = _Writer(circuit)
+    # Annotations come first, because they share positions with the gates of `add_noise_copies`.
+    writer.add_detectors()
+    writer.add_observables()
+    writer.add_gates()
+    writer.add_measurements()
+    writer.add_resets()
+    writer.add_feedback()
+    writer.add_channels()
+    writer.add_correlated_errors()
+    writer.add_probes()
+    writer.add_pairs_and_transfers()
+    writer.add_noise_copies()
+    return writer.build_text()
+
+
+def export_circuit(distributed: PlacedCircuit) -> str:
+    """Return a distributed circuit as Stim text, after a comment that lists qubits by QPU."""
+    lines = [
+        "# A circuit distributed over QPUs. Waiting noise is at its mean probability.",
+        "# [pair] prepares a Bell pair that a link delivers. [transfer] moves a state to another",
+        "# slot of its QPU. [copy_noise] is no physical gate: it spreads noise to a cat copy.",
+    ]
+    for qpu in np.unique(distributed.qubit_qpus).tolist():
+        labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
+        lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")
+    return "\n".join([*lines, format_circuit(distributed.circuit)])
