@@ -1,10 +1,93 @@
-"""Explains plans in the terminal."""
+"""Explains plans in the terminal: cost, load, bottleneck and the alternatives considered."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from rich.console import Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from qpunet.analysis.comparison import Result, sum_expected_faults
+from qpunet.analysis.formatting import (
+    describe_parameters,
+    format_figure,
+    format_number,
+    make_printable,
+)
+from qpunet.analysis.tables import build_table
+from qpunet.spec.units import format_time
+
+_MAX_ROW_COUNT = 16
+
+
+def _list_values(values: Mapping[str, Any]) -> str:
+    return ", ".join(f"{key.replace('_', ' ')} {format_figure(key, values[key])}" for key in values)
+
+
+def _describe_budget(parameters: Mapping[str, Any]) -> str:
+    limits = describe_parameters(parameters, [k for k in parameters if k.startswith("budget.")])
+    return f"met ({limits})" if limits else "no limits"
+
+
+def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
+    plan, predicted = result["plan"], result["plan"]["predicted"]
+    ebits, faults = format_number(result["ebits_per_shot"]), sum_expected_faults(result) or 0
+    yield "Budget", _describe_budget(result["parameters"])
+    yield "Placement", f"{plan['qubit_count']:,} qubits on {plan['used_qpu_count']:,} QPUs"
+    yield "Ebits per shot", f"{ebits} (pairs by style: {_list_values(plan['pairs_by_style'])})"
+    yield "Remote gates", f"{plan['remote_gate_count']:,}"
+    yield "Correction bits", f"{plan['correction_bits_per_shot']:,}"
+    duration, bound = predicted["mean_duration_s"], predicted["duration_lower_bound_s"]
+    yield "Duration", f"{format_time(duration)} (lower bound {format_time(bound)})"
+    yield "Bottleneck", plan["bottleneck"]
+    if predicted["mean_pair_fidelity"] is not None:
+        mean, lowest = predicted["mean_pair_fidelity"], predicted["min_pair_fidelity"]
+        yield "Pair fidelity", f"{mean:.4f} on average, {lowest:.4f} at the lowest"
+    yield "Expected faults", f"{format_number(faults)} ({_list_values(plan['expected_faults'])})"
+    if distance := plan.get("circuit_distance"):
+        before, after = (distance[key] or "undefined" for key in ("before", "after"))
+        yield "Circuit distance", f"{before} before the cut, {after} after it (graph-like faults)"
+
+
+def _build_section(title: str, entries: Sequence[Mapping[str, Any]]) -> RenderableType:
+    """Return a table of the first entries, with a column for each key that has a value."""
+    if not entries:
+        return Group()
+    shown = entries[:_MAX_ROW_COUNT]
+    keys = list(dict.fromkeys(key for entry in shown for key in entry if entry[key] is not None))
+    headers = [key.removesuffix("_s").replace("_", " ") for key in keys]
+    rows = ([format_figure(key, entry.get(key)) for key in keys] for entry in shown)
+    if len(shown) < len(entries):
+        title += f" ({len(shown)} of {len(entries):,}; --format json has all)"
+    return Group(Text(f"\n{title}", style="bold"), build_table(headers, rows))
+
+
+def _sort_by_load(entries: Sequence[Mapping[str, Any]]) -> list[Mapping[str, Any]]:
+    return sorted(entries, key=lambda entry: -entry["pairs_per_shot"])
+
+
+def _explain_plan(result: Result, swept_keys: Sequence[str]) -> Iterator[RenderableType]:
+    label = describe_parameters(result["parameters"], swept_keys)
+    yield Text(f"Configuration {result['index']}{label and ': '}{label}", style="bold")
+    if result["plan"] is None:
+        yield Text(make_printable(f"{result['state']}: {result['reason']}") + "\n")
+        return
+    facts = Table.grid(padding=(0, 2))
+    for name, value in _list_facts(result):
+        facts.add_row(Text(name), Text(value))
+    yield facts
+    yield _build_section("Busiest QPUs", _sort_by_load(result["qpus"]))
+    yield _build_section("Busiest links", _sort_by_load(result["links"]))
+    yield _build_section("Alternatives considered", result["plan"]["alternatives"])
+    yield Text()
 
 
 def explain_plans(results: Mapping[str, Any]) -> RenderableType:
-    return Group(*(str(result["plan"]) for result in results["configurations"]))
+    """Return the explanation of each plan in the document that `Sweep.plan` returns."""
+    return Group(
+        *(
+            part
+            for result in results["configurations"]
+            for part in _explain_plan(result, results["swept_keys"])
+        )
+    )

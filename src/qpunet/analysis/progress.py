@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 from rich.console import Console
@@ -85,10 +85,10 @@ def display_progress(*, is_enabled: bool) -> Iterator[Callable[[Mapping[str, Any
 
 def track_items(
     items: Iterable[_Item], item_count: int, activity: str, *, is_enabled: bool
-) -> Iterator[_Item]:
-    """Yield `items`, and show how many of `item_count` have arrived."""
+) -> Generator[_Item, None, None]:
+    """Yield `items`, and show how many of `item_count` the caller has finished with."""
     with _open_bar(is_enabled) as bar:
         bar.update(0, item_count, f"{activity}: 0 of {item_count}")
         for count, item in enumerate(items, start=1):
-            bar.update(count, item_count, f"{activity}: {count} of {item_count}")
             yield item
+            bar.update(count, item_count, f"{activity}: {count} of {item_count}")

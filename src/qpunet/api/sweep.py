@@ -8,7 +8,6 @@ from typing import Any, Self
 import numpy as np
 
 from qpunet.analysis.results import Results
-from qpunet.api import planning
 from qpunet.api.circuits import check_generated_circuits, load_circuit
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration
@@ -95,9 +94,15 @@ class Sweep:
             worker_count: processes to plan in. By default, one per core.
             show_progress: draw a progress bar on stderr.
         """
+        from qpunet.api.planning import plan_sweep
+
         indices = range(len(self)) if index is None else [self._check_index(index)]
-        return planning.plan_sweep(
-            self.submission, indices, with_distance, worker_count, show_progress
+        return plan_sweep(
+            self.submission,
+            indices,
+            with_distance=with_distance,
+            worker_count=worker_count,
+            show_progress=show_progress,
         )
 
     def export(self, index: int = 0) -> str:

@@ -34,6 +34,16 @@ app.command("cancel")(sweep_commands.cancel_sweep)
 app.command("samples")(sweep_commands.download_samples)
 app.command("report")(sweep_commands.write_report)
 app.command("dashboard")(sweep_commands.show_dashboard_url)
+
+
+@app.command("setup")
+def prepare_installation() -> None:
+    """Compile the kernels and install etcd now, so that the first run is as quick as any other."""
+    from qpunet.api import installation
+
+    installation.prepare_installation(show_progress=True)
+
+
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(user.app, name="user")
 

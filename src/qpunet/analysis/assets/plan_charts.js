@@ -111,8 +111,8 @@ function buildPartitionMap({ plan, qpus, links }) {
 
 function buildOccupancyChart({ plan }) {
   if (!plan?.timeline?.occupancy?.length) return null;
-  const { occupancy, peak_occupancy: peakOccupancy } = plan.timeline;
-  const x = occupancy.map((_, bin) => ((bin + 0.5) * plan.predicted.mean_duration_s) / occupancy.length);
+  const { occupancy, peak_occupancy: peakOccupancy, bin_s: binSeconds } = plan.timeline;
+  const x = occupancy.map((_, bin) => (bin + 0.5) * binSeconds);
   return {
     traces: [
       { name: "all QPUs", x, y: occupancy, mode: "lines", fill: "tozeroy" },

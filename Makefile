@@ -1,0 +1,55 @@
+# Needs Python 3.11 or later. Installs uv into .tools/ and the locked dependencies into .venv/.
+PYTHON ?= python3
+SWEEP ?= examples/compare_cuts.toml
+OUTPUT ?= output
+# A cluster test starts many processes, so there is about one test worker for every two cores.
+TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$(( cores > 22 ? 12 : cores / 2 + 1 )))
+UV_VERSION := 0.14.1
+
+UV_DIRECTORY := .tools/uv-$(UV_VERSION)
+UV := $(UV_DIRECTORY)/bin/uv
+BIN := .venv/bin
+# uv trusts only its own certificate bundle by default, which fails behind a TLS proxy.
+export UV_SYSTEM_CERTS := 1
+export PIP_DISABLE_PIP_VERSION_CHECK := 1
+
+.PHONY: run test check format install clean
+
+run: install
+	$(BIN)/qpunet run $(SWEEP) --output $(OUTPUT)
+
+test: .venv/.all-extras install
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) $(PYTEST_ARGUMENTS)
+
+check: .venv/.all-extras
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: .venv/.all-extras
+	$(BIN)/ruff check --fix
+	$(BIN)/ruff format
+
+install: .venv/.installed
+	$(BIN)/qpunet setup
+
+clean:
+	rm -rf .venv .tools
+
+.venv/.installed: pyproject.toml uv.lock | $(UV)
+	$(UV) sync --locked --inexact --compile-bytecode --python $(PYTHON) --no-dev
+	touch $@
+
+.venv/.all-extras: .venv/.installed
+	$(UV) sync --locked --inexact --python $(PYTHON) --all-extras
+	touch $@
+
+# Debian packages pip and venv apart from Python, and either one is enough.
+$(UV):
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "qpunet needs Python 3.11 or later: set PYTHON")'
+	if $(PYTHON) -c 'import ensurepip' 2>/dev/null; then \
+	    $(PYTHON) -m venv $(UV_DIRECTORY) && $(UV_DIRECTORY)/bin/pip install --quiet uv==$(UV_VERSION); \
+	else \
+	    $(PYTHON) -m pip install --quiet --target $(UV_DIRECTORY) uv==$(UV_VERSION); \
+	fi

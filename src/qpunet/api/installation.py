@@ -1,0 +1,67 @@
+"""Does the one-time work of a first run ahead of it, in parallel.
+
+Numba compiles a kernel on its first call, so each task runs a tiny input through one stage. The
+tasks start in different stages, and find the others' kernels on disk when they get to those.
+"""
+
+import functools
+import importlib
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from qpunet.api.workers import run_in_workers
+
+_CIRCUIT: dict[str, Any] = {
+    "generator": "surface_code:rotated_memory_x",
+    "distance": 3,
+    "rounds": 3,
+    "noise": 1e-3,
+}
+_NODE_MODULES = ("decoding.tally", "engine.links", "engine.frames")
+_PLANS: tuple[dict[str, str], ...] = (
+    {},
+    {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
+    {"partition": "hypergraph", "remote_gate": "state"},
+    {"objective": "ebits"},
+)
+
+
+def _load_node_kernels(module_name: str) -> None:
+    importlib.import_module(f"qpunet.{module_name}").load_kernels()
+
+
+def _compile_plan(plan: dict[str, str]) -> None:
+    from qpunet.compiler.pipeline import compile_configuration
+    from qpunet.spec.configuration import Configuration
+
+    settings = {"circuit": _CIRCUIT, "network": {"qpu_count": 2}, "plan": plan}
+    compiled = compile_configuration(Configuration.model_validate(settings), None)
+    with tempfile.TemporaryDirectory() as directory:
+        compiled.write_programs(Path(directory))
+
+
+def _build_decoder_model() -> None:
+    from qpunet.circuit.generators import generate_circuit_text
+    from qpunet.circuit.parser import parse_circuit
+    from qpunet.decoding.models import build_decoder_model
+
+    build_decoder_model("auto", parse_circuit(generate_circuit_text(**_CIRCUIT)))
+
+
+def _install_etcd() -> None:
+    from qpunet.cluster.control.etcd_binary import find_etcd
+
+    find_etcd()
+
+
+def prepare_installation(*, show_progress: bool) -> None:
+    """Fill the user's cache with compiled kernels, and with etcd unless that is installed."""
+    tasks: list[Callable[[], None]] = [
+        *(functools.partial(_load_node_kernels, name) for name in _NODE_MODULES),
+        _build_decoder_model,
+        *(functools.partial(_compile_plan, plan) for plan in _PLANS),
+        _install_etcd,
+    ]
+    run_in_workers(tasks, "Compiling kernels", worker_count=None, show_progress=show_progress)

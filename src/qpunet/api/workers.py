@@ -1,0 +1,62 @@
+"""Worker processes that end with their parent and, unlike multiprocessing's, need no main guard."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Callable, Sequence
+from concurrent.futures import as_completed
+from typing import TypeVar
+
+import loky
+
+from qpunet.analysis.progress import track_items
+from qpunet.errors import QpunetError
+from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, exit_with_parent
+
+_Result = TypeVar("_Result")
+
+
+def _initialize_worker(parent_pid: int) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    exit_with_parent(parent_pid)
+
+
+def run_in_workers(
+    tasks: Sequence[Callable[[], _Result]],
+    activity: str,
+    *,
+    worker_count: int | None,
+    show_progress: bool,
+) -> list[_Result]:
+    """Return the results of `tasks` in order, or raise the first exception of one.
+
+    Args:
+        activity: the label of the progress bar.
+        worker_count: by default, one per core. With 1, the tasks run in this process.
+    """
+    worker_count = min(worker_count or loky.cpu_count(), len(tasks))
+    if worker_count == 1:
+        return [
+            task() for task in track_items(tasks, len(tasks), activity, is_enabled=show_progress)
+        ]
+    executor = loky.ProcessPoolExecutor(
+        worker_count,
+        initializer=_initialize_worker,
+        initargs=(os.getpid(),),
+        env=SINGLE_THREAD_ENVIRONMENT,
+    )
+    try:
+        futures = [executor.submit(task) for task in tasks]
+        finished = track_items(
+            as_completed(futures), len(tasks), activity, is_enabled=show_progress
+        )
+        with contextlib.closing(finished):
+            for future in finished:
+                future.result()
+        return [future.result() for future in futures]
+    except loky.BrokenProcessPool as error:
+        raise QpunetError(
+            f"one of {worker_count} worker processes died; if memory ran out, use fewer workers"
+        ) from error
+    finally:
+        executor.shutdown(kill_workers=True)
