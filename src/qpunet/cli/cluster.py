@@ -1,0 +1,220 @@
+"""The `cluster` commands that start, stop and inspect hosts."""
+
+from __future__ import annotations
+
+from collections import Counter
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+import qpunet
+from qpunet.cli.cluster_options import (
+    ClientFileOption,
+    CoresOption,
+    DataDirectoryOption,
+    EtcdOption,
+    HostsOption,
+    MemoryLimitOption,
+    QpuNodesOption,
+    QpusPerNodeOption,
+)
+from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
+from qpunet.cli.user import emit_client_file
+from qpunet.cluster.client_file import CLIENT_FILE_NAME
+from qpunet.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qpunet.cluster.launcher import ClusterSize
+
+DEFAULT_MEMBER_PORT = 7420
+_ROLES = ("agent", "etcd", "qpu", "link", "decoder")
+_STATUS_RETRY_TIMEOUT_S = 10
+
+app = typer.Typer(no_args_is_help=True, help="Start, stop, inspect and repair a cluster.")
+
+_AddressOption = Annotated[
+    str,
+    typer.Option(
+        help="This machine's IP address or name, as the others see it.", show_default=False
+    ),
+]
+_MemberPortOption = Annotated[
+    int,
+    typer.Option(min=1, max=65532, help="The port for clients. Hosts use the next three."),
+]
+_NameOption = Annotated[str | None, typer.Option(help="The host's name in the cluster.")]
+
+
+def _build_size(
+    hosts: int,
+    qpu_nodes: int | None,
+    qpus_per_node: int | None,
+    cores: int | None,
+    memory_limit_mib: int | None,
+) -> ClusterSize:
+    from qpunet.cluster.launcher import ClusterSize
+
+    memory_limit_bytes = memory_limit_mib and memory_limit_mib << 20
+    return ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes)
+
+
+def _start_hosts(
+    data_directory: Path,
+    size: ClusterSize,
+    etcd: Path | None,
+    output_format: Format,
+    port: int | None = None,
+) -> None:
+    from qpunet.cluster.launcher import start_local_cluster
+
+    settings = start_local_cluster(data_directory, size, port=port, detach=True, etcd_path=etcd)
+    client_file = str(data_directory.absolute() / CLIENT_FILE_NAME) if settings.token else None
+    print_message(f"ready at {', '.join(settings.endpoints)}")
+    if output_format == Format.JSON:
+        print_json({"endpoints": settings.endpoints, "client_file": client_file})
+    elif client_file:
+        import shlex
+
+        print(f"export QPUNET_CONFIG={shlex.quote(client_file)}")
+
+
+@app.command("up")
+def start_cluster(
+    data_directory: DataDirectoryOption,
+    port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65535, help="The first host's HTTP port; the others follow."),
+    ] = None,
+    hosts: HostsOption = 3,
+    qpu_nodes: QpuNodesOption = None,
+    qpus_per_node: QpusPerNodeOption = None,
+    cores: CoresOption = None,
+    memory_limit_mib: MemoryLimitOption = None,
+    etcd: EtcdOption = None,
+    foreground: Annotated[
+        bool, typer.Option("--foreground", help="Run until SIGTERM, for a service manager.")
+    ] = False,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Start every process on this machine, and return when they are ready.
+
+    A new directory gets a whole cluster and its client.toml. An existing one resumes its sweeps.
+    """
+    from qpunet.cluster.launcher import run_in_foreground
+
+    size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
+    if foreground:
+        run_in_foreground(data_directory, size, port=port, etcd_path=etcd)
+    _start_hosts(data_directory, size, etcd, output_format, port)
+
+
+@app.command("down")
+def stop_cluster(data_directory: DataDirectoryOption) -> None:
+    """Stop every process of a data directory. Its sweeps resume at the next start."""
+    from qpunet.cluster.launcher import stop_local_cluster
+    from qpunet.cluster.machine import DataDirectory
+
+    if DataDirectory(data_directory).read_settings() is None:
+        raise InvalidInputError(f"--data-dir is {data_directory}, which holds no cluster")
+    stop_local_cluster(data_directory)
+
+
+@app.command("init")
+def create_cluster(
+    data_directory: DataDirectoryOption,
+    address: _AddressOption,
+    port: _MemberPortOption = DEFAULT_MEMBER_PORT,
+    name: _NameOption = None,
+    qpu_nodes: QpuNodesOption = None,
+    qpus_per_node: QpusPerNodeOption = None,
+    cores: CoresOption = None,
+    memory_limit_mib: MemoryLimitOption = None,
+    etcd: EtcdOption = None,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Start the first host of a cluster of several machines, and write the secret join.json."""
+    from qpunet.cluster.launcher import create_member
+
+    create_member(data_directory, address, port, name, None)
+    size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
+    _start_hosts(data_directory, size, etcd, output_format)
+    print_message(f"to add a machine, copy {data_directory / 'join.json'} to it and run there:")
+    print_message("  qpunet cluster join join.json --data-dir DIR --address ADDRESS")
+
+
+@app.command("join")
+def join_cluster(
+    join_file: Annotated[
+        Path, typer.Argument(exists=True, dir_okay=False, help="The join.json of `cluster init`.")
+    ],
+    data_directory: DataDirectoryOption,
+    address: _AddressOption,
+    port: _MemberPortOption = DEFAULT_MEMBER_PORT,
+    name: _NameOption = None,
+    qpu_nodes: QpuNodesOption = None,
+    qpus_per_node: QpusPerNodeOption = None,
+    cores: CoresOption = None,
+    memory_limit_mib: MemoryLimitOption = None,
+    etcd: EtcdOption = None,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Add this machine to a cluster, and return when it has caught up."""
+    from qpunet.cluster.launcher import create_member
+
+    create_member(data_directory, address, port, name, join_file)
+    size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
+    _start_hosts(data_directory, size, etcd, output_format)
+
+
+@app.command("client-file")
+def refresh_client_file(
+    output: ClientFileOption = None, output_format: FormatOption = Format.TEXT
+) -> None:
+    """Print your client file with the endpoints of all current hosts."""
+    with qpunet.Client() as client:
+        emit_client_file(client, client.settings.token, output, output_format)
+
+
+@app.command("status")
+def show_status(
+    data_directory: Annotated[
+        Path | None, typer.Option("--data-dir", help="Use this directory's client.toml.")
+    ] = None,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Show the hosts, their processes and the users' shares."""
+    client_file = data_directory and data_directory / CLIENT_FILE_NAME
+    with qpunet.Client(client_file, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
+        status = client.get_cluster_status()
+    if output_format == Format.JSON:
+        print_json(status)
+    else:
+        _print_status(status)
+
+
+def _format_host(host: dict[str, Any], processes: list[dict[str, Any]]) -> list[str]:
+    own = [process for process in processes if process["host"] == host["host"]]
+    totals = Counter(process["role"] for process in own)
+    running = Counter(process["role"] for process in own if process["state"] == "running")
+    return [
+        host["host"],
+        host["state"] + (", leader" if host["is_leader"] else ""),
+        host["endpoint"] or "",
+        *(f"{running[role]} of {totals[role]}" for role in _ROLES),
+    ]
+
+
+def _print_status(status: dict[str, Any]) -> None:
+    from qpunet.analysis.tables import build_table
+
+    hosts = [_format_host(host, status["processes"]) for host in status["hosts"]]
+    print_rich(build_table(("host", "state", "endpoint", *_ROLES), hosts))
+    columns = ("cpu_seconds", "running_batches", "queued_configurations")
+    users = [[u["user"], *(f"{u[column]:,.0f}" for column in columns)] for u in status["users"]]
+    if users:
+        print()
+        print_rich(build_table(("user", "CPU seconds", "running batches", "queued"), users))
+    for host in status["hosts"]:
+        if host["reason"]:
+            print_message(f"{host['host']} is not ready: {host['reason']}")

@@ -1,0 +1,50 @@
+"""Options that several cluster commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+MAX_HOST_COUNT = 128
+MAX_QPU_NODE_COUNT = 4096
+
+HostsOption = Annotated[
+    int, typer.Option(min=1, max=MAX_HOST_COUNT, help="The number of hosts on this machine.")
+]
+QpuNodesOption = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=MAX_QPU_NODE_COUNT,
+        help="QPU processes on this machine. Default: two per core, at most 64.",
+    ),
+]
+QpusPerNodeOption = Annotated[
+    int | None,
+    typer.Option(min=1, help="Simulated QPUs in one process. Default: one, if there are enough."),
+]
+CoresOption = Annotated[
+    int | None,
+    typer.Option(min=1, max=1024, help="The cores to size the processes for. Default: all."),
+]
+MemoryLimitOption = Annotated[
+    int | None,
+    typer.Option(
+        "--memory-limit-mib",
+        min=1,
+        help="A configuration fails if its compilation or one batch needs more. Default: half of "
+        "the machine's memory.",
+    ),
+]
+DataDirectoryOption = Annotated[
+    Path,
+    typer.Option("--data-dir", file_okay=False, help="This machine's state.", show_default=False),
+]
+EtcdOption = Annotated[
+    Path | None,
+    typer.Option("--etcd", help="The etcd program. Default: from PATH, else installed once."),
+]
+ClientFileOption = Annotated[
+    Path | None,
+    typer.Option("--output", dir_okay=False, help="Write the client file here, not to stdout."),
+]

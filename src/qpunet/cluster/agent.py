@@ -1,0 +1,167 @@
+"""The agent: one host's ledger replica, nodes, workers and part in scheduling."""
+
+import asyncio
+import math
+import os
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.cluster.control.identity import load_identity
+from qpunet.cluster.control.rpc import Method
+from qpunet.cluster.dispatcher import Dispatcher, Empty
+from qpunet.cluster.executor import Executor
+from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
+from qpunet.cluster.node_options import NodeCounts, NodeOptions, get_memory_bytes
+from qpunet.cluster.node_pool import NodePool
+from qpunet.cluster.program_cache import ProgramCache
+from qpunet.cluster.programs import ProgramBuilder
+from qpunet.cluster.workers import WorkerPool
+from qpunet.errors import QpunetError
+from qpunet.ledger.errors import UnavailableError
+from qpunet.nodes.messages import NodeAddress, TlsFiles
+
+_Response = TypeVar("_Response")
+_EVICTION_INTERVAL_S = 5.0
+_PEER_TIMEOUT_S = 1.0
+
+
+class ProcessStatus(msgspec.Struct, frozen=True):
+    """An agent, an etcd member or a node."""
+
+    id: str
+    role: str
+    host: str
+    pid: int | None
+    state: str
+
+
+class AgentStatus(msgspec.Struct, frozen=True):
+    """What an agent tells its peers about itself. `reason` is None once it is ready."""
+
+    host: str
+    machine: str
+    endpoint: str
+    reason: str | None
+    lease_count: int
+    processes: list[ProcessStatus]
+
+
+class _NodeAddresses(msgspec.Struct):
+    machine: str
+    addresses: list[NodeAddress]
+
+
+_GET_STATUS = Method("get_agent_status", Empty, AgentStatus)
+_LIST_NODES = Method("list_nodes", Empty, _NodeAddresses)
+
+
+class Agent:
+    """Assembles the parts of the host `name` of the machine in `directory`."""
+
+    def __init__(self, directory: DataDirectory, name: str) -> None:
+        if (settings := directory.read_settings()) is None:
+            raise QpunetError(f"{directory.path} holds no cluster")
+        options, host_count = settings.options, len(settings.ports)
+        self.settings = settings
+        self.identity = load_identity(directory.path, name)
+        self.host = LedgerHost(self.identity, Path(settings.etcd_path))
+        memory_limit_bytes = options.memory_limit_bytes or get_memory_bytes() // 2
+        counts = NodeCounts.from_core_count(options.core_count, options.qpu_nodes)
+        self._nodes = NodePool(
+            NodeOptions(
+                host=name,
+                socket_directory=str(directory.socket_directory),
+                counts=counts.get_share(list(settings.ports).index(name), host_count),
+                qpus_per_node=options.qpus_per_node,
+                memory_limit_bytes=memory_limit_bytes,
+                listen_host=None if settings.is_standalone else self.identity.address,
+                tls=None if settings.is_standalone else self._get_tls_files(),
+            ),
+            None if settings.is_standalone else self._list_remote_nodes,
+        )
+        self._are_nodes_ready = False
+        directory.cache_directory.mkdir(exist_ok=True)
+        self._cache = ProgramCache(directory.cache_directory)
+        self._workers = WorkerPool(directory.cache_directory, memory_limit_bytes)
+        self.programs = ProgramBuilder(self.host, self._workers, self._cache)
+        self._dispatcher = Dispatcher(self.host)
+        self.executor = Executor(
+            self.host,
+            self._nodes,
+            self._workers,
+            self.programs,
+            settings.machine_id,
+            compile_slot_count=math.ceil(counts.decoder / host_count),
+        )
+        self.host.register(_GET_STATUS, self._handle_get_status)
+        self.host.register(_LIST_NODES, self._handle_list_nodes)
+
+    async def serve(self) -> None:
+        """Run until cancelled, or until a part fails. All child processes have ended by then."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._workers.serve())
+                await self._nodes.start()
+                await self.host.start()
+                tasks.create_task(self._dispatcher.serve())
+                tasks.create_task(self.executor.serve())
+                await self._nodes.wait_until_ready()
+                self._are_nodes_ready = True
+                while True:
+                    await asyncio.sleep(_EVICTION_INTERVAL_S)
+                    await asyncio.to_thread(self._cache.evict)
+        finally:
+            await asyncio.gather(self._nodes.stop(), self.host.stop())
+
+    def get_unready_reason(self) -> str | None:
+        """Return why this host cannot run a sweep yet, or None if it can."""
+        if not (status := self.host.get_status()).is_ready:
+            return status.reason or "the ledger is starting"
+        if not (self._are_nodes_ready and self._workers.is_ready):
+            return LOADING_KERNELS
+        return None
+
+    def get_status(self) -> AgentStatus:
+        """Return this host's status."""
+        name, reason, etcd_pid = self.host.name, self.get_unready_reason(), self.host.etcd_pid
+        state = "starting" if reason else "running"
+        processes = [ProcessStatus(f"{name}/agent", "agent", name, os.getpid(), state)]
+        if etcd_pid is not None:
+            processes.append(ProcessStatus(f"{name}/etcd", "etcd", name, etcd_pid, "running"))
+        processes += msgspec.convert(
+            self._nodes.list_processes(), list[ProcessStatus], from_attributes=True
+        )
+        endpoint, lease_count = self.settings.get_endpoint(name), self.executor.lease_count
+        return AgentStatus(name, self.settings.machine_id, endpoint, reason, lease_count, processes)
+
+    async def gather_statuses(self) -> list[AgentStatus]:
+        """Return the status of every host that answers."""
+        return [self.get_status(), *await self._call_peers(_GET_STATUS)]
+
+    async def _call_peers(self, method: Method[Empty, _Response]) -> list[_Response]:
+        async def call_peer(name: str) -> _Response | None:
+            try:
+                return await self.host.call(name, method, Empty(), timeout=_PEER_TIMEOUT_S)
+            except UnavailableError:
+                return None
+
+        peers = self.host.state.members.keys() - {self.host.name}
+        return [reply for reply in await asyncio.gather(*map(call_peer, peers)) if reply]
+
+    async def _handle_get_status(self, _: Empty) -> AgentStatus:
+        return self.get_status()
+
+    async def _handle_list_nodes(self, _: Empty) -> _NodeAddresses:
+        return _NodeAddresses(self.settings.machine_id, self._nodes.list_addresses())
+
+    async def _list_remote_nodes(self) -> list[NodeAddress]:
+        replies = await self._call_peers(_LIST_NODES)
+        remote = (reply for reply in replies if reply.machine != self.settings.machine_id)
+        return [address for reply in remote for address in reply.addresses]
+
+    def _get_tls_files(self) -> TlsFiles:
+        files = self.identity.credentials
+        return TlsFiles(str(files.ca_path), str(files.certificate_path), str(files.key_path))

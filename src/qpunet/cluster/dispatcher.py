@@ -1,0 +1,144 @@
+"""Runs the scheduler on the leader: feeds it the ledger and the hosts' reports."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Iterable
+
+import msgspec
+
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.cluster.control.rpc import Method
+from qpunet.cluster.leases import REPORT_INTERVAL_S, HostReport, Lease, SchedulerStatus
+from qpunet.cluster.scheduler import Scheduler
+from qpunet.cluster.work_queue import Work, WorkQueue
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Position
+from qpunet.ledger.state import LedgerState
+
+
+class Empty(msgspec.Struct):
+    """A request or response without contents."""
+
+
+class Grant(msgspec.Struct, frozen=True):
+    """New leases, and the ledger position that a host needs to run them."""
+
+    leases: list[Lease]
+    position: Position
+
+
+REPORT = Method("report", HostReport, Grant)
+WAKE = Method("wake", Empty, Empty)
+"""Asks a host to report now, because there is work for it."""
+
+GET_SCHEDULER_STATUS = Method("get_scheduler_status", Empty, SchedulerStatus)
+
+_WAKE_DUTY_CYCLE = 0.1
+"""The largest fraction of the leader's time that goes into looking for hosts to wake."""
+
+_SECONDS_PER_EVENT = 1e-8
+"""A rough cost of a shot's detectors, measurements and ebits, until a batch is measured."""
+
+_MAX_PREFIX_GROWTH = 8
+
+
+class _PlanSize(msgspec.Struct):
+    detector_count: int = 0
+    measurement_count: int = 0
+    ebits_per_shot: float = 0.0
+
+
+def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
+    """Return how many batches are worth running, given the errors in the committed prefix."""
+    if status.max_errors is None:
+        return status.batch_count
+    limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
+    if error_count:
+        limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
+    return min(limit, status.batch_count)
+
+
+def update_queue(queue: WorkQueue, state: LedgerState, keys: Iterable[ConfigurationKey]) -> None:
+    """Make the configurations `keys` in `queue` equal to those in `state`."""
+    for key in sorted(keys):
+        work, status = queue.works.get(key), state.active_statuses.get(key)
+        if status is None:
+            if work:
+                queue.remove_configuration(key)
+            continue
+        if work is None:
+            owner = state.sweeps[key.sweep_id].owner
+            work = queue.add_configuration(key, owner, status.requested_shots)
+        if status.batch_size:
+            _update_progress(work, status, state)
+
+
+def _update_progress(work: Work, status: ConfigurationStatus, state: LedgerState) -> None:
+    if not work.batch_size and (plan := state.get_plan(work.key)):
+        size = msgspec.json.decode(plan.summary_json, type=_PlanSize)
+        work.predicted_shot_seconds = _SECONDS_PER_EVENT * (1 + sum(msgspec.structs.astuple(size)))
+        work.batch_size = plan.batch_size
+    error_count = state.get_totals(work.key).tally.errors if status.max_errors else 0
+    work.batch_limit = get_batch_limit(status, error_count)
+    work.set_committed(status.prefix_length, status.later_batches)
+
+
+class Dispatcher:
+    """Every host has one. It holds a scheduler only while the host leads."""
+
+    def __init__(self, host: LedgerHost) -> None:
+        self._host = host
+        self._scheduler: Scheduler | None = None
+        self._changed = asyncio.Event()
+        self._waking: set[str] = set()
+        host.register(REPORT, self._handle_report)
+        host.register(GET_SCHEDULER_STATUS, self._get_status)
+        host.subscribe(self._handle_ledger_change)
+
+    async def serve(self) -> None:
+        """Expire silent hosts and wake those with work, until cancelled."""
+        async with asyncio.TaskGroup() as calls:
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._changed.wait(), REPORT_INTERVAL_S / 2)
+                self._changed.clear()
+                if self._scheduler is None:
+                    continue
+                started_at = time.monotonic()
+                self._scheduler.expire_hosts(started_at)
+                for name in set(self._scheduler.list_hosts_to_wake()) - self._waking:
+                    self._waking.add(name)
+                    calls.create_task(self._wake_host(name))
+                await asyncio.sleep((time.monotonic() - started_at) / _WAKE_DUTY_CYCLE)
+
+    async def _wake_host(self, name: str) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._host.call(name, WAKE, Empty(), timeout=REPORT_INTERVAL_S)
+        self._waking.remove(name)
+
+    def _get_scheduler(self) -> Scheduler:
+        if not self._host.is_leader:
+            raise UnavailableError(f"{self._host.name} is not the leader")
+        if self._scheduler is None:
+            self._scheduler = Scheduler()
+            state = self._host.state
+            update_queue(self._scheduler.queue, state, state.active_statuses)
+        return self._scheduler
+
+    def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
+        if keys is None or not self._host.is_leader:
+            self._scheduler = None
+        elif self._scheduler and keys:
+            update_queue(self._scheduler.queue, self._host.state, keys)
+            self._changed.set()
+
+    async def _handle_report(self, report: HostReport) -> Grant:
+        leases = self._get_scheduler().handle_report(report, time.monotonic())
+        if leases or report.usage:
+            self._changed.set()
+        return Grant(leases, self._host.state.position)
+
+    async def _get_status(self, _: Empty) -> SchedulerStatus:
+        return self._get_scheduler().get_status()

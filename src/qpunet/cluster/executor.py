@@ -1,0 +1,254 @@
+"""A host's side of scheduling: it reports to the leader, runs its leases and commits results."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.cluster.dispatcher import REPORT, WAKE, Empty
+from qpunet.cluster.gang_program import BatchFailedError, BatchProgram, ProgramUnavailableError
+from qpunet.cluster.leases import REPORT_INTERVAL_S, HostReport, Lease, Usage
+from qpunet.cluster.node_pool import NodePool
+from qpunet.cluster.program_cache import ProgramDirectory
+from qpunet.cluster.programs import ProgramBuilder, get_program_name
+from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME
+from qpunet.cluster.workers import TaskFailedError, WorkerPool, get_available_memory_fraction
+from qpunet.errors import RefusalError
+from qpunet.ledger.entries import CommitBatch, CommitPlan, EndConfiguration
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import ConfigurationKey, Position
+
+_logger = logging.getLogger(__name__)
+
+_RETRY_DELAY_S = 0.1
+_FAULT_DELAY_S = 1.0
+"""After a fault of its own a host asks for no lease for this long, so that others get the work."""
+
+_MAX_LEASE_COUNT = 256
+"""Bounds the results that wait in memory while the ledger is unavailable."""
+
+_MIN_MEMORY_FRACTION_TO_COMPILE = 0.25
+
+
+@dataclass(frozen=True)
+class _Prepared:
+    directory: ProgramDirectory
+    program: BatchProgram
+    program_digest: str
+
+
+class Executor:
+    """Runs each lease as one task. Ending a configuration in the ledger cancels its tasks."""
+
+    def __init__(
+        self,
+        host: LedgerHost,
+        nodes: NodePool,
+        workers: WorkerPool,
+        builder: ProgramBuilder,
+        machine: str,
+        compile_slot_count: int,
+    ) -> None:
+        self._host = host
+        self._nodes = nodes
+        self._workers = workers
+        self._builder = builder
+        self._machine = machine
+        self._compile_slot_count = compile_slot_count
+        self._tasks: dict[Lease, asyncio.Task[None]] = {}
+        self._running: set[Lease] = set()
+        """The batch leases that still use nodes. The others only wait for their commits."""
+        self._prepared: dict[ConfigurationKey, _Prepared] = {}
+        self._usage: list[Usage] = []
+        self._report_due = asyncio.Event()
+        self._faulted_at = -math.inf
+        host.register(WAKE, self._handle_wake)
+        host.subscribe(self._handle_ledger_change)
+
+    @property
+    def lease_count(self) -> int:
+        """The number of leases that run or wait for a commit."""
+        return len(self._tasks)
+
+    async def serve(self) -> None:
+        """Report after every event and start the granted leases, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._report_due.clear()
+                try:
+                    grant = await self._host.call_leader(REPORT, self._build_report())
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_S)
+                    continue
+                for lease in set(grant.leases) - self._tasks.keys():
+                    self._start_lease(lease, grant.position, tasks)
+                await asyncio.sleep(0)  # A call to this host itself never yields.
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._report_due.wait(), REPORT_INTERVAL_S)
+
+    async def _handle_wake(self, _: Empty) -> Empty:
+        self._report_due.set()
+        return Empty()
+
+    def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
+        active = self._host.state.active_statuses
+        if keys is None:
+            keys = {*self._prepared, *(lease.key for lease in self._tasks)}
+            self._report_due.set()
+        if ended := {key for key in keys if key not in active and self._host.state.get_status(key)}:
+            for lease, task in self._tasks.items():
+                if lease.key in ended and (lease in self._running or not lease.batches):
+                    task.cancel()
+            for key in ended & self._prepared.keys():
+                self._prepared.pop(key).directory.close()
+
+    def _build_report(self) -> HostReport:
+        member = self._host.state.members.get(self._host.name)
+        is_accepting = (
+            member is not None
+            and not member.is_draining
+            and len(self._tasks) < _MAX_LEASE_COUNT
+            and time.monotonic() > self._faulted_at + _FAULT_DELAY_S
+        )
+        targets = {
+            key: self._nodes.get_target_batch_count(prepared.program)
+            for key, prepared in self._prepared.items()
+        }
+        batch_load = round(sum(1 / targets.get(lease.key, 1) for lease in self._running), 6)
+        usage, self._usage = self._usage, []
+        return HostReport(
+            self._host.name,
+            self._machine,
+            self._nodes.core_count,
+            time.monotonic_ns(),
+            batch_load if is_accepting else math.inf,
+            self._count_free_compile_slots() if is_accepting else None,
+            frozenset(self._tasks),
+            targets if member and not member.is_draining else {},
+            tuple(usage),
+        )
+
+    def _count_free_compile_slots(self) -> int | None:
+        if not self._workers.is_ready:
+            return None
+        used_count = sum(not lease.batches for lease in self._tasks)
+        if used_count and get_available_memory_fraction() < _MIN_MEMORY_FRACTION_TO_COMPILE:
+            return None
+        return self._compile_slot_count - used_count
+
+    def _start_lease(self, lease: Lease, position: Position, tasks: asyncio.TaskGroup) -> None:
+        def release_lease(_: object) -> None:
+            del self._tasks[lease]
+            self._running.discard(lease)
+            self._report_due.set()
+
+        self._tasks[lease] = tasks.create_task(self._run_lease(lease, position))
+        self._tasks[lease].add_done_callback(release_lease)
+        if lease.batches:
+            self._running.add(lease)
+
+    async def _run_lease(self, lease: Lease, position: Position) -> None:
+        """Only a fault of the configuration ends it. After any other, the leader leases again."""
+        try:
+            if self._host.state.position < position:
+                await self._host.synchronize(position)
+            if lease.key in self._host.state.active_statuses:
+                await (self._run_batches(lease) if lease.batches else self._compile(lease.key))
+        except RefusalError as error:
+            await self._append(EndConfiguration(lease.key, "refused", str(error)))
+        except TaskFailedError as error:
+            await self._append(EndConfiguration(lease.key, "failed", f"cannot compile: {error}"))
+        except BatchFailedError as error:
+            await self._append(EndConfiguration(lease.key, "failed", str(error)))
+        except Exception:
+            _logger.warning("returning a lease", exc_info=True, extra={"lease": str(lease)})
+            self._faulted_at = time.monotonic()
+
+    async def _compile(self, key: ConfigurationKey) -> None:
+        if self._host.state.get_plan(key):
+            await self._prepare(key)
+            return
+        async with self._builder.search_plan(key) as (plan, decoder_model, cpu_seconds):
+            self._record_usage(key, cpu_seconds)
+            await self._append(CommitPlan(key, plan), [decoder_model])
+            await self._prepare(key)
+
+    async def _prepare(self, key: ConfigurationKey) -> _Prepared:
+        """Return the programs of the committed plan, which need not be the one found here."""
+        if key in self._prepared:
+            return self._prepared[key]
+        plan = self._host.state.get_plan(key)
+        assert plan is not None
+        directory, cpu_seconds = await self._builder.open_programs(key, plan)
+        if cpu_seconds:
+            self._record_usage(key, cpu_seconds)
+        if key in self._prepared:
+            directory.close()
+            return self._prepared[key]
+        manifest = (directory.path / MANIFEST_FILE_NAME).read_bytes()
+        program = BatchProgram(
+            key=get_program_name(plan),
+            directory=directory.path,
+            stream_key=plan.stream_key,
+            batch_size=plan.batch_size,
+            qpu_record_counts=msgspec.json.decode(manifest, type=tuple[int, ...]),
+        )
+        self._prepared[key] = _Prepared(directory, program, plan.program_digest)
+        self._report_due.set()
+        return self._prepared[key]
+
+    async def _run_batches(self, lease: Lease) -> None:
+        """Run the batches in sequence. Their commits overlap with the following batches."""
+        key = lease.key
+        status, owner = self._host.state.active_statuses[key], self._get_owner(key)
+        prepared = await self._prepare(key)
+        commits: list[asyncio.Task[None]] = []
+        cpu_ns = shot_count = 0
+        try:
+            for batch in lease.batches:
+                result = await self._nodes.run_batch(
+                    prepared.program, batch, status.get_shot_count(batch), user=owner
+                )
+                entry = CommitBatch(key, batch, prepared.program_digest, result)
+                commits.append(asyncio.create_task(self._append(entry)))
+                cpu_ns += sum(n for name, n in result.costs.items() if name.endswith("_cpu_ns"))
+                shot_count += result.shot_count
+            self._running.discard(lease)
+            self._report_due.set()
+            await asyncio.gather(*commits)
+        except ProgramUnavailableError:
+            if self._prepared.get(key) is prepared:
+                with self._prepared.pop(key).directory as directory:
+                    directory.delete()
+            raise
+        finally:
+            for commit in commits:
+                commit.cancel()
+            if shot_count:
+                self._record_usage(key, cpu_ns / 1e9, shot_count)
+
+    def _get_owner(self, key: ConfigurationKey) -> str:
+        return self._host.state.sweeps[key.sweep_id].owner
+
+    def _record_usage(self, key: ConfigurationKey, cpu_seconds: float, shot_count: int = 0) -> None:
+        self._usage.append(Usage(key, self._get_owner(key), cpu_seconds, shot_count))
+
+    async def _append(
+        self, entry: CommitPlan | CommitBatch | EndConfiguration, blobs: Sequence[bytes] = ()
+    ) -> None:
+        """Retry until the outcome is known. A rejection would recur, so it ends the work."""
+        while True:
+            try:
+                outcome = await self._host.append(entry, blobs)
+                break
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_DELAY_S)
+        if outcome.status == "rejected" and entry.key in self._host.state.active_statuses:
+            reason = f"the ledger rejected a result: {outcome.reason}"
+            await self._append(EndConfiguration(entry.key, "failed", reason))

@@ -1,0 +1,265 @@
+"""Starts and stops the hosts of a data directory on this machine."""
+
+import contextlib
+import fcntl
+import http.client
+import json
+import os
+import signal
+import ssl
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+import psutil
+from msgspec.structs import asdict, replace
+
+from qpunet.cluster import provisioning
+from qpunet.cluster.client_file import ClientSettings
+from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.machine import (
+    LOADING_KERNELS,
+    DataDirectory,
+    MachineOptions,
+    MachineSettings,
+    write_private_file,
+)
+from qpunet.errors import InvalidInputError, QpunetError
+
+_POLL_INTERVAL_S = 0.02
+_READY_TIMEOUT_S = 120
+"""Counts from the last time that a host was loading kernels."""
+
+_KERNEL_TIMEOUT_S = 1800
+
+
+@dataclass(frozen=True)
+class ClusterSize:
+    """The size of this machine's part of a cluster. None selects the default.
+
+    Attributes:
+        hosts: a directory that already has more hosts keeps them.
+        cores: sets the numbers of link nodes, decoder nodes and compile workers.
+        memory_limit_bytes: for one compilation or one batch.
+    """
+
+    hosts: int = 3
+    qpu_nodes: int | None = None
+    qpus_per_node: int | None = None
+    cores: int | None = None
+    memory_limit_bytes: int | None = None
+
+    def __post_init__(self) -> None:
+        for name, value in vars(self).items():
+            if value is not None and value < 1:
+                raise InvalidInputError(f"{name} is {value}, expected at least 1")
+
+    def get_options(self) -> MachineOptions:
+        """Return the part that agents read."""
+        return MachineOptions(
+            self.qpu_nodes, self.qpus_per_node, self.cores, self.memory_limit_bytes
+        )
+
+
+def start_local_cluster(
+    data_directory: Path,
+    size: ClusterSize | None = None,
+    *,
+    port: int | None = None,
+    detach: bool = False,
+    etcd_path: Path | None = None,
+) -> ClientSettings:
+    """Start the hosts of `data_directory` unless they run, and return once all are ready.
+
+    A new directory gets a whole cluster, and an existing one resumes its sweeps.
+
+    Args:
+        port: the first host's HTTP port; the others follow. By default ports are chosen.
+        detach: if false, the cluster stops when the calling process ends, however it ends.
+    """
+    with _lock_directory(data_directory) as directory:
+        watchdog_pid = directory.get_watchdog_pid()
+        settings, client = _prepare(directory, size, port, etcd_path, watchdog_pid is not None)
+        if watchdog_pid:
+            os.kill(watchdog_pid, signal.SIGHUP)
+        else:
+            _spawn_watchdog(directory, detach)
+    try:
+        _wait_until_ready(directory, settings, client)
+    except BaseException as error:
+        needs_operator = isinstance(error, _NotReadyError) and detach
+        if not watchdog_pid and not needs_operator:
+            stop_local_cluster(data_directory)
+        raise
+    return client
+
+
+def run_in_foreground(
+    data_directory: Path, size: ClusterSize, *, port: int | None, etcd_path: Path | None
+) -> NoReturn:
+    """Replace this process with the watchdog of `data_directory`, for a service manager."""
+    with _lock_directory(data_directory) as directory:
+        if directory.get_watchdog_pid():
+            raise QpunetError(f"the cluster in {data_directory} is already running")
+        _prepare(directory, size, port, etcd_path, is_running=False)
+        os.execv(sys.executable, _get_watchdog_command(directory))
+
+
+def create_member(
+    data_directory: Path, address: str, port: int, name: str | None, join_file: Path | None
+) -> None:
+    """Prepare a directory for a cluster of several machines: see `provision_member`."""
+    with _lock_directory(data_directory) as directory:
+        provisioning.provision_member(directory, address, port, name, join_file)
+
+
+def stop_local_cluster(data_directory: Path) -> None:
+    """Return once every process of `data_directory` has ended. Its data stays."""
+    if (pid := DataDirectory(data_directory).get_watchdog_pid()) is None:
+        return
+    with contextlib.suppress(psutil.NoSuchProcess):
+        watchdog = psutil.Process(pid)
+        watchdog.terminate()
+        watchdog.resume()
+        while watchdog.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(_POLL_INTERVAL_S)
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(pid, 0)
+
+
+def is_local_cluster_running(data_directory: Path) -> bool:
+    """Return whether the watchdog of `data_directory` is running."""
+    return DataDirectory(data_directory).get_watchdog_pid() is not None
+
+
+class _NotReadyError(QpunetError):
+    """The hosts run, but wait for other hosts or for an operator."""
+
+
+@contextlib.contextmanager
+def _lock_directory(path: Path) -> Iterator[DataDirectory]:
+    """Create the directory, and exclude other launchers from it."""
+    directory = DataDirectory(Path(path).absolute())
+    try:
+        directory.path.mkdir(0o700, parents=True, exist_ok=True)
+        directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
+        lock = (directory.path / "launcher.lock").open("w")
+    except OSError as error:
+        raise QpunetError(f"cannot use the data directory {path}: {error}") from error
+    with lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield directory
+
+
+def _prepare(
+    directory: DataDirectory,
+    size: ClusterSize | None,
+    port: int | None,
+    etcd_path: Path | None,
+    is_running: bool,
+) -> tuple[MachineSettings, ClientSettings]:
+    size = size or ClusterSize()
+    settings = directory.read_settings()
+    if settings and is_running:
+        _require_same_options(settings, size.get_options(), port)
+    if settings is None or settings.is_standalone:
+        settings = provisioning.provision_standalone(directory, size.hosts, port, is_running)
+    elif port not in (None, *settings.ports.values()):
+        raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
+    if not is_running:
+        etcd = str(find_etcd(etcd_path).absolute())
+        settings = replace(settings, options=size.get_options(), etcd_path=etcd)
+    directory.write_settings(settings)
+    for name in settings.ports:
+        directory.get_error_file(name).unlink(missing_ok=True)
+    client = provisioning.build_client_settings(directory, settings)
+    if client.token:
+        write_private_file(directory.client_file, client.format_toml())
+    return settings, client
+
+
+def _require_same_options(
+    settings: MachineSettings, options: MachineOptions, port: int | None
+) -> None:
+    current = asdict(settings.options) | {"port": next(iter(settings.ports.values()))}
+    for name, value in (asdict(options) | {"port": port}).items():
+        if value not in (None, current[name]):
+            raise QpunetError(
+                f"the cluster is running with {name} = {current[name] or 'the default'}; "
+                f"stop it with `qpunet cluster down` to change that to {value}"
+            )
+
+
+def _get_watchdog_command(directory: DataDirectory) -> list[str]:
+    return [sys.executable, "-P", "-m", "qpunet.cluster.watchdog", str(directory.path)]
+
+
+def _spawn_watchdog(directory: DataDirectory, detach: bool) -> None:
+    """Return once it holds its lock. In its own session it gets no Ctrl-C from the terminal."""
+    log_file = directory.get_log_file("watchdog")
+    pid = os.posix_spawn(
+        sys.executable,
+        _get_watchdog_command(directory) + ([] if detach else [str(os.getpid())]),
+        os.environ,
+        file_actions=[
+            (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+            (os.POSIX_SPAWN_OPEN, 1, log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600),
+            (os.POSIX_SPAWN_DUP2, 1, 2),
+        ],
+        setsid=True,
+    )
+    while directory.get_watchdog_pid() is None:
+        if os.waitpid(pid, os.WNOHANG)[0]:
+            raise QpunetError(f"the watchdog exited; see {log_file}")
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def _get_unready_reason(
+    settings: MachineSettings, name: str, context: ssl.SSLContext | None
+) -> str | None:
+    address, port = settings.address, settings.ports[name]
+    connection = (
+        http.client.HTTPSConnection(address, port, timeout=5, context=context)
+        if context
+        else http.client.HTTPConnection(address, port, timeout=5)
+    )
+    try:
+        with contextlib.closing(connection):
+            connection.request("GET", "/health")
+            health = json.loads(connection.getresponse().read())
+    except (OSError, ValueError, http.client.HTTPException) as error:
+        return f"it does not answer on port {port}: {error}"
+    match health:
+        case {"machine": settings.machine_id, "reason": str() | None as reason}:
+            return reason
+    return f"another program answers on port {port}"
+
+
+def _wait_until_ready(
+    directory: DataDirectory, settings: MachineSettings, client: ClientSettings
+) -> None:
+    certificate = client.ca_certificate
+    context = ssl.create_default_context(cadata=certificate) if certificate else None
+    started_at = progressed_at = time.monotonic()
+    for name in settings.ports:
+        while reason := _get_unready_reason(settings, name, context):
+            _raise_agent_errors(directory, settings)
+            now = time.monotonic()
+            if reason == LOADING_KERNELS and now < started_at + _KERNEL_TIMEOUT_S:
+                progressed_at = now
+            if now > progressed_at + _READY_TIMEOUT_S:
+                log_file = directory.get_log_file(name)
+                raise _NotReadyError(f"{name} is not ready: {reason}; see {log_file}")
+            time.sleep(_POLL_INTERVAL_S + (now - started_at) / 200)
+
+
+def _raise_agent_errors(directory: DataDirectory, settings: MachineSettings) -> None:
+    if directory.get_watchdog_pid() is None:
+        raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
+    for name in settings.ports:
+        if (error_file := directory.get_error_file(name)).exists():
+            log_file = directory.get_log_file(name)
+            raise QpunetError(f"{name} failed to start: {error_file.read_text()}; see {log_file}")

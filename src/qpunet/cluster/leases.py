@@ -1,0 +1,64 @@
+"""The messages between a host's executor and the leader's scheduler."""
+
+import msgspec
+
+from qpunet.ledger.model import ConfigurationKey
+
+REPORT_INTERVAL_S = 1.0
+"""The longest time between two reports of a healthy host."""
+
+HOST_TIMEOUT_S = 3.0
+"""The time without a report after which the leader gives a host's leases to other hosts."""
+
+
+class Lease(msgspec.Struct, frozen=True, array_like=True):
+    """The task of running `batches` of a configuration, or of compiling it if `batches` is empty.
+
+    A lease only avoids duplicate work: the ledger drops a second commit of a plan or a batch.
+    """
+
+    key: ConfigurationKey
+    batches: tuple[int, ...] = ()
+
+
+class Usage(msgspec.Struct, frozen=True, array_like=True):
+    """The CPU time of a finished lease. `shot_count` is 0 for a compilation."""
+
+    key: ConfigurationKey
+    user: str
+    cpu_seconds: float
+    shot_count: int = 0
+
+
+class HostReport(msgspec.Struct, frozen=True):
+    """A host's complete scheduling state, so that a new leader needs nothing from the last one.
+
+    Attributes:
+        machine: hosts with equal values share cores, nodes and compiled programs.
+        core_count: of the whole machine.
+        sent_at_ns: the host's monotonic clock, which orders its reports.
+        batch_load: the running batches as a fraction of the host's capacity; inf accepts none.
+        free_compile_slots: negative while express slots are in use; None accepts no compilation.
+        leases: every lease that is running or waits for its commit.
+        prepared: for each unfinished configuration whose programs the host has, the number of its
+            batches that add up to a `batch_load` of 1.
+        usage: of the leases that finished since the last report.
+    """
+
+    host: str
+    machine: str
+    core_count: int
+    sent_at_ns: int
+    batch_load: float
+    free_compile_slots: int | None
+    leases: frozenset[Lease] = frozenset()
+    prepared: dict[ConfigurationKey, int] = {}
+    usage: tuple[Usage, ...] = ()
+
+
+class SchedulerStatus(msgspec.Struct, frozen=True):
+    """What only the leader knows, for status pages and queue reasons."""
+
+    cpu_seconds: dict[str, float] = {}
+    leased_batch_counts: dict[str, int] = {}
+    compiling: frozenset[ConfigurationKey] = frozenset()

@@ -1,0 +1,150 @@
+"""A machine's data directory: its layout, and the settings of the hosts that run from it."""
+
+import contextlib
+import fcntl
+import ipaddress
+import os
+import socket
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from qpunet.cluster.client_file import CLIENT_FILE_NAME
+from qpunet.errors import QpunetError
+
+LOOPBACK_ADDRESS = "127.0.0.1"
+LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
+"""The one reason for which an agent is not ready that may last minutes and needs no operator."""
+
+_FORMAT_VERSION = 1
+
+
+class MachineOptions(msgspec.Struct, frozen=True):
+    """Options of one start. None selects the default for this machine."""
+
+    qpu_nodes: int | None = None
+    qpus_per_node: int | None = None
+    core_count: int | None = None
+    memory_limit_bytes: int | None = None
+
+
+class MachineSettings(msgspec.Struct, frozen=True):
+    """What the agents of a machine read when they start.
+
+    Attributes:
+        address: the address on which the HTTP API listens.
+        ports: the HTTP port of each host, by name.
+        is_standalone: whether the machine holds the whole cluster.
+    """
+
+    machine_id: str
+    address: str
+    ports: dict[str, int]
+    is_standalone: bool
+    etcd_path: str = ""
+    options: MachineOptions = MachineOptions()
+    version: int = _FORMAT_VERSION
+
+    @property
+    def uses_tls(self) -> bool:
+        """Whether the HTTP API is reachable from other machines, and so uses HTTPS."""
+        try:
+            return not ipaddress.ip_address(self.address).is_loopback
+        except ValueError:
+            return self.address != "localhost"
+
+    def get_endpoint(self, host_name: str) -> str:
+        """Return the base URL of a host's HTTP API."""
+        address = f"[{self.address}]" if ":" in self.address else self.address
+        return f"{'https' if self.uses_tls else 'http'}://{address}:{self.ports[host_name]}"
+
+
+def get_address_family(address: str) -> socket.AddressFamily:
+    """Return the family of an IP address. A host name counts as IPv4."""
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
+
+
+def write_private_file(path: Path, text: str) -> None:
+    """Replace `path` atomically and durably with a file that only its owner can read."""
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@dataclass(frozen=True)
+class DataDirectory:
+    """The paths of a data directory, apart from the hosts' identities and state."""
+
+    path: Path
+
+    @property
+    def client_file(self) -> Path:
+        """The administrator's client file."""
+        return self.path / CLIENT_FILE_NAME
+
+    @property
+    def token_file(self) -> Path:
+        """The administrator's token, from which `client_file` is rewritten at each start."""
+        return self.path / "administrator.token"
+
+    @property
+    def cache_directory(self) -> Path:
+        """Compiled programs and stages. Every start and stop deletes it."""
+        return self.path / "cache"
+
+    @property
+    def socket_directory(self) -> Path:
+        """The nodes' Unix sockets."""
+        return self.path / "sockets"
+
+    @property
+    def pid_file(self) -> Path:
+        """The watchdog's process ID. The watchdog holds a lock on it for as long as it runs."""
+        return self.path / "watchdog.pid"
+
+    def get_log_file(self, process_name: str) -> Path:
+        """Return the log of a host's processes, or of the watchdog."""
+        return self.path / "logs" / f"{process_name}.log"
+
+    def get_error_file(self, host_name: str) -> Path:
+        """Return the file in which an agent leaves the error that ended it."""
+        return self.path / "logs" / f"{host_name}.error"
+
+    def read_settings(self) -> MachineSettings | None:
+        """Return the stored settings, or None if the directory is new."""
+        path = self.path / "machine.json"
+        try:
+            settings = msgspec.json.decode(path.read_bytes(), type=MachineSettings)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise QpunetError(f"cannot read {path}: {error}") from error
+        if settings.version != _FORMAT_VERSION:
+            raise QpunetError(f"{path} has version {settings.version}, expected {_FORMAT_VERSION}")
+        return settings
+
+    def write_settings(self, settings: MachineSettings) -> None:
+        """Store `settings`."""
+        text = msgspec.json.format(msgspec.json.encode(settings).decode())
+        write_private_file(self.path / "machine.json", text + "\n")
+
+    def get_watchdog_pid(self) -> int | None:
+        """Return the process ID of the running watchdog, or None if there is none."""
+        with (
+            contextlib.suppress(FileNotFoundError, NotADirectoryError),
+            self.pid_file.open() as file,
+        ):
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return int(file.read())
+        return None

@@ -1,0 +1,81 @@
+"""The compiled programs and compiler stages that a machine's hosts share on disk.
+
+Nothing here is synced, so the cache is deleted whenever the machine's cluster starts.
+"""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Self
+
+_RETAINED_DIRECTORY_COUNT = 16
+
+
+class ProgramDirectory:
+    """A directory of programs. A shared lock keeps every host from evicting it until `close`."""
+
+    def __init__(self, path: Path, lock_mode: int = fcntl.LOCK_SH) -> None:
+        self.path = path
+        self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(self._descriptor, lock_mode | fcntl.LOCK_NB)
+            if not os.path.samestat(os.fstat(self._descriptor), path.stat()):
+                raise FileNotFoundError(path)
+        except OSError:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release the lock."""
+        os.close(self._descriptor)
+
+    def delete(self) -> None:
+        """Remove the directory. It is renamed first, so that no host opens a part of it."""
+        with contextlib.suppress(FileNotFoundError):
+            self.path = self.path.rename(tempfile.mkdtemp(prefix="deleted-", dir=self.path.parent))
+        shutil.rmtree(self.path, ignore_errors=True)
+
+
+class ProgramCache:
+    """Directories named by their contents. The least recently opened unused ones are evicted."""
+
+    def __init__(self, directory: Path) -> None:
+        self.stage_directory = directory / "stages"
+        self._program_directory = directory / "programs"
+
+    def open_directory(self, name: str) -> ProgramDirectory | None:
+        """Return the published directory `name`, or None if there is none."""
+        try:
+            os.utime(self._program_directory / name)
+            return ProgramDirectory(self._program_directory / name)
+        except (FileNotFoundError, BlockingIOError):
+            return None
+
+    def create_directory(self) -> ProgramDirectory:
+        """Return a new empty directory, to fill and publish."""
+        self._program_directory.mkdir(parents=True, exist_ok=True)
+        return ProgramDirectory(Path(tempfile.mkdtemp(prefix="new-", dir=self._program_directory)))
+
+    def publish_directory(self, directory: ProgramDirectory, name: str) -> None:
+        """Rename a filled directory to `name`. If that exists, the duplicate keeps its own path."""
+        with contextlib.suppress(OSError):
+            directory.path = directory.path.rename(self._program_directory / name)
+
+    def evict(self) -> None:
+        """Delete the directories that are neither open nor recent. This blocks."""
+        entries = []
+        for path in self._program_directory.glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                entries.append((path.stat().st_mtime_ns, path))
+        for _, path in sorted(entries)[:-_RETAINED_DIRECTORY_COUNT]:
+            with contextlib.suppress(OSError), ProgramDirectory(path, fcntl.LOCK_EX) as directory:
+                directory.delete()

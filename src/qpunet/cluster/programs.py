@@ -1,0 +1,123 @@
+"""Gets a configuration's programs onto this machine, and replays committed batches from them."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory
+from qpunet.cluster.worker_tasks import (
+    DECODER_FILE_NAME,
+    Compilation,
+    CompileTask,
+    SampleKind,
+    Samples,
+    SampleTask,
+)
+from qpunet.cluster.workers import TaskFailedError, WorkerPool
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.model import ConfigurationKey, Plan
+
+
+def get_program_name(plan: Plan) -> str:
+    """Return a name for the contents of the directory from which nodes run `plan`."""
+    return f"{plan.program_digest}-{plan.decoder_digest}"
+
+
+class ProgramBuilder:
+    """Compiles in `workers`, into `cache`. Every method may raise what `WorkerPool.run` does."""
+
+    def __init__(self, host: LedgerHost, workers: WorkerPool, cache: ProgramCache) -> None:
+        self._host = host
+        self._workers = workers
+        self._cache = cache
+
+    @contextlib.asynccontextmanager
+    async def search_plan(self, key: ConfigurationKey) -> AsyncIterator[tuple[Plan, bytes, float]]:
+        """Yield a new plan, its decoder model and their CPU seconds, while the cache holds them."""
+        with self._cache.create_directory() as directory:
+            compilation, cpu_seconds = await self._compile(key, directory)
+            model = await asyncio.to_thread((directory.path / DECODER_FILE_NAME).read_bytes)
+            digest = await asyncio.to_thread(compute_digest, model)
+            plan = Plan(**msgspec.structs.asdict(compilation), decoder_digest=digest)
+            self._cache.publish_directory(directory, get_program_name(plan))
+            yield plan, model, cpu_seconds
+
+    async def open_programs(
+        self, key: ConfigurationKey, plan: Plan
+    ) -> tuple[ProgramDirectory, float]:
+        """Return the programs of a committed plan, and the CPU seconds of rebuilding them."""
+        if directory := self._cache.open_directory(get_program_name(plan)):
+            return directory, 0.0
+        assert plan.decoder_digest is not None
+        model = await self._host.get_blob(plan.decoder_digest)
+        with contextlib.ExitStack() as cleanup:
+            directory = cleanup.enter_context(self._cache.create_directory())
+            cpu_seconds = await self._rebuild(key, plan, directory)
+            await asyncio.to_thread((directory.path / DECODER_FILE_NAME).write_bytes, model)
+            self._cache.publish_directory(directory, get_program_name(plan))
+            cleanup.pop_all()
+        return directory, cpu_seconds
+
+    async def replay_batch(
+        self, key: ConfigurationKey, batch_index: int, kind: SampleKind
+    ) -> Samples:
+        """Return the shots of a committed batch, checked against its committed digest."""
+        state = self._host.state
+        plan, status = state.get_plan(key), state.get_status(key)
+        digest = state.get_batch_digest(key, batch_index)
+        assert plan and status and digest
+        needs_reference_sample = kind == "measurements"
+        name = f"{plan.program_digest}-replay" if needs_reference_sample else plan.program_digest
+        cached = self._cache.open_directory(name)
+        with cached or self._cache.create_directory() as directory:
+            if cached is None:
+                await self._rebuild(key, plan, directory, needs_reference_sample)
+                self._cache.publish_directory(directory, name)
+            shot_count = status.get_shot_count(batch_index)
+            task = SampleTask(
+                str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
+            )
+            return (await self._workers.run(task, Samples))[0]
+
+    async def _rebuild(
+        self,
+        key: ConfigurationKey,
+        plan: Plan,
+        directory: ProgramDirectory,
+        needs_reference_sample: bool = False,
+    ) -> float:
+        rebuilt, cpu_seconds = await self._compile(
+            key, directory, plan.recipe, needs_reference_sample
+        )
+        if rebuilt.engine_version != plan.engine_version:
+            raise TaskFailedError(
+                f"the plan needs engine version {plan.engine_version}, but {self._host.name} "
+                f"has version {rebuilt.engine_version}"
+            )
+        if rebuilt.program_digest != plan.program_digest:
+            raise TaskFailedError(
+                f"{self._host.name} rebuilt programs with digest {rebuilt.program_digest}, but "
+                f"the committed plan has {plan.program_digest}"
+            )
+        return cpu_seconds
+
+    async def _compile(
+        self,
+        key: ConfigurationKey,
+        directory: ProgramDirectory,
+        recipe: bytes | None = None,
+        needs_reference_sample: bool = False,
+    ) -> tuple[Compilation, float]:
+        spec = self._host.state.get_spec(key)
+        task = CompileTask(
+            spec.configuration_json,
+            await self._host.get_blob(spec.circuit_digest) if spec.circuit_digest else None,
+            str(directory.path),
+            str(self._cache.stage_directory),
+            recipe,
+            needs_reference_sample,
+        )
+        return await self._workers.run(task, Compilation)

@@ -1,0 +1,119 @@
+"""Creates and updates the contents of a data directory. Nothing here starts a process."""
+
+import random
+import secrets
+import socket
+from collections.abc import Collection
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from qpunet.cluster.client_file import ClientSettings
+from qpunet.cluster.control import identity
+from qpunet.cluster.machine import (
+    LOOPBACK_ADDRESS,
+    DataDirectory,
+    MachineSettings,
+    get_address_family,
+    write_private_file,
+)
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.entries import AddUser
+from qpunet.ledger.model import hash_token
+
+ADMINISTRATOR_NAME = "admin"
+_DEFAULT_PORTS = range(10_000, 20_000)
+"""Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
+
+
+def _add_administrator(directory: DataDirectory) -> list[AddUser]:
+    """Return a new ledger's first entries. The token is stored first, so that it cannot be lost."""
+    if not directory.token_file.exists():
+        write_private_file(directory.token_file, secrets.token_urlsafe(32))
+    return [AddUser(ADMINISTRATOR_NAME, hash_token(directory.token_file.read_text()), True)]
+
+
+def _find_bind_error(address: str, port: int) -> OSError | None:
+    try:
+        socket.create_server((address, port), family=get_address_family(address)).close()
+    except OSError as error:
+        return error
+    return None
+
+
+def require_free_port(address: str, port: int) -> int:
+    """Return `port`, or raise if this machine cannot listen on it."""
+    if not 0 < port < 1 << 16:
+        raise InvalidInputError(f"port is {port}, expected 1 to 65535")
+    if error := _find_bind_error(address, port):
+        raise QpunetError(f"cannot listen on {address} port {port}: {error.strerror}")
+    return port
+
+
+def _choose_port(preferred: int | None, taken: Collection[int]) -> int:
+    candidates = [preferred, *random.SystemRandom().sample(_DEFAULT_PORTS, 100)]
+    for port in candidates:
+        if port and port not in taken and not _find_bind_error(LOOPBACK_ADDRESS, port):
+            return port
+    raise QpunetError(f"found no free port on {LOOPBACK_ADDRESS}")
+
+
+def provision_standalone(
+    directory: DataDirectory, host_count: int, first_port: int | None, is_running: bool
+) -> MachineSettings:
+    """Return settings with at least `host_count` hosts, whose identities exist by then.
+
+    A host keeps its port from the last start if that is free, unless `first_port` is given.
+    """
+    settings = directory.read_settings()
+    settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
+    host_count = max(host_count, len(settings.ports))
+    hosts = identity.create_local_hosts(directory.path, host_count, _add_administrator(directory))
+    ports = dict(settings.ports) if is_running else {}
+    for index, host in enumerate(hosts):
+        if host.name in ports:
+            continue
+        if first_port is None:
+            ports[host.name] = _choose_port(settings.ports.get(host.name), ports.values())
+        else:
+            ports[host.name] = require_free_port(LOOPBACK_ADDRESS, first_port + index)
+    return replace(settings, ports=ports)
+
+
+def provision_member(
+    directory: DataDirectory, address: str, port: int, name: str | None, join_file: Path | None
+) -> None:
+    """Make the directory hold the first host of a new cluster, or one that joins by `join_file`.
+
+    The host listens on `port` for clients and on the next three ports for other hosts.
+    """
+    if settings := directory.read_settings():
+        if (settings.address, [*settings.ports.values()]) == (address, [port]):
+            return
+        raise InvalidInputError(
+            f"{directory.path} already holds a cluster with another address or port; "
+            "start it with `qpunet cluster up`"
+        )
+    for offset in range(4):
+        require_free_port(address, port + offset)
+    names = {"name": name} if name else {}
+    if join_file is None:
+        entries = _add_administrator(directory)
+        host = identity.create_first_host(
+            directory.path, address, port + 1, initial_entries=entries, **names
+        )
+    else:
+        host = identity.create_joining_host(directory.path, join_file, address, port + 1, **names)
+    directory.write_settings(
+        MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
+    )
+
+
+def build_client_settings(directory: DataDirectory, settings: MachineSettings) -> ClientSettings:
+    """Return the administrator's settings. The token is empty on a machine that joined."""
+    host = identity.load_identity(directory.path, next(iter(settings.ports)))
+    return ClientSettings(
+        tuple(map(settings.get_endpoint, settings.ports)),
+        directory.token_file.read_text() if directory.token_file.exists() else "",
+        Path(host.credentials.ca_path).read_text() if settings.uses_tls else None,
+    )

@@ -1,0 +1,260 @@
+"""The leader's scheduling policy: reports in, leases out. It has no I/O and reads no clock.
+
+Batches go only to machines that hold their programs, in fair-share order. Compile leases decide
+which machines those are, and run ahead so that a machine's cores never wait for a compilation.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from qpunet.cluster.leases import (
+    HOST_TIMEOUT_S,
+    HostReport,
+    Lease,
+    SchedulerStatus,
+)
+from qpunet.cluster.work_queue import SweepQueue, UserQueue, Work, WorkQueue
+from qpunet.ledger.model import ConfigurationKey
+
+EXPRESS_COMPILE_SLOTS = 2
+"""A host's extra compile slots, for sweeps that are new or cheap and have nothing else active."""
+
+_EXPRESS_SECONDS = 2.0
+"""The CPU time up to which a compilation or a batch counts as cheap."""
+
+_MAX_EXPRESS_LOAD = 2.0
+_LEASE_SECONDS = 1.0
+"""The CPU time to which a lease of short batches is filled."""
+
+_MAX_LEASE_BATCH_COUNT = 64
+_MAX_CREDIT_WALL_SECONDS = 10.0
+"""For how long a user who has fallen behind may have the whole cluster."""
+
+_MAX_ACTIVE_SWEEPS = 8
+"""The sweeps of one user that are compiled merely to share the user's CPU time."""
+
+
+@dataclass(eq=False)
+class _Host:
+    report: HostReport
+    reported_at: float = 0.0
+    leases: dict[Lease, tuple[Work, float]] = field(default_factory=dict)
+    """Each lease's configuration, and the estimated CPU time that was charged for it."""
+    prepared: dict[ConfigurationKey, Work] = field(default_factory=dict)
+    batch_load: float = 0.0
+    free_compile_slots: int | None = None
+
+    @property
+    def machine(self) -> str:
+        return self.report.machine
+
+
+class Scheduler:
+    """Leases the work in `queue`, which the caller keeps equal to the ledger."""
+
+    def __init__(self) -> None:
+        self.queue = WorkQueue()
+        self._hosts: dict[str, _Host] = {}
+        self._machines: dict[str, list[_Host]] = {}
+        self._core_count = 0
+        self._cpu_seconds: dict[str, float] = {}
+
+    def handle_report(self, report: HostReport, now: float) -> list[Lease]:
+        """Adopt a host's state and return its new leases. `now` is a monotonic time in seconds."""
+        host = self._hosts.get(report.host) or self._add_host(report)
+        if report.sent_at_ns < host.report.sent_at_ns:
+            return []
+        host.report, host.reported_at = report, now
+        self._adopt_report(host, report)
+        return [*self._grant_batches(host), *self._grant_compilations(host)]
+
+    def expire_hosts(self, now: float) -> bool:
+        """Take back the leases of hosts that have stopped reporting. Return whether any had."""
+        expired = [host for host in self._hosts.values() if now - host.reported_at > HOST_TIMEOUT_S]
+        for host in expired:
+            name, machine = host.report.host, host.machine
+            self._adopt_report(host, HostReport(name, machine, 0, 0, math.inf, None))
+            del self._hosts[name]
+            self._index_machines()
+        return bool(expired)
+
+    def list_hosts_to_wake(self) -> list[str]:
+        """Return the hosts that would get a lease if they reported now."""
+        return [
+            name
+            for name, host in self._hosts.items()
+            if self._choose_batch_work(host) or self._choose_compile_work(host)
+        ]
+
+    def get_status(self) -> SchedulerStatus:
+        """Return the users' CPU time under this leader, and what is leased."""
+        batch_counts: Counter[str] = Counter()
+        compiling = set()
+        for host in self._hosts.values():
+            for lease, (work, _) in host.leases.items():
+                batch_counts[work.sweep.user.name] += len(lease.batches)
+                if not lease.batches:
+                    compiling.add(lease.key)
+        return SchedulerStatus(dict(self._cpu_seconds), dict(batch_counts), frozenset(compiling))
+
+    def _add_host(self, report: HostReport) -> _Host:
+        self._hosts[report.host] = host = _Host(report)
+        self._index_machines()
+        return host
+
+    def _index_machines(self) -> None:
+        self._machines = {}
+        for host in self._hosts.values():
+            self._machines.setdefault(host.machine, []).append(host)
+        self._core_count = sum(map(self._get_core_count, self._machines))
+
+    def _get_core_count(self, machine: str) -> int:
+        return self._machines[machine][0].report.core_count
+
+    def _adopt_report(self, host: _Host, report: HostReport) -> None:
+        works = self.queue.works
+        host.batch_load, host.free_compile_slots = report.batch_load, report.free_compile_slots
+        for key in report.prepared.keys() - host.prepared.keys():
+            if work := works.get(key):
+                host.prepared[key] = work
+                work.update_machines(work.holders, host.machine, 1)
+        for key in host.prepared.keys() - report.prepared.keys():
+            work = host.prepared.pop(key)
+            work.update_machines(work.holders, host.machine, -1)
+        for usage in report.usage:
+            self._cpu_seconds[usage.user] = self._cpu_seconds.get(usage.user, 0) + usage.cpu_seconds
+            self.queue.record_usage(usage, self._get_max_credit())
+        for lease in report.leases - host.leases.keys():
+            if work := works.get(lease.key):
+                self._add_lease(host, work, lease)
+        for lease in host.leases.keys() - report.leases:
+            work, estimate = host.leases.pop(lease)
+            work.remove_lease(lease, host.machine)
+            self.queue.charge(work.sweep, -estimate, self._get_max_credit())
+
+    def _get_max_credit(self) -> float:
+        return _MAX_CREDIT_WALL_SECONDS * self._core_count
+
+    def _add_lease(self, host: _Host, work: Work, lease: Lease) -> Lease:
+        if lease.batches:
+            estimate = len(lease.batches) * work.batch_seconds
+        else:
+            estimate = work.sweep.compile_seconds or _EXPRESS_SECONDS
+        host.leases[lease] = work, estimate
+        work.add_lease(lease, host.machine)
+        self.queue.charge(work.sweep, estimate, self._get_max_credit())
+        return lease
+
+    def _list_runnable(self, machine: str) -> dict[Work, int]:
+        """Map the machine's configurations with pending batches to their target batch counts."""
+        return {
+            work: host.report.prepared[key]
+            for host in self._machines[machine]
+            for key, work in host.prepared.items()
+            if work.count_pending_batches()
+        }
+
+    def _choose_batch_work(self, host: _Host) -> tuple[Work, int] | None:
+        if host.batch_load >= _MAX_EXPRESS_LOAD:
+            return None
+        runnable = self._list_runnable(host.machine)
+        candidates = [work for work in runnable if host.batch_load < 1 or _is_express_batch(work)]
+        if not candidates:
+            return None
+        work = min(candidates, key=lambda work: (self.queue.get_priority(work.sweep), work.key))
+        return work, host.report.prepared.get(work.key, runnable[work])
+
+    def _grant_batches(self, host: _Host) -> Iterator[Lease]:
+        while choice := self._choose_batch_work(host):
+            work, target_batch_count = choice
+            host.batch_load = round(host.batch_load + 1 / target_batch_count, 9)
+            batches = work.get_pending_batches(self._choose_lease_size(work))
+            yield self._add_lease(host, work, Lease(work.key, batches))
+
+    def _choose_lease_size(self, work: Work) -> int:
+        """A lease's batches run in sequence, so leases shrink until each core can have several."""
+        if work.measured_shot_seconds is None:
+            return 1
+        core_count = sum(map(self._get_core_count, work.holders))
+        by_duration = int(_LEASE_SECONDS / max(work.batch_seconds, 1e-6))
+        by_remainder = work.count_pending_batches() // (4 * core_count)
+        return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT))
+
+    def _grant_compilations(self, host: _Host) -> Iterator[Lease]:
+        while host.free_compile_slots is not None and (work := self._choose_compile_work(host)):
+            host.free_compile_slots -= 1
+            yield self._add_lease(host, work, Lease(work.key))
+
+    def _choose_compile_work(self, host: _Host) -> Work | None:
+        if host.free_compile_slots is None or host.free_compile_slots <= -EXPRESS_COMPILE_SLOTS:
+            return None
+        machine = host.machine
+        supply_seconds = self._estimate_machine_supply(machine) / self._get_core_count(machine)
+        for sweep in sorted(self.queue.sweeps.values(), key=self.queue.get_priority):
+            if host.free_compile_slots <= 0:
+                is_needed = _is_express_compilation(sweep)
+            else:
+                is_needed = supply_seconds < _get_horizon(sweep) or self._is_short(sweep, machine)
+            if is_needed and (work := self._find_compile_candidate(sweep, machine)):
+                return work
+        return None
+
+    def _estimate_machine_supply(self, machine: str) -> float:
+        """Return the CPU time of the batches that the machine can run now or is compiling for."""
+        works = {*self._list_runnable(machine)}
+        for host in self._machines[machine]:
+            works.update(work for lease, (work, _) in host.leases.items() if not lease.batches)
+        return sum(
+            work.estimate_pending_seconds() / len(work.holders.keys() | work.compilers.keys())
+            for work in works
+        )
+
+    def _is_short(self, sweep: SweepQueue, machine: str) -> bool:
+        """Whether the sweep needs another compilation to use its share of the cores."""
+        if not sweep.active:
+            return _count_active_sweeps(sweep.user) < _MAX_ACTIVE_SWEEPS
+        share = self._core_count / len(self.queue.users) / _count_active_sweeps(sweep.user)
+        supply, compile_count, machines = 0.0, 0, set[str]()
+        for work in sweep.active.values():
+            compile_count += len(work.compilers)
+            machines.update(work.compilers)
+            if seconds := work.estimate_pending_seconds():
+                supply += seconds
+                machines.update(work.holders)
+        if supply < share * _get_horizon(sweep):
+            return compile_count < share
+        return machine not in machines and sum(map(self._get_core_count, machines)) < share
+
+    def _find_compile_candidate(self, sweep: SweepQueue, machine: str) -> Work | None:
+        """Prefer a configuration that no machine has: a second copy is duplicate work."""
+        if sweep.waiting:
+            return next(iter(sweep.waiting.values()))
+        for work in sweep.active.values():
+            machines = work.holders.keys() | work.compilers.keys()
+            if machine not in machines and work.count_pending_batches() > len(machines):
+                core_count = sum(map(self._get_core_count, machines))
+                if work.estimate_pending_seconds() > core_count * _LEASE_SECONDS:
+                    return work
+        return None
+
+
+def _get_horizon(sweep: SweepQueue) -> float:
+    """Return for how many seconds prepared batches must last to cover another compilation."""
+    return 1 + 2 * (sweep.compile_seconds or 0.0)
+
+
+def _count_active_sweeps(user: UserQueue) -> int:
+    return sum(bool(sweep.active) for sweep in user.sweeps.values())
+
+
+def _is_express_compilation(sweep: SweepQueue) -> bool:
+    is_cheap = (sweep.compile_seconds or 0.0) < _EXPRESS_SECONDS
+    return is_cheap and not sweep.active and _count_active_sweeps(sweep.user) < 2
+
+
+def _is_express_batch(work: Work) -> bool:
+    sweep = work.sweep
+    is_cheap = sweep.shot_seconds is None or work.batch_seconds < _EXPRESS_SECONDS
+    return is_cheap and not any(other.leased for other in sweep.active.values())

@@ -1,0 +1,136 @@
+"""The parent of a machine's agents. It restarts them, and ends every descendant when it stops.
+
+Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY [OWNER_PID]`. It stops on SIGTERM or
+SIGINT, or when the process `OWNER_PID` exits. SIGHUP starts the hosts that were added to the
+settings. If it is killed, the kernel kills the agents, and their children in turn.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from qpunet.cluster.logs import configure_logging
+from qpunet.cluster.machine import DataDirectory, write_private_file
+from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
+
+_logger = logging.getLogger("qpunet.cluster.watchdog")
+
+_RESTART_DELAY_S = 2.0
+_STOP_TIMEOUT_S = 3.0
+_CHECK_INTERVAL_S = 0.2
+_MAX_LOG_BYTES = 64 << 20
+_STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+_SIGNALS = {signal.SIGCHLD, signal.SIGHUP, *_STOP_SIGNALS}
+
+
+class Watchdog:
+    """Keeps one agent running for each host in the settings of `directory`."""
+
+    def __init__(self, directory: DataDirectory) -> None:
+        self._directory = directory
+        self._agents: dict[str, subprocess.Popen[bytes]] = {}
+        self._start_times: dict[str, float] = {}
+        """When to start each host whose agent is not running."""
+
+    def run(self, owner_pid: int | None) -> None:
+        """Supervise until a stop signal arrives, or until the parent is not `owner_pid`."""
+        self._read_hosts()
+        while owner_pid in (None, os.getppid()):
+            self._reap_children()
+            self._start_due_agents()
+            self._rotate_logs()
+            received = signal.sigtimedwait(_SIGNALS, _CHECK_INTERVAL_S)
+            if received and received.si_signo in _STOP_SIGNALS:
+                return
+            if received and received.si_signo == signal.SIGHUP:
+                self._read_hosts()
+
+    def stop(self) -> None:
+        """Ask the agents to exit, then kill whatever is left."""
+        for agent in self._agents.values():
+            agent.terminate()
+            agent.send_signal(signal.SIGCONT)
+        deadline = time.monotonic() + _STOP_TIMEOUT_S
+        for agent in self._agents.values():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                agent.wait(deadline - time.monotonic())
+        while children := psutil.Process().children():
+            for child in children:
+                child.kill()
+            psutil.wait_procs(children)
+
+    def _read_hosts(self) -> None:
+        settings = self._directory.read_settings()
+        for name in settings.ports if settings else ():
+            if name not in self._agents:
+                self._start_times[name] = 0.0
+
+    def _reap_children(self) -> None:
+        """Collect agents that have exited, and the orphans that this process has adopted."""
+        with contextlib.suppress(ChildProcessError):
+            while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                names = {agent.pid: name for name, agent in self._agents.items()}
+                if (name := names.get(child.si_pid)) is None:
+                    os.waitpid(child.si_pid, 0)
+                    continue
+                exit_code = self._agents.pop(name).wait()
+                _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
+                self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
+
+    def _start_due_agents(self) -> None:
+        for name in [n for n, due in self._start_times.items() if due <= time.monotonic()]:
+            del self._start_times[name]
+            command = [sys.executable, "-P", "-m", "qpunet.server.main"]
+            with self._directory.get_log_file(name).open("ab") as log:
+                self._agents[name] = subprocess.Popen(
+                    [*command, self._directory.path, name, str(os.getpid())],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                    process_group=0,
+                    preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
+                )
+
+    def _rotate_logs(self) -> None:
+        """Copy and truncate, because several processes append to each file."""
+        for path in map(self._directory.get_log_file, self._agents):
+            with contextlib.suppress(OSError):
+                if path.stat().st_size > _MAX_LOG_BYTES:
+                    shutil.copyfile(path, path.with_suffix(".log.1"))
+                    os.truncate(path, 0)
+
+
+def main() -> None:
+    """Run the watchdog with the command line's arguments."""
+    directory = DataDirectory(Path(sys.argv[1]))
+    owner_pid = int(sys.argv[2]) if len(sys.argv) > 2 else None
+    signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
+    os.umask(0o077)
+    os.chdir("/")
+    os.closerange(3, 1 << 20)  # An inherited pipe would keep its reader waiting.
+    configure_logging()
+    adopt_orphans()
+    write_private_file(directory.pid_file, f"{os.getpid()}\n")
+    with directory.pid_file.open() as pid_file:
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        watchdog = Watchdog(directory)
+        shutil.rmtree(directory.cache_directory, ignore_errors=True)
+        try:
+            watchdog.run(owner_pid)
+        finally:
+            watchdog.stop()
+            shutil.rmtree(directory.cache_directory, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()

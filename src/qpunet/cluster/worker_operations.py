@@ -1,0 +1,95 @@
+"""What worker processes do: compile configurations and replay batches."""
+
+import fcntl
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from qpunet.arrays import map_arrays
+from qpunet.cluster.worker_tasks import (
+    DECODER_FILE_NAME,
+    MANIFEST_FILE_NAME,
+    Compilation,
+    CompileTask,
+    Samples,
+    SampleTask,
+    Task,
+)
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.decoding.models import get_decoder_name
+from qpunet.decoding.readout import extract_samples, get_bit_count
+from qpunet.engine.local import run_batch
+from qpunet.engine.streams import derive_batch_key
+from qpunet.errors import QpunetError
+from qpunet.spec.batches import combine_digests
+from qpunet.spec.configuration import Configuration
+
+_REFERENCE_FILE_NAME = "reference.npy"
+
+
+def run_task(task: Task) -> Compilation | Samples:
+    """Run `task` in this process."""
+    return _compile(task) if isinstance(task, CompileTask) else _replay(task)
+
+
+def load_kernels(cache_directory: Path) -> None:
+    """Compile a tiny configuration, which loads the compiler's kernels and lazy imports.
+
+    The hosts of a machine take turns, so that only the first compiles missing kernels.
+    """
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 3}
+    configuration = Configuration.model_validate(
+        {"circuit": circuit | {"noise": 0.001}, "network": {"qpu_count": 2}}
+    )
+    with (
+        (cache_directory / "kernels.lock").open("w") as lock,
+        tempfile.TemporaryDirectory(dir=cache_directory) as directory,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        _compile(CompileTask(configuration.model_dump_json(), None, directory, directory))
+
+
+def _compile(task: CompileTask) -> Compilation:
+    directory = Path(task.output_directory)
+    compiled = compile_configuration(
+        Configuration.model_validate_json(task.configuration_json),
+        None if task.circuit is None else task.circuit.decode(),
+        Path(task.cache_directory),
+        task.recipe,
+    )
+    compiled.write_programs(directory)
+    record_counts = [int(count) for count in compiled.qpu_record_counts]
+    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(record_counts))
+    summary = dict(compiled.summary)
+    if task.recipe is None:
+        (directory / DECODER_FILE_NAME).write_bytes(compiled.build_decoder_model())
+        summary["decoder"] = get_decoder_name(map_arrays(directory / DECODER_FILE_NAME))
+    if task.needs_reference_sample:
+        np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+    return Compilation(
+        compiled.recipe,
+        msgspec.json.encode(summary).decode(),
+        compiled.program_digest,
+        compiled.engine_version,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_count,
+    )
+
+
+def _replay(task: SampleTask) -> Samples:
+    directory = Path(task.program_directory)
+    batch_key = derive_batch_key(task.stream_key, task.batch_index)
+    records, qpu_records, _ = run_batch(directory, batch_key, task.shot_count)
+    digest = combine_digests(record.digest for record in qpu_records)
+    if digest != task.shot_digest:
+        raise QpunetError(
+            f"the replay of batch {task.batch_index} has digest {digest}, "
+            f"but {task.shot_digest} was committed"
+        )
+    readout = map_arrays(directory / "readout.bin")
+    reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
+    samples = extract_samples(readout, records, task.shot_count, task.kind, reference)
+    return Samples(samples.tobytes(), get_bit_count(readout, task.kind))

@@ -1,0 +1,74 @@
+"""The tasks that an agent gives to worker processes, and their results."""
+
+from typing import Literal
+
+import msgspec
+
+SampleKind = Literal["detectors", "observables", "measurements"]
+
+DECODER_FILE_NAME = "decoder.bin"
+MANIFEST_FILE_NAME = "qpu_record_counts.json"
+
+
+class CompileTask(msgspec.Struct, frozen=True, tag=True):
+    """Writes a configuration's programs to `output_directory`.
+
+    Attributes:
+        recipe: a committed plan's decisions, or None to search for a plan and to build the
+            decoder model.
+        needs_reference_sample: whether to add the file that measurement samples need.
+    """
+
+    configuration_json: str
+    circuit: bytes | None
+    output_directory: str
+    cache_directory: str
+    recipe: bytes | None = None
+    needs_reference_sample: bool = False
+
+
+class SampleTask(msgspec.Struct, frozen=True, tag=True):
+    """Replays a batch and returns its shots, if their digest is `shot_digest`."""
+
+    program_directory: str
+    stream_key: int
+    batch_index: int
+    shot_count: int
+    shot_digest: str
+    kind: SampleKind
+
+
+class Compilation(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `CompileTask`. The fields are those of a ledger `Plan`."""
+
+    recipe: bytes
+    summary_json: str
+    program_digest: str
+    engine_version: int
+    stream_key: int
+    batch_size: int
+    qpu_count: int
+
+
+class Samples(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `SampleTask`: `bit_count` bits a shot, in Stim's `b8` format."""
+
+    content: bytes
+    bit_count: int
+
+
+class Failure(msgspec.Struct, frozen=True, tag=True):
+    """A task's exception: a refusal of the input, a fault of this host, or any other error."""
+
+    kind: Literal["refusal", "host", "error"]
+    message: str
+
+
+class Reply(msgspec.Struct, frozen=True):
+    """What a worker leaves in its task's memory file before it exits with status 0."""
+
+    result: Compilation | Samples | Failure
+    cpu_seconds: float
+
+
+Task = CompileTask | SampleTask

@@ -1,0 +1,211 @@
+"""Runs compilations and replays in worker processes, off the agent's event loop."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import signal
+import socket
+import sys
+from collections import deque
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO, TypeVar
+
+import msgspec
+import psutil
+
+from qpunet.cluster.worker_tasks import Compilation, Failure, Reply, Samples, Task
+from qpunet.errors import QpunetError, RefusalError
+
+_logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result", Compilation, Samples)
+
+_CHECK_INTERVAL_S = 0.5
+_MAX_PAUSED_CHECKS = 4
+_MAX_CRASH_COUNT = 3
+_MAX_KILL_COUNT = 10
+"""SIGKILL usually comes from outside and says little about the task."""
+
+_MIN_AVAILABLE_MEMORY_FRACTION = 0.05
+
+
+class WorkerUnavailableError(Exception):
+    """This host cannot run the task now. The task itself may be fine."""
+
+
+class TaskFailedError(QpunetError):
+    """The task fails on any host. The message is the reason."""
+
+
+@dataclass(eq=False)
+class _Worker:
+    exit_code: asyncio.Future[int]
+    pid: int | None = None
+    paused_check_count: int = 0
+
+    def kill(self, error: Exception | None = None) -> None:
+        if error and not self.exit_code.done():
+            self.exit_code.set_exception(error)
+        if self.pid is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+
+    def kill_if_paused(self) -> None:
+        is_paused = psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
+        self.paused_check_count = self.paused_check_count + 1 if is_paused else 0
+        if self.paused_check_count >= _MAX_PAUSED_CHECKS:
+            self.kill()
+
+
+@dataclass
+class _ForkServer:
+    control: socket.socket
+    process: _Worker
+    starting: deque[_Worker] = field(default_factory=deque)
+    running: dict[int, _Worker] = field(default_factory=dict)
+
+
+class WorkerPool:
+    """Supervises the fork server of `worker_main` and the workers that it forks."""
+
+    def __init__(self, cache_directory: Path, memory_limit_bytes: int) -> None:
+        self._cache_directory = cache_directory
+        self._memory_limit_bytes = memory_limit_bytes
+        self._server: _ForkServer | None = None
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether a task would start at once."""
+        return self._server is not None
+
+    async def serve(self) -> None:
+        """Keep a fork server running until cancelled. Raises if the first one fails to start."""
+        has_started = False
+        while True:
+            control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with server_end:
+                process = await asyncio.create_subprocess_exec(
+                    *(sys.executable, "-P", "-m", "qpunet.cluster.worker_main"),
+                    *(self._cache_directory, str(os.getpid())),
+                    stdin=server_end.fileno(),
+                )
+            try:
+                has_started |= await self._read_events(control, process.pid)
+            finally:
+                control.close()
+                if process.returncode is None:
+                    with contextlib.suppress(ProcessLookupError):
+                        process.kill()
+                exit_code = await process.wait()
+            if exit_code > 0 and not has_started:
+                raise QpunetError(f"the compiler process exited with status {exit_code}")
+            _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+
+    async def run(self, task: Task, result_type: type[_Result]) -> tuple[_Result, float]:
+        """Return the result of `task` and its CPU seconds. Cancellation kills the worker.
+
+        Raises:
+            RefusalError: the task's input is invalid or cannot run as specified.
+            TaskFailedError: it raised, kept crashing or exceeded the memory limit.
+            WorkerUnavailableError: it may succeed later or on another host.
+        """
+        match await self._run_until_reply(task):
+            case Reply(Failure("refusal", message)):
+                raise RefusalError(message)
+            case Reply(Failure("host", message)):
+                raise WorkerUnavailableError(message)
+            case Reply(Failure(_, message)):
+                raise TaskFailedError(message)
+            case reply:
+                assert isinstance(reply.result, result_type)
+                return reply.result, reply.cpu_seconds
+
+    async def _run_until_reply(self, task: Task) -> Reply:
+        crash_count = 0
+        for _ in range(_MAX_KILL_COUNT):
+            with open(os.memfd_create("task"), "r+b") as file:
+                file.write(msgspec.msgpack.encode(task))
+                file.seek(0)
+                if (exit_code := await self._run_worker(file)) == 0:
+                    content = os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0)
+                    return msgspec.msgpack.decode(content, type=Reply)
+            _logger.warning("a worker died", extra={"exit_code": exit_code})
+            crash_count += exit_code != -signal.SIGKILL
+            if crash_count == _MAX_CRASH_COUNT:
+                break
+        cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
+        raise TaskFailedError(f"its worker process died repeatedly ({cause})")
+
+    async def _run_worker(self, task_file: IO[bytes]) -> int:
+        if (server := self._server) is None:
+            raise WorkerUnavailableError("the compiler process is starting")
+        try:
+            socket.send_fds(server.control, [b"."], [task_file.fileno()])
+        except OSError as error:
+            raise WorkerUnavailableError(f"cannot reach the compiler process: {error}") from error
+        worker = _Worker(asyncio.get_running_loop().create_future())
+        server.starting.append(worker)
+        try:
+            return await worker.exit_code
+        finally:
+            if worker.pid in server.running:
+                worker.kill()
+
+    async def _read_events(self, control: socket.socket, server_pid: int) -> bool:
+        """Follow one fork server until it exits. Return whether it ever became ready."""
+        loop = asyncio.get_running_loop()
+        control.setblocking(False)
+        if not await loop.sock_recv(control, 64):
+            return False
+        self._server = server = _ForkServer(control, _Worker(loop.create_future(), server_pid))
+        monitor = asyncio.create_task(self._monitor(server))
+        try:
+            with contextlib.suppress(ConnectionError):
+                while packet := await loop.sock_recv(control, 64):
+                    _handle_event(server, *json.loads(packet))
+        finally:
+            self._server = None
+            monitor.cancel()
+            for worker in (*server.starting, *server.running.values()):
+                worker.kill(WorkerUnavailableError("the compiler process exited"))
+        return True
+
+    async def _monitor(self, server: _ForkServer) -> None:
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+            workers = list(server.running.values())
+            if server.starting or workers:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    server.process.kill_if_paused()
+                    for worker in workers:
+                        worker.kill_if_paused()
+                        self._enforce_memory_limit(worker)
+            if (
+                len(workers) > 1
+                and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
+            ):
+                workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
+
+    def _enforce_memory_limit(self, worker: _Worker) -> None:
+        if psutil.Process(worker.pid).memory_info().rss > self._memory_limit_bytes:
+            limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
+            worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
+
+
+def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
+    if exit_code is None:
+        server.running[pid] = worker = server.starting.popleft()
+        worker.pid = pid
+        if worker.exit_code.cancelled():
+            worker.kill()
+    elif not (future := server.running.pop(pid).exit_code).done():
+        future.set_result(exit_code)
+
+
+def get_available_memory_fraction() -> float:
+    """Return the fraction of the machine's memory that processes can still allocate."""
+    memory = psutil.virtual_memory()
+    return memory.available / memory.total

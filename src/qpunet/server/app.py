@@ -1,0 +1,120 @@
+"""Assembles the HTTP API of one agent."""
+
+import asyncio
+import logging
+import time
+from importlib.metadata import version
+from typing import Any
+
+from fastapi import FastAPI, Request, Response, status
+from fastapi.exceptions import RequestValidationError
+from pydantic.json_schema import models_json_schema
+from starlette.datastructures import MutableHeaders
+from starlette.requests import ClientDisconnect
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from qpunet.cluster.agent import Agent
+from qpunet.cluster.client_file import POSITION_HEADER
+from qpunet.cluster.workers import WorkerUnavailableError
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.server import cluster_routes, models, sweep_routes, user_routes
+from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
+from qpunet.server.context import REQUEST_BURST, REQUESTS_PER_SECOND, RateLimiter
+from qpunet.server.metrics import Metrics
+from qpunet.server.views import SweepViews
+from qpunet.spec.submission import Submission
+from qpunet.spec.validation import format_value
+
+_logger = logging.getLogger(__name__)
+
+_MAX_CONCURRENT_REPLAYS = 4
+
+_STATUS_CODES: dict[type[Exception], int] = {
+    StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
+    UnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
+    WorkerUnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
+    InvalidInputError: status.HTTP_422_UNPROCESSABLE_CONTENT,
+    ClientDisconnect: status.HTTP_400_BAD_REQUEST,
+    QpunetError: status.HTTP_409_CONFLICT,
+}
+"""By exception type, subclasses first."""
+
+_ERROR_RESPONSES: dict[int | str, dict[str, Any]] = {
+    "4XX": {"model": models.ErrorReply, "description": "Do not retry, except after 429."},
+    "5XX": {"model": models.ErrorReply, "description": "After 503, retry on another host."},
+}
+
+
+class _ReplyMiddleware:
+    """Adds the ledger position to every reply, and records the request."""
+
+    def __init__(self, app: ASGIApp, agent: Agent, metrics: Metrics) -> None:
+        self._app = app
+        self._agent = agent
+        self._metrics = metrics
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        started_at = time.monotonic()
+
+        async def send_with_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                headers = MutableHeaders(scope=message)
+                headers[POSITION_HEADER] = str(self._agent.host.state.position)
+                headers["X-Content-Type-Options"] = "nosniff"
+                self._record_request(scope, message["status"], time.monotonic() - started_at)
+            await send(message)
+
+        await self._app(scope, receive, send_with_headers)
+
+    def _record_request(self, scope: Scope, status_code: int, seconds: float) -> None:
+        route = getattr(scope.get("endpoint"), "__name__", "other")
+        self._metrics.request_seconds.labels(route, status_code).observe(seconds)
+        if scope["method"] != "GET" and (user := scope.get("state", {}).get("user_name")):
+            fields = {"user": user, "route": route, "path": scope["path"], "status": status_code}
+            _logger.info("request", extra=fields)
+
+
+async def _reply_with_error(_: Request, error: Exception) -> Response:
+    code = next(code for kind, code in _STATUS_CODES.items() if isinstance(error, kind))
+    return JsonResponse({"detail": str(error)}, code)
+
+
+async def _reply_with_invalid_parameter(_: Request, error: Exception) -> Response:
+    assert isinstance(error, RequestValidationError)
+    first = error.errors()[0]
+    detail = f"{first['loc'][-1]} = {format_value(first.get('input'))}: {first['msg']}"
+    return JsonResponse({"detail": detail}, status.HTTP_422_UNPROCESSABLE_CONTENT)
+
+
+class _Application(FastAPI):
+    def openapi(self) -> dict[str, Any]:
+        """Add the schemas of the bodies that routes read themselves."""
+        document = super().openapi()
+        bodies = [(Submission, "validation"), (models.NewAccount, "validation")]
+        _, schemas = models_json_schema(bodies, ref_template=SCHEMA_REFERENCE)  # type: ignore[arg-type]
+        document["components"]["schemas"].update(schemas["$defs"])
+        return document
+
+
+def create_app(agent: Agent) -> FastAPI:
+    """Return the HTTP API of `agent`. It runs on the agent's event loop."""
+    app = _Application(
+        title="qpunet",
+        version=version("qpunet"),
+        docs_url=None,
+        redoc_url=None,
+        responses=_ERROR_RESPONSES,
+    )
+    app.state.agent = agent
+    app.state.views = SweepViews(agent.host)
+    app.state.metrics = Metrics(agent)
+    app.state.rate_limiter = RateLimiter(REQUESTS_PER_SECOND, REQUEST_BURST)
+    app.state.replay_slots = asyncio.Semaphore(_MAX_CONCURRENT_REPLAYS)
+    app.add_middleware(_ReplyMiddleware, agent=agent, metrics=app.state.metrics)
+    app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
+    for error_type in _STATUS_CODES:
+        app.add_exception_handler(error_type, _reply_with_error)
+    for router in (sweep_routes.router, user_routes.router, cluster_routes.router):
+        app.include_router(router)
+    return app

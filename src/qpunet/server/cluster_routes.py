@@ -1,0 +1,89 @@
+"""Routes that describe the cluster: status, health and metrics."""
+
+from collections import Counter
+
+import msgspec
+import prometheus_client
+from fastapi import APIRouter, Request, Response, status
+
+from qpunet.cluster.agent import Agent, AgentStatus
+from qpunet.cluster.leases import SchedulerStatus
+from qpunet.server import models
+from qpunet.server.bodies import JsonResponse
+from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum
+
+router = APIRouter(tags=["cluster"])
+
+
+def _summarize_host(agent: Agent, name: str, found: AgentStatus | None) -> models.HostSummary:
+    is_leader = name == agent.host.leader_name
+    if found is None:
+        return models.HostSummary(host=name, state="unreachable", is_leader=is_leader)
+    member = agent.host.state.members.get(name)
+    if found.reason or member is None or not member.is_voter:
+        state = "starting"
+    else:
+        state = "draining" if member.is_draining else "running"
+    return models.HostSummary(
+        host=name,
+        state=state,
+        is_leader=is_leader,
+        reason=found.reason,
+        endpoint=found.endpoint,
+        machine=found.machine,
+    )
+
+
+def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
+    queued_counts: Counter[str] = Counter()
+    for sweep in agent.host.state.sweeps.rows.values():
+        if sweep.is_active:
+            queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0)
+    return [
+        models.UserShare(
+            user=name,
+            cpu_seconds=scheduler.cpu_seconds.get(name, 0.0),
+            running_batches=scheduler.leased_batch_counts.get(name, 0),
+            queued_configurations=queued_counts[name],
+        )
+        for name in sorted(queued_counts.keys() | scheduler.cpu_seconds.keys())
+    ]
+
+
+@router.get("/v1/cluster", dependencies=[require_user_without_quorum])
+async def get_cluster_status(
+    agent: AgentDependency, views: ViewsDependency
+) -> models.ClusterStatus:
+    """Return the hosts, their processes and the users' shares. It works without a quorum."""
+    statuses = {found.host: found for found in await agent.gather_statuses()}
+    names = sorted(statuses.keys() | agent.host.state.members.keys(), key=lambda n: (len(n), n))
+    processes = [p for name in names if name in statuses for p in statuses[name].processes]
+    reason = statuses[agent.host.name].reason
+    return models.ClusterStatus(
+        is_ready=reason is None,
+        reason=reason,
+        hosts=[_summarize_host(agent, name, statuses.get(name)) for name in names],
+        processes=msgspec.to_builtins(processes),
+        users=_list_user_shares(agent, await views.get_scheduler_status()),
+    )
+
+
+@router.get("/health", response_model=models.Health, responses={503: {"model": models.Health}})
+async def get_health(agent: AgentDependency) -> Response:
+    """Reply 200 if this host can serve and run sweeps, else 503. It needs no token."""
+    reason = agent.get_unready_reason()
+    health = models.Health(
+        is_ready=reason is None,
+        reason=reason,
+        host=agent.host.name,
+        machine=agent.settings.machine_id,
+    )
+    code = status.HTTP_200_OK if health.is_ready else status.HTTP_503_SERVICE_UNAVAILABLE
+    return JsonResponse(health.model_dump(), code)
+
+
+@router.get("/metrics", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
+async def get_metrics(request: Request) -> Response:
+    """Return this host's Prometheus metrics. They name no user or sweep, and need no token."""
+    content = prometheus_client.generate_latest(request.app.state.metrics.registry)
+    return Response(content, media_type=prometheus_client.CONTENT_TYPE_LATEST)

@@ -1,0 +1,121 @@
+"""What every route depends on: the agent, a current replica and an authenticated user."""
+
+import contextlib
+import math
+import time
+from typing import Annotated
+
+from fastapi import Depends, Header, HTTPException, Request, status
+from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+
+from qpunet.cluster.agent import Agent
+from qpunet.cluster.client_file import POSITION_HEADER
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import Position, User
+from qpunet.server.views import SweepViews
+
+REQUESTS_PER_SECOND = 200
+REQUEST_BURST = 1000
+_STATUS_TIMEOUT_S = 1.0
+
+
+class RateLimiter:
+    """A token bucket for each user."""
+
+    def __init__(self, rate: float, burst: int) -> None:
+        self._interval = 1 / rate
+        self._window = burst / rate
+        self._refill_times: dict[str, float] = {}
+        """When each user's bucket is full again."""
+
+    def acquire(self, user_name: str, now: float) -> float:
+        """Take a token and return 0, or return the seconds until there is one."""
+        refill_time = max(now, self._refill_times.get(user_name, now)) + self._interval
+        if (delay := refill_time - now - self._window) > 0:
+            return delay
+        self._refill_times[user_name] = refill_time
+        return 0.0
+
+
+async def _get_agent(request: Request) -> Agent:
+    agent: Agent = request.app.state.agent
+    return agent
+
+
+AgentDependency = Annotated[Agent, Depends(_get_agent)]
+_Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+_PositionHeader = Annotated[
+    str,
+    Header(
+        alias=POSITION_HEADER,
+        pattern=r"^[0-9]{1,18}\.[0-9]{1,18}$",
+        description="The highest position in any earlier reply. The reply is at least as recent.",
+    ),
+]
+
+
+def _reject_token(message: str) -> HTTPException:
+    return HTTPException(status.HTTP_401_UNAUTHORIZED, message, {"WWW-Authenticate": "Bearer"})
+
+
+async def _get_token(credentials: _Credentials) -> str:
+    if credentials is None:
+        raise _reject_token("the request needs the header `Authorization: Bearer <token>`")
+    return credentials.credentials
+
+
+_Token = Annotated[str, Depends(_get_token)]
+
+
+def _identify_user(request: Request, agent: Agent, token: str) -> User:
+    if (user := agent.host.state.authenticate(token)) is None:
+        raise _reject_token("the token is unknown or revoked")
+    request.state.user_name = user.name
+    if delay := request.app.state.rate_limiter.acquire(user.name, time.monotonic()):
+        raise HTTPException(
+            status.HTTP_429_TOO_MANY_REQUESTS,
+            f"{user.name} exceeds the limit of {REQUESTS_PER_SECOND} requests a second",
+            {"Retry-After": str(math.ceil(delay))},
+        )
+    return user
+
+
+async def _authenticate(
+    request: Request, agent: AgentDependency, token: _Token, position: _PositionHeader = "0.0"
+) -> User:
+    """Catch up with the ledger first, so that neither the token nor the reply is stale."""
+    await agent.host.synchronize(Position.parse(position))
+    return _identify_user(request, agent, token)
+
+
+async def _authenticate_without_quorum(
+    request: Request, agent: AgentDependency, token: _Token
+) -> User:
+    """Fall back to this host's replica, so that the status can explain an outage."""
+    if agent.host.state.authenticate(token) is None:
+        await agent.host.synchronize()
+    else:
+        with contextlib.suppress(UnavailableError):
+            await agent.host.synchronize(timeout=_STATUS_TIMEOUT_S)
+    return _identify_user(request, agent, token)
+
+
+CurrentUser = Annotated[User, Depends(_authenticate)]
+require_user = Depends(_authenticate)
+require_user_without_quorum = Depends(_authenticate_without_quorum)
+
+
+async def _authenticate_administrator(user: CurrentUser) -> None:
+    if not user.is_administrator:
+        raise HTTPException(status.HTTP_403_FORBIDDEN, f"{user.name} is not an administrator")
+
+
+require_administrator = Depends(_authenticate_administrator)
+
+
+async def _get_views(request: Request) -> SweepViews:
+    views: SweepViews = request.app.state.views
+    return views
+
+
+ViewsDependency = Annotated[SweepViews, Depends(_get_views)]

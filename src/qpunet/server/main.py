@@ -1,0 +1,84 @@
+"""The agent process. Usage: `python -m qpunet.server.main DATA_DIRECTORY HOST PARENT_PID`."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import signal
+import socket
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import uvicorn
+import uvloop
+
+from qpunet.cluster.agent import Agent
+from qpunet.cluster.logs import configure_logging
+from qpunet.cluster.machine import DataDirectory, get_address_family
+from qpunet.processes import exit_with_parent
+from qpunet.server.app import create_app
+
+_logger = logging.getLogger("qpunet.server.main")
+
+_KEEP_ALIVE_S = 75
+
+
+class _Server(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """Leave signals to the agent. Clients retry open requests on another host."""
+        yield
+
+
+async def _serve_http(agent: Agent, listener: socket.socket) -> None:
+    credentials = agent.identity.credentials if agent.settings.uses_tls else None
+    config = uvicorn.Config(
+        create_app(agent),
+        lifespan="off",
+        ws="none",
+        log_config=None,
+        access_log=False,
+        server_header=False,
+        proxy_headers=False,
+        timeout_keep_alive=_KEEP_ALIVE_S,
+        ssl_certfile=credentials.certificate_path if credentials else None,
+        ssl_keyfile=credentials.key_path if credentials else None,
+    )
+    gc.freeze()
+    await _Server(config).serve([listener])
+
+
+async def _run_agent(directory: DataDirectory, name: str) -> None:
+    agent = Agent(directory, name)
+    address = agent.settings.address, agent.settings.ports[name]
+    family = get_address_family(agent.settings.address)
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    with socket.create_server(address, family=family) as listener:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(c) for c in (agent.serve(), _serve_http(agent, listener))]
+            _logger.info("agent started", extra={"endpoint": agent.settings.get_endpoint(name)})
+            await stop.wait()
+            for task in tasks:
+                task.cancel()
+
+
+def main() -> None:
+    """Run an agent until SIGTERM. On an error, leave its message for the launcher and exit."""
+    directory, name = DataDirectory(Path(sys.argv[1])), sys.argv[2]
+    exit_with_parent(int(sys.argv[3]))
+    configure_logging()
+    try:
+        uvloop.run(_run_agent(directory, name))
+    except* Exception as errors:
+        _logger.exception("agent failed")
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        directory.get_error_file(name).write_text(f"{type(error).__name__}: {error}")
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

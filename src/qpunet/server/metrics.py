@@ -1,0 +1,53 @@
+"""A host's Prometheus metrics."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from qpunet.cluster.agent import Agent
+
+
+class Metrics(Collector):
+    """Times requests, and reads everything else from the agent at each scrape."""
+
+    def __init__(self, agent: Agent) -> None:
+        self._agent = agent
+        self.registry = CollectorRegistry()
+        self.registry.register(self)
+        ProcessCollector(registry=self.registry)
+        self.request_seconds = Histogram(
+            "qpunet_http_request_seconds",
+            "Time until the reply starts.",
+            ["route", "status"],
+            registry=self.registry,
+        )
+
+    def collect(self) -> Iterator[Metric]:
+        host, status = self._agent.host, self._agent.get_status()
+        for name, description, value in [
+            ("ready", "Whether this host can serve and run sweeps.", status.reason is None),
+            ("leader", "Whether this host leads.", host.is_leader),
+            ("ledger_index", "The last applied ledger index.", host.state.position.index),
+            ("hosts", "Members of the cluster.", len(host.state.members)),
+            ("leases", "Leases that this host holds.", status.lease_count),
+        ]:
+            yield GaugeMetricFamily(f"qpunet_{name}", description, value)
+        configuration_counts: Counter[str] = Counter()
+        shot_count = 0
+        for sweep in host.state.sweeps.rows.values():
+            configuration_counts.update(sweep.state_counts)
+            shot_count += sweep.committed_shots
+        yield CounterMetricFamily("qpunet_committed_shots", "In the whole cluster.", shot_count)
+        configurations = GaugeMetricFamily(
+            "qpunet_configurations", "In the whole cluster.", labels=["state"]
+        )
+        for state, count in configuration_counts.items():
+            configurations.add_metric([state], count)
+        yield configurations
+        processes = GaugeMetricFamily("qpunet_processes", "On this host.", labels=["role", "state"])
+        for labels, count in Counter((p.role, p.state) for p in status.processes).items():
+            processes.add_metric(labels, count)
+        yield processes

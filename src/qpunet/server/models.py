@@ -1,0 +1,155 @@
+"""The bodies of the HTTP API, apart from submissions and results."""
+
+from typing import Annotated
+
+from pydantic import BaseModel, Field, StrictBool
+
+from qpunet.ledger.model import ConfigurationState
+from qpunet.spec.validation import FrozenModel
+
+USER_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"
+
+
+class ErrorReply(BaseModel):
+    """The body of every error."""
+
+    detail: str
+
+
+class SubmitReply(BaseModel):
+    """Acknowledges that a sweep is durable."""
+
+    sweep_id: str
+
+
+class SweepSummary(BaseModel):
+    """A sweep's state. `submitted_at` is Unix time."""
+
+    sweep_id: str
+    name: str
+    user: str
+    submitted_at: float
+    state: ConfigurationState
+    configuration_count: int
+    state_counts: dict[ConfigurationState, int]
+    requested_shots: int
+    committed_shots: int
+
+
+class SweepList(BaseModel):
+    """Sweeps, newest first."""
+
+    sweeps: list[SweepSummary]
+
+
+class ConfigurationProgress(BaseModel):
+    """A configuration's state. `errors` covers exactly `committed_shots`."""
+
+    index: int
+    state: ConfigurationState
+    reason: str | None
+    queue_position: int | None
+    requested_shots: int
+    committed_shots: int
+    errors: int
+
+
+class SweepProgress(SweepSummary):
+    """A sweep's state with that of its configurations. `revision` changes with any of them."""
+
+    revision: str
+    configurations: list[ConfigurationProgress]
+
+
+class SweepResults(BaseModel):
+    """The results document. The manual's page on results lists a configuration's fields."""
+
+    version: int
+    sweep_id: str
+    name: str
+    state: ConfigurationState
+    swept_keys: list[str]
+    configurations: list[dict[str, object]]
+
+
+class BatchSummary(BaseModel):
+    """A committed batch."""
+
+    batch: int
+    shot_count: int
+    digest: str
+
+
+class BatchList(BaseModel):
+    """A configuration's committed batches. `batch_size` is 0 until it has a plan."""
+
+    batch_size: int
+    batches: list[BatchSummary]
+
+
+class ProcessSummary(BaseModel):
+    """An agent, an etcd member or a node."""
+
+    id: str
+    role: str
+    host: str
+    pid: int | None
+    state: str
+
+
+class HostSummary(BaseModel):
+    """A member of the cluster. An unreachable one has no `endpoint` or `machine`."""
+
+    host: str
+    state: str
+    is_leader: bool
+    reason: str | None = None
+    endpoint: str | None = None
+    machine: str | None = None
+
+
+class UserShare(BaseModel):
+    """A user's load. `cpu_seconds` counts from the last change of leader."""
+
+    user: str
+    cpu_seconds: float
+    running_batches: int
+    queued_configurations: int
+
+
+class ClusterStatus(BaseModel):
+    """The cluster as the answering host sees it. `reason` says why that host is not ready."""
+
+    is_ready: bool
+    reason: str | None
+    hosts: list[HostSummary]
+    processes: list[ProcessSummary]
+    users: list[UserShare]
+
+
+class Health(BaseModel):
+    """One host's readiness. `machine` identifies the data directory that it runs from."""
+
+    is_ready: bool
+    reason: str | None
+    host: str
+    machine: str
+
+
+class Account(FrozenModel):
+    """A user."""
+
+    name: Annotated[str, Field(pattern=USER_NAME_PATTERN)]
+    is_administrator: StrictBool = False
+
+
+class NewAccount(Account):
+    """A user to add. A client that chooses the random `token` itself can retry safely."""
+
+    token: Annotated[str, Field(pattern=r"^[A-Za-z0-9_-]{32,128}$")] | None = None
+
+
+class AccountList(BaseModel):
+    """The users whose token is not revoked."""
+
+    users: list[Account]

@@ -1,0 +1,179 @@
+"""Routes that submit, read and cancel sweeps."""
+
+import asyncio
+import secrets
+import time
+from typing import Annotated
+
+from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
+
+from qpunet.cluster.worker_tasks import SampleKind
+from qpunet.ledger.entries import CancelSweep, SubmitSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, ConfigurationStatus, Sweep
+from qpunet.server import models
+from qpunet.server.bodies import JsonResponse, describe_body, read_body
+from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
+from qpunet.server.views import summarize_sweep
+from qpunet.spec.configuration import StoredCircuit
+from qpunet.spec.submission import Submission
+from qpunet.spec.validation import format_value
+
+MAX_SUBMISSION_BYTES = 256 << 20
+MAX_QUEUED_PER_USER = 50_000
+_MAX_WAIT_S = 60
+_APPEND_BYTES_PER_SECOND = 2 << 20
+"""The slowest replication of a submission for which the host waits beyond `_APPEND_TIMEOUT_S`."""
+
+_APPEND_TIMEOUT_S = 10
+
+router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
+
+
+async def _get_sweep(agent: AgentDependency, sweep_id: str) -> Sweep:
+    if (sweep := agent.host.state.get_sweep(sweep_id)) is None:
+        raise HTTPException(status.HTTP_404_NOT_FOUND, f"no sweep has ID {format_value(sweep_id)}")
+    return sweep
+
+
+_Sweep = Annotated[Sweep, Depends(_get_sweep)]
+
+
+async def _get_configuration(
+    agent: AgentDependency, sweep: _Sweep, index: Annotated[int, Path(ge=0)]
+) -> ConfigurationStatus:
+    if (found := agent.host.state.get_status(ConfigurationKey(sweep.sweep_id, index))) is None:
+        raise HTTPException(
+            status.HTTP_404_NOT_FOUND,
+            f"index is {index}, but sweep {sweep.sweep_id} has indices 0 to "
+            f"{sweep.configuration_count - 1}",
+        )
+    return found
+
+
+_Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
+
+
+def _build_entry(submission: Submission, owner: str) -> tuple[SubmitSweep, list[bytes]]:
+    specs = [
+        ConfigurationSpec(
+            configuration.model_dump_json(),
+            configuration.shots,
+            configuration.max_errors,
+            circuit.digest if isinstance(circuit := configuration.circuit, StoredCircuit) else None,
+        )
+        for configuration in submission.configurations
+    ]
+    idempotency_key = submission.idempotency_key or secrets.token_hex(16)
+    entry = SubmitSweep(
+        owner, idempotency_key, submission.name, specs, submission.swept_keys, time.time()
+    )
+    return entry, [text.encode() for text in submission.circuits.values()]
+
+
+@router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(Submission))
+async def submit_sweep(
+    request: Request, agent: AgentDependency, user: CurrentUser
+) -> models.SubmitReply:
+    """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
+    submission = await read_body(request, Submission, MAX_SUBMISSION_BYTES)
+    entry, circuits = await asyncio.to_thread(_build_entry, submission, user.name)
+    sweeps = agent.host.state.sweeps.rows
+    queued_count = len(entry.configurations) + sum(
+        sweep.state_counts.get("queued", 0) for sweep in sweeps.values() if sweep.owner == user.name
+    )
+    if queued_count > MAX_QUEUED_PER_USER and entry.sweep_id not in sweeps:
+        raise HTTPException(
+            status.HTTP_409_CONFLICT,
+            f"{user.name} would have {queued_count:,} queued configurations, but the limit is "
+            f"{MAX_QUEUED_PER_USER:,}",
+        )
+    timeout = _APPEND_TIMEOUT_S + sum(map(len, circuits)) / _APPEND_BYTES_PER_SECOND
+    outcome = await agent.host.append(entry, circuits, timeout=timeout)
+    if outcome.status == "rejected":
+        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    return models.SubmitReply(sweep_id=entry.sweep_id)
+
+
+@router.get("", response_model=models.SweepList)
+async def list_sweeps(
+    agent: AgentDependency, user: str = "", limit: Annotated[int, Query(ge=1)] = 1000
+) -> Response:
+    """List the newest `limit` sweeps of `user`, or of everyone."""
+    sweeps = [sweep for sweep in agent.host.state.list_sweeps() if user in ("", sweep.owner)]
+    return JsonResponse({"sweeps": [summarize_sweep(sweep) for sweep in sweeps[::-1][:limit]]})
+
+
+@router.get("/{sweep_id}", response_model=models.SweepResults)
+async def get_results(views: ViewsDependency, sweep: _Sweep, detail: bool = True) -> Response:
+    """Return the committed results. Without `detail` they omit the figures per QPU and link."""
+    return JsonResponse(await views.build_results(sweep.sweep_id, detail))
+
+
+@router.get("/{sweep_id}/progress", response_model=models.SweepProgress)
+async def get_progress(
+    views: ViewsDependency,
+    sweep: _Sweep,
+    revision: str = "",
+    wait: Annotated[float, Query(ge=0, le=_MAX_WAIT_S)] = 0,
+) -> Response:
+    """Return the progress, after waiting up to `wait` seconds for it to differ from `revision`."""
+    if revision:
+        await views.wait_for_change(sweep.sweep_id, revision, wait)
+    return JsonResponse(await views.build_progress(sweep.sweep_id))
+
+
+@router.post("/{sweep_id}/cancel", response_model=models.SweepSummary)
+async def cancel_sweep(agent: AgentDependency, user: CurrentUser, sweep: _Sweep) -> Response:
+    """Cancel the unfinished configurations. Committed batches stay readable."""
+    if sweep.owner != user.name and not user.is_administrator:
+        raise HTTPException(
+            status.HTTP_403_FORBIDDEN,
+            f"only {sweep.owner} or an administrator can cancel sweep {sweep.sweep_id}",
+        )
+    if sweep.is_active:
+        await agent.host.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}"))
+    return JsonResponse(summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
+
+
+@router.get("/{sweep_id}/configurations/{index}", response_model=dict[str, object])
+async def get_result(views: ViewsDependency, configuration: _Configuration) -> Response:
+    """Return one configuration's detailed result."""
+    return JsonResponse(await views.build_result(configuration.key))
+
+
+@router.get("/{sweep_id}/configurations/{index}/batches", response_model=models.BatchList)
+async def list_batches(agent: AgentDependency, configuration: _Configuration) -> Response:
+    """List the committed batches with their shot digests."""
+    batches = [
+        {"batch": batch, "shot_count": configuration.get_shot_count(batch), "digest": digest}
+        for batch, digest in agent.host.state.get_batch_digests(configuration.key).items()
+    ]
+    return JsonResponse({"batch_size": configuration.batch_size, "batches": batches})
+
+
+@router.get(
+    "/{sweep_id}/configurations/{index}/batches/{batch}/samples",
+    response_class=Response,
+    responses={200: {"content": {"application/octet-stream": {}}}},
+)
+async def get_samples(
+    request: Request,
+    agent: AgentDependency,
+    configuration: _Configuration,
+    batch: Annotated[int, Path(ge=0)],
+    kind: SampleKind,
+) -> Response:
+    """Replay a committed batch, check its digest, and return its shots in Stim's `b8` format."""
+    key = configuration.key
+    if agent.host.state.get_batch_digest(key, batch) is None:
+        raise HTTPException(
+            status.HTTP_404_NOT_FOUND,
+            f"batch {batch} of configuration {key.configuration_index} is not committed",
+        )
+    async with request.app.state.replay_slots:
+        samples = await agent.programs.replay_batch(key, batch, kind)
+    headers = {
+        "Qpunet-Bit-Count": str(samples.bit_count),
+        "Qpunet-Shot-Count": str(configuration.get_shot_count(batch)),
+    }
+    return Response(samples.content, headers=headers, media_type="application/octet-stream")

@@ -1,0 +1,52 @@
+"""Routes with which administrators manage accounts."""
+
+import secrets
+
+from fastapi import APIRouter, HTTPException, Request, status
+
+from qpunet.ledger.entries import AddUser, RevokeUser
+from qpunet.ledger.model import hash_token
+from qpunet.server import models
+from qpunet.server.bodies import describe_body, read_body
+from qpunet.server.context import AgentDependency, require_administrator
+from qpunet.spec.validation import format_value
+
+_MAX_BODY_BYTES = 4096
+
+router = APIRouter(prefix="/v1/users", tags=["users"], dependencies=[require_administrator])
+
+
+@router.get("")
+async def list_users(agent: AgentDependency) -> models.AccountList:
+    """List the users whose token is not revoked."""
+    users = agent.host.state.list_users()
+    return models.AccountList(
+        users=[models.Account(name=u.name, is_administrator=u.is_administrator) for u in users]
+    )
+
+
+@router.post(
+    "", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(models.NewAccount)
+)
+async def add_user(request: Request, agent: AgentDependency) -> models.NewAccount:
+    """Add a user and return the token. The cluster stores only its hash."""
+    account = await read_body(request, models.NewAccount, _MAX_BODY_BYTES)
+    token = account.token or secrets.token_urlsafe(32)
+    entry = AddUser(account.name, hash_token(token), account.is_administrator)
+    if (outcome := await agent.host.append(entry)).status == "rejected":
+        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    return account.model_copy(update={"token": token})
+
+
+@router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
+async def revoke_user(agent: AgentDependency, name: str) -> None:
+    """Revoke a user's token. The user's sweeps and results stay."""
+    state = agent.host.state
+    if all(user.name != name for user in state.users.rows.values()):
+        raise HTTPException(status.HTTP_404_NOT_FOUND, f"no user has name {format_value(name)}")
+    users = state.list_users()
+    if [user.name for user in users if user.is_administrator] == [name]:
+        raise HTTPException(status.HTTP_409_CONFLICT, f"{name} is the last administrator")
+    for user in users:
+        if user.name == name:
+            await agent.host.append(RevokeUser(name, user.token_hash))

@@ -1,0 +1,197 @@
+"""Turns the ledger's state into replies, quickly enough for the agent's event loop."""
+
+import asyncio
+import contextlib
+import math
+import time
+import weakref
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import cachetools
+import msgspec
+
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
+from qpunet.cluster.leases import SchedulerStatus
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Plan, Sweep
+from qpunet.server.queue_positions import explain_queue
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.results import (
+    CommittedTotals,
+    Document,
+    build_configuration_result,
+    build_sweep_results,
+)
+from qpunet.spec.states import get_sweep_state
+
+_RESULT_CACHE_BYTES = 256 << 20
+_MAX_BLOCKING_S = 0.005
+_SCHEDULER_STATUS_AGE_S = 0.25
+_SCHEDULER_STATUS_TIMEOUT_S = 0.1
+_MIN_POLL_S = 0.05
+"""A long poll on a running sweep lasts at least this long, however often batches commit."""
+
+
+def summarize_sweep(sweep: Sweep) -> Document:
+    """Return the fields of a `SweepSummary`."""
+    return {
+        "sweep_id": sweep.sweep_id,
+        "name": sweep.name,
+        "user": sweep.owner,
+        "submitted_at": sweep.submitted_at,
+        "state": get_sweep_state(sweep.state_counts),
+        "configuration_count": sweep.configuration_count,
+        "state_counts": sweep.state_counts,
+        "requested_shots": sweep.requested_shots,
+        "committed_shots": sweep.committed_shots,
+    }
+
+
+def _encode_result(
+    status: ConfigurationStatus,
+    configuration_json: str,
+    plan: Plan | None,
+    totals: CommittedTotals,
+    is_detailed: bool,
+) -> bytes:
+    """Encode a result without `reason`, which changes while a configuration is queued."""
+    summary = msgspec.json.decode(plan.summary_json) if plan else {}
+    result = build_configuration_result(
+        status.key.configuration_index,
+        Configuration.model_validate_json(configuration_json),
+        status.state,
+        decoder=summary.pop("decoder", None),
+        plan=summary,
+        totals=totals,
+        is_detailed=is_detailed,
+    )
+    del result["reason"]
+    return msgspec.json.encode(result)
+
+
+class SweepViews:
+    """Builds replies from one host's replica. Each reflects a single ledger position."""
+
+    def __init__(self, host: LedgerHost) -> None:
+        self._host = host
+        self._results = cachetools.LRUCache[tuple[ConfigurationKey, bool], tuple[int, bytes]](
+            _RESULT_CACHE_BYTES, getsizeof=lambda entry: len(entry[1])
+        )
+        self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
+        self._scheduler_status = SchedulerStatus()
+        self._scheduler_status_time = -math.inf
+        host.subscribe(self._notify_watchers)
+
+    async def get_scheduler_status(self) -> SchedulerStatus:
+        """Return a recent status from the leader, or the last one if the leader is slow."""
+        if time.monotonic() > self._scheduler_status_time + _SCHEDULER_STATUS_AGE_S:
+            self._scheduler_status_time = time.monotonic()
+            with contextlib.suppress(UnavailableError):
+                self._scheduler_status = await self._host.call_leader(
+                    GET_SCHEDULER_STATUS, Empty(), timeout=_SCHEDULER_STATUS_TIMEOUT_S
+                )
+        return self._scheduler_status
+
+    async def wait_for_change(self, sweep_id: str, revision: str, timeout: float) -> None:
+        """Return once the sweep has ended or left `revision`, or after `timeout` seconds."""
+        earliest = time.monotonic() + _MIN_POLL_S
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while (sweep := self._host.state.sweeps[sweep_id]).is_active:
+                    if str(sweep.revision) != revision:
+                        await asyncio.sleep(earliest - time.monotonic())
+                        return
+                    await self._changes.setdefault(sweep_id, asyncio.Event()).wait()
+
+    def _notify_watchers(self, keys: set[ConfigurationKey] | None) -> None:
+        for sweep_id in list(self._changes) if keys is None else {key.sweep_id for key in keys}:
+            if event := self._changes.pop(sweep_id, None):
+                event.set()
+
+    async def _read_sweep(
+        self, sweep_id: str
+    ) -> tuple[Sweep, list[ConfigurationStatus], list[Document]]:
+        """Return a sweep, its statuses, and the `reason` and `queue_position` of each."""
+        if "queued" in self._host.state.sweeps[sweep_id].state_counts:
+            await self.get_scheduler_status()
+        state = self._host.state
+        sweep, statuses = state.sweeps[sweep_id], state.list_statuses(sweep_id)
+        queue = {}
+        if "queued" in sweep.state_counts:
+            sweeps = list(state.sweeps.rows.values())
+            queue = explain_queue(sweep, statuses, sweeps, self._scheduler_status.compiling)
+        pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
+        return sweep, statuses, [{"reason": r, "queue_position": p} for p, r in pairs]
+
+    async def build_progress(self, sweep_id: str) -> Document:
+        """Return the fields of a `SweepProgress`."""
+        sweep, statuses, explanations = await self._read_sweep(sweep_id)
+        get_totals = self._host.state.get_totals
+        configurations = [
+            {
+                "index": index,
+                "state": status.state,
+                **explanations[index],
+                "requested_shots": status.requested_shots,
+                "committed_shots": status.committed_shots,
+                "errors": get_totals(status.key).tally.errors if status.committed_shots else 0,
+            }
+            for index, status in enumerate(statuses)
+        ]
+        progress = {"revision": str(sweep.revision), "configurations": configurations}
+        return summarize_sweep(sweep) | progress
+
+    async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
+        """Return the results document."""
+        sweep, statuses, explanations = await self._read_sweep(sweep_id)
+        states = [{"state": state} for state in sweep.state_counts]
+        document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, states)
+        results = await self._encode_results(statuses, explanations, is_detailed)
+        return document | {"configurations": results}
+
+    async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
+        """Return one configuration's detailed result."""
+        _, statuses, explanations = await self._read_sweep(key.sweep_id)
+        index = key.configuration_index
+        return (await self._encode_results([statuses[index]], [explanations[index]], True))[0]
+
+    async def _encode_results(
+        self,
+        statuses: Sequence[ConfigurationStatus],
+        explanations: Sequence[Document],
+        is_detailed: bool,
+    ) -> list[msgspec.Raw]:
+        """Read every row before the first `await`, then encode while other tasks take turns."""
+        sources = [self._read_result(status, is_detailed) for status in statuses]
+        results = []
+        yielded_at = time.monotonic()
+        for status, source, explanation in zip(statuses, sources, explanations, strict=True):
+            if callable(source):
+                source = source()
+                self._results[status.key, is_detailed] = status.revision, source
+            joined = b",".join([memoryview(source)[:-1], msgspec.json.encode(explanation)[1:]])
+            results.append(msgspec.Raw(joined))
+            if time.monotonic() > yielded_at + _MAX_BLOCKING_S:
+                await asyncio.sleep(0)
+                yielded_at = time.monotonic()
+        return results
+
+    def _read_result(
+        self, status: ConfigurationStatus, is_detailed: bool
+    ) -> bytes | Callable[[], bytes]:
+        """Return the cached encoding, or a function that encodes the current rows."""
+        key, state = status.key, self._host.state
+        revision, encoded = self._results.get((key, is_detailed), (None, b""))
+        if revision == status.revision:
+            return encoded
+        plan, totals = None, CommittedTotals()
+        if status.batch_size:
+            plan, sums = state.get_plan(key), state.get_totals(key)
+            digest = state.get_outcome_digest(key)
+            totals = CommittedTotals(
+                sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest
+            )
+        configuration_json = state.get_spec(key).configuration_json
+        return partial(_encode_result, status, configuration_json, plan, totals, is_detailed)
