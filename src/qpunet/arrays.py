@@ -11,6 +11,8 @@ from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
+Row = Any
+"""One element of a structured array. Kernels read its fields as attributes."""
 ArrayBundle = Mapping[str, Array]
 
 _MAGIC = b"QPUNETA1"

@@ -99,7 +99,7 @@ class Evaluation:
         can_flip = link.memory_t1 < np.inf or (self.hardware.link_table["fidelity"] < 1).any()
         can_dephase = can_flip or link.memory_t2 < np.inf
         floors = np.array([0, can_flip, can_dephase, can_flip]) * _MIN_PROBABILITY
-        return np.maximum(channels, floors)
+        return np.asarray(np.maximum(channels, floors))
 
     @cached_property
     def expected_faults(self) -> dict[str, float]:

@@ -39,7 +39,7 @@ class OperationChannels(NamedTuple):
 
 @kernel
 def _expand_chains(probabilities: Array, is_continuation: Array) -> tuple[Array, Array]:
-    """Return each member's cumulative probabilities of outcomes 0, 1 and 2, and its chain's head."""
+    """Return each member's cumulative probabilities of outcomes 0 to 2, and its chain's head."""
     cumulative, heads = np.zeros((len(probabilities), 3)), np.zeros(len(probabilities), np.int64)
     total, head = 0.0, 0
     for member, probability in enumerate(probabilities):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.circuit.gates import CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z
@@ -43,14 +43,14 @@ class _Graph(NamedTuple):
     """The nodes so far, whose overflow is counted and dropped, and the current values.
 
     Attributes:
-        count: one element, the number of nodes.
+        node_count: one element.
         frames: shape (qubit_count, 2): the values of each qubit's X and Z bit.
         records: the value of each record on its own QPU.
         received: the latest `RECEIVE` of each record, or -1.
     """
 
     nodes: Array
-    count: Array
+    node_count: Array
     frames: Array
     records: Array
     received: Array
@@ -67,8 +67,8 @@ def _add_node(graph: _Graph, fields: tuple[int, int, int, int, int, int]) -> int
     for operand in (first, second):
         if operand >= 0:
             phase = max(phase, nodes[operand].phase + (opcode == opcodes.RECEIVE))
-    index = min(int(graph.count[0]), len(nodes) - 1)
-    graph.count[0] += 1
+    index = min(int(graph.node_count[0]), len(nodes) - 1)
+    graph.node_count[0] += 1
     node = nodes[index]
     node.opcode, node.table, node.qpu, node.phase = opcode, table, qpu, phase
     node.first, node.second, node.argument = first, second, argument
@@ -156,9 +156,9 @@ def _fetch_record(graph: _Graph, record: int, qpu: int) -> int:
 
 
 @int64_kernel
-def _translate_gate(graph: _Graph, operation: Array, index: int) -> None:
-    kind, code, frames = operation["kind"], operation["code"], graph.frames
-    a, b = operation["a"], operation["b"]
+def _translate_gate(graph: _Graph, operation: Row, index: int) -> None:
+    kind, code, frames = operation.kind, operation.code, graph.frames
+    a, b = operation.a, operation.b
     if kind == model.GATE1:
         x_image, z_image = CONJUGATED_PAULI[code, PAULI_X], CONJUGATED_PAULI[code, PAULI_Z]
         x = _read_parity(graph, a, x_image & 1 | (z_image & 1) << 1)
@@ -178,14 +178,14 @@ def _translate_gate(graph: _Graph, operation: Array, index: int) -> None:
     elif kind == model.RESET:
         _collapse_qubit(graph, a, code, -1, 2 * index)
     else:
-        value = _fetch_record(graph, operation["argument"], graph.qubit_qpus[a])
+        value = _fetch_record(graph, operation.argument, graph.qubit_qpus[a])
         _apply_pauli(graph, a, code, value)
 
 
 @int64_kernel
-def _translate_result(graph: _Graph, operation: Array, index: int, output_count: int) -> None:
-    kind, code, qubit = operation["kind"], operation["code"], operation["a"]
-    record, flip = operation["argument"], -1
+def _translate_result(graph: _Graph, operation: Row, index: int, output_count: int) -> None:
+    kind, code, qubit = operation.kind, operation.code, operation.a
+    record, flip = operation.argument, -1
     qpu = graph.record_qpus[record]
     if kind in (model.MEASURE, model.PROBE):
         flip = _read_parity(graph, qubit, _get_anticommuting_mask(code))
@@ -259,9 +259,9 @@ def build_dataflow(
             link_sites,
         )
         _translate_operations(graph, circuit.operations, circuit.output_record_count)
-        if graph.count[0] <= capacity:
+        if graph.node_count[0] <= capacity:
             break
-        capacity = 2 * int(graph.count[0])
-    nodes = graph.nodes[: graph.count[0]]
+        capacity = 2 * int(graph.node_count[0])
+    nodes = graph.nodes[: graph.node_count[0]]
     _postpone_nodes(nodes, np.full(len(nodes), UNUSED, np.int32))
     return nodes

@@ -8,7 +8,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.errors import InvalidInputError
-from qpunet.jit import kernel, int64_kernel
+from qpunet.jit import int64_kernel, kernel
 from qpunet.spec.configuration import Configuration, Link, Network, Qpu
 
 LINK_CLASS = np.dtype([("success_probability", "f8"), ("attempt_time", "f8"), ("fidelity", "f8")])

@@ -86,11 +86,11 @@ def choose_tick(problem: TimingProblem) -> int:
 
 
 def _to_ticks(picoseconds: Array, tick: int) -> Array:
-    return (picoseconds + tick // 2) // tick
+    return np.asarray((picoseconds + tick // 2) // tick)
 
 
 def _get_defining_requests(anchors: Array) -> Array:
-    return (anchors - 1) // ANCHORS_PER_REQUEST
+    return np.asarray((anchors - 1) // ANCHORS_PER_REQUEST)
 
 
 def _choose_request_times(problem: TimingProblem, hops: Array, tick: int) -> Array:
@@ -199,7 +199,7 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Array]:
         requests[f"{name}_addresses"] = addresses[times[:, :, column, 0]]
         requests[f"{name}_offsets"] = times[:, :, column, 1]
     requests["consume_address"] = addresses[consume_anchors]
-    requests["end_addresses"] = addresses[consume_anchors[:, None] + [1, 2]]
+    requests["end_addresses"] = addresses[np.add.outer(consume_anchors, [1, 2])]
     requests["durations"] = durations
     requests["claim_stop"], requests["hop_stop"] = claims.stops, np.cumsum(routes.hop_counts)
     requests["release_stop"] = np.searchsorted(release_requests, indices, "right")

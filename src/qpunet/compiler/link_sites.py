@@ -9,7 +9,7 @@ from qpunet.compiler.evaluation import Evaluation
 from qpunet.engine.sorting import sort_by_key
 
 _MIN_PACKED_PROBABILITY = 0.02
-"""From this mean error probability on, a draw for every shot costs less than one for every error."""
+"""From this mean error probability on, a draw per shot costs less than a draw per error."""
 
 
 class LinkSites(NamedTuple):
@@ -45,7 +45,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     is_packed = np.repeat(idle_groups["is_packed"] > 0, site_counts)
 
     global_sites, operation_sites = np.full((2, len(operations)), -1, np.int32)
-    site_offsets = []
+    site_offsets: list[Array] = []
     for positions in (
         np.append(pair_positions, idle_positions[is_packed]),
         idle_positions[~is_packed],

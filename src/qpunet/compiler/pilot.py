@@ -64,12 +64,15 @@ class Pilot:
 
     @property
     def qpu_stall_times_s(self) -> Array:
-        return np.array(self.statistics.qpu_stall_time) * (self.tick_s / self.shot_count)
+        return self._convert_to_means(self.statistics.qpu_stall_time)
 
     @property
     def qpu_occupied_times_s(self) -> Array:
         """Each QPU's time summed over its busy communication qubits."""
-        return np.array(self.statistics.qpu_occupied_time) * (self.tick_s / self.shot_count)
+        return self._convert_to_means(self.statistics.qpu_occupied_time)
+
+    def _convert_to_means(self, tick_totals: list[int]) -> Array:
+        return np.asarray(np.multiply(tick_totals, self.tick_s / self.shot_count))
 
 
 def _describe_stalled_request(problem: TimingProblem, request: int) -> str:

@@ -26,8 +26,8 @@ class Slots(NamedTuple):
 
     Attributes:
         qubits: one row per physical qubit. `next` links a vacated qubit into its group's queue and
-            a cat copy into its qubit's list; `basis` is a cat copy's Pauli and `gate_count` the gates
-            that it has served.
+            a cat copy into its qubit's list; `basis` is a cat copy's Pauli and `gate_count` the
+            gates that it has served.
         created_count: one element, the rows of `qubits` in use.
     """
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.circuit.gates import CONJUGATED_PAULI, CONJUGATED_SIGN, SINGLE_QUBIT_CODES, anticommute
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
@@ -27,7 +27,7 @@ from qpunet.errors import RefusalError
 from qpunet.jit import int64_kernel
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
-"""Values of a `PAIR` operation's `code`. Its `a` is at the source and its `b` at the destination."""
+"""Values of `code` in a `PAIR`, whose `a` is at the source and `b` at the destination."""
 
 _X_GATE = SINGLE_QUBIT_CODES["X"]
 # By basis: a Pauli that anticommutes with it, and the gate that maps Z to it and X to that Pauli.
@@ -166,14 +166,14 @@ def _route_pair(writer: _Writer, router: _Router, source: int, target: int) -> b
 
 
 @int64_kernel
-def _write_pair_protocol(writer: _Writer, action: Array) -> None:
+def _write_pair_protocol(writer: _Writer, action: Row) -> None:
     """Cat-entangle or teleport over the pair that was routed last."""
-    slots, qubit = writer.slots, action["qubit"]
+    slots, qubit = writer.slots, action.qubit
     root = int(writer.roots[qubit])
     near = allocate_slot(slots, 2 * get_qpu(slots, root) + 1)
-    far = allocate_slot(slots, 2 * action["qpu"] + 1)
-    is_teleport = action["kind"] == routing_actions.TELEPORT
-    style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action["basis"])
+    far = allocate_slot(slots, 2 * action.qpu + 1)
+    is_teleport = action.kind == routing_actions.TELEPORT
+    style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action.basis)
     pair = writer.state[0].pair_count - 1
     _emit_protocol(writer, (model.PAIR, style, model.INSTANT, near, far, pair))
     code = basis | PAULI_X << 2
@@ -210,8 +210,8 @@ def _unlink_copy(writer: _Writer, qubit: int, copy: int) -> None:
 
 
 @int64_kernel
-def _write_local_action(writer: _Writer, action: Array) -> None:
-    slots, kind, qubit, qpu = writer.slots, action["kind"], action["qubit"], action["qpu"]
+def _write_local_action(writer: _Writer, action: Row) -> None:
+    slots, kind, qubit, qpu = writer.slots, action.kind, action.qubit, action.qpu
     root = int(writer.roots[qubit])
     if kind == routing_actions.RELEASE:
         free_slot(slots, root)
@@ -253,10 +253,10 @@ def _use_copy(writer: _Writer, copy: int) -> int:
 
 
 @int64_kernel
-def _locate_gate(writer: _Writer, operation: Array) -> tuple[int, int, int]:
+def _locate_gate(writer: _Writer, operation: Row) -> tuple[int, int, int]:
     """Return the code and the physical operands of a two-qubit gate. A copy controls with Z."""
-    slots, code = writer.slots, operation["code"]
-    qubit_a, qubit_b = operation["a"], operation["b"]
+    slots, code = writer.slots, operation.code
+    qubit_a, qubit_b = operation.a, operation.b
     root_a, root_b = int(writer.roots[qubit_a]), int(writer.roots[qubit_b])
     if get_qpu(slots, root_a) == get_qpu(slots, root_b):
         return code, root_a, root_b
@@ -277,38 +277,38 @@ def _locate_gate(writer: _Writer, operation: Array) -> tuple[int, int, int]:
 
 
 @int64_kernel
-def _update_copies(writer: _Writer, operation: Array, qubit: int, pauli: int) -> None:
+def _update_copies(writer: _Writer, operation: Row, qubit: int, pauli: int) -> None:
     """Keep each copy of `qubit` equal to its root's basis Pauli through an input operation."""
-    kind, root = operation["kind"], int(writer.roots[qubit])
+    kind, root = operation.kind, int(writer.roots[qubit])
     copy = int(writer.first_copies[qubit])
     while copy >= 0:
         row = writer.slots.qubits[copy]
         basis = int(row.basis)
         if kind == model.GATE1:
-            row.basis = CONJUGATED_PAULI[operation["code"], basis]
-            if CONJUGATED_SIGN[operation["code"], basis]:
+            row.basis = CONJUGATED_PAULI[operation.code, basis]
+            if CONJUGATED_SIGN[operation.code, basis]:
                 _emit_protocol(writer, (model.GATE1, _X_GATE, model.INSTANT, copy, -1, -1))
         elif kind in (model.NOISE1, model.NOISE2, model.HERALD):
             _emit(writer, (model.NOISE_COPY, basis, model.INSTANT, 0, copy, root, -1))
         elif kind in (model.FEEDBACK, model.CORRELATED_TARGET):
             if anticommute(pauli, basis):
-                _emit(writer, (kind, PAULI_X, 0, 0, copy, -1, operation["argument"]))
+                _emit(writer, (kind, PAULI_X, 0, 0, copy, -1, operation.argument))
         elif kind == model.RESET or pauli != basis:
             raise ValueError("the routing keeps a cat copy open across an operation that ends it")
         copy = row.next
 
 
 @int64_kernel
-def _write_operation(writer: _Writer, operation: Array) -> None:
-    kind, code = operation["kind"], operation["code"]
-    qubit_a, qubit_b = operation["a"], operation["b"]
+def _write_operation(writer: _Writer, operation: Row) -> None:
+    kind, code = operation.kind, operation.code
+    qubit_a, qubit_b = operation.a, operation.b
     physical_code, a, b = code, int(writer.roots[qubit_a]) if qubit_a >= 0 else -1, qubit_b
     if kind == model.GATE2:
         physical_code, a, b = _locate_gate(writer, operation)
     elif kind == model.NOISE2:
         b = writer.roots[qubit_b]
-    duration, flags = operation["duration"], operation["flags"]
-    _emit(writer, (kind, physical_code, duration, flags, a, b, operation["argument"]))
+    duration, flags = operation.duration, operation.flags
+    _emit(writer, (kind, physical_code, duration, flags, a, b, operation.argument))
     if qubit_a >= 0 and writer.first_copies[qubit_a] >= 0:
         _update_copies(writer, operation, qubit_a, code & 3)
     if kind in (model.GATE2, model.NOISE2) and writer.first_copies[qubit_b] >= 0:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import CAT_PAIR, DistributedCircuit
@@ -71,17 +71,17 @@ def get_operation_times(hardware: Hardware) -> Array:
 
 
 @inline_kernel
-def get_second_qubit(operation: Array) -> int:
+def get_second_qubit(operation: Row) -> int:
     """Return the second qubit of a timed operation, or its only one."""
-    is_binary = operation["kind"] in (model.GATE2, model.TRANSFER, model.PAIR)
-    return int(operation["b"] if is_binary else operation["a"])
+    is_binary = operation.kind in (model.GATE2, model.TRANSFER, model.PAIR)
+    return int(operation.b if is_binary else operation.a)
 
 
 @inline_kernel
-def _is_timed(operation: Array) -> bool:
-    if operation["kind"] == model.GATE1:
-        return not (operation["flags"] & model.PROTOCOL and operation["duration"] == model.INSTANT)
-    return operation["kind"] in (model.GATE2, model.MEASURE, model.RESET, model.TRANSFER)
+def _is_timed(operation: Row) -> bool:
+    if operation.kind == model.GATE1:
+        return not (operation.flags & model.PROTOCOL and operation.duration == model.INSTANT)
+    return operation.kind in (model.GATE2, model.MEASURE, model.RESET, model.TRANSFER)
 
 
 @inline_kernel
@@ -96,34 +96,34 @@ def _add_dependency(
 
 
 @inline_kernel
-def _start_task(task: Array, source: int, destination: int, pair: int) -> None:
-    task["qpus"][0], task["qpus"][1], task["pair"] = source, destination, pair
-    task["release_task"] = -1
+def _start_task(task: Row, source: int, destination: int, pair: int) -> None:
+    task.qpus[0], task.qpus[1], task.pair = source, destination, pair
+    task.release_task = -1
 
 
 @leaf_kernel
-def _end_occupation(tasks: Array, qubit: Array) -> None:
+def _end_occupation(tasks: Array, qubit: Row) -> None:
     """Note the task that frees a communication qubit, if that is not the task that filled it."""
-    if qubit["pair_task"] >= 0 and qubit["last_task"] != qubit["pair_task"]:
-        owner = tasks[qubit["pair_task"]]
-        owner.release_task, owner.release_offset = qubit["last_task"], qubit["last_offset"]
-        tasks[qubit["last_task"]].is_urgent = True
+    if qubit.pair_task >= 0 and qubit.last_task != qubit.pair_task:
+        owner = tasks[qubit.pair_task]
+        owner.release_task, owner.release_offset = qubit.last_task, qubit.last_offset
+        tasks[qubit.last_task].is_urgent = True
 
 
 @leaf_kernel
 def _find_joined_task(
-    operation: Array, first: Array, second: Array, group_task: int, is_group_on_qpu: bool
+    operation: Row, first: Row, second: Row, group_task: int, is_group_on_qpu: bool
 ) -> int:
     """Return the existing task that a timed operation on two qubit states extends, or -1."""
-    latest = int(max(first["last_task"], second["last_task"]))
-    if operation["kind"] == model.TRANSFER:
-        return latest if latest == first["last_task"] else -1
-    if operation["flags"] & model.PROTOCOL:
+    latest = int(max(first.last_task, second.last_task))
+    if operation.kind == model.TRANSFER:
+        return latest if latest == first.last_task else -1
+    if operation.flags & model.PROTOCOL:
         return latest
     for qubit in (first, second):
-        if qubit["awaits_gate"] and qubit["last_task"] == latest:
+        if qubit.awaits_gate and qubit.last_task == latest:
             return latest
-    if operation["flags"] & model.CONTINUES and is_group_on_qpu and group_task >= latest:
+    if operation.flags & model.CONTINUES and is_group_on_qpu and group_task >= latest:
         return group_task
     return -1
 

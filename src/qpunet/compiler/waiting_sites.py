@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
@@ -153,10 +153,10 @@ def _merge_operations(
 
 
 @inline_kernel
-def _write_noise(operation: Array, qubit: int, channel: int, is_link_sampled: bool) -> None:
-    operation["kind"], operation["code"], operation["duration"] = model.NOISE1, 0, model.INSTANT
-    operation["flags"] = model.LINK_SAMPLED if is_link_sampled else 0
-    operation["a"], operation["b"], operation["argument"] = qubit, -1, channel
+def _write_noise(operation: Row, qubit: int, channel: int, is_link_sampled: bool) -> None:
+    operation.kind, operation.code, operation.duration = model.NOISE1, 0, model.INSTANT
+    operation.flags = model.LINK_SAMPLED if is_link_sampled else 0
+    operation.a, operation.b, operation.argument = qubit, -1, channel
 
 
 class NoisyCircuit(NamedTuple):

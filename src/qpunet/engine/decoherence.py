@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
 from qpunet.engine.simd import (
     VECTOR_LANES,
@@ -77,16 +77,16 @@ def write_error_masks(
 
 
 @inline_kernel
-def measure_interval(registers: Array, interval: Array, lane: int) -> Vector:
+def measure_interval(registers: Array, interval: Row, lane: int) -> Vector:
     """Return the int32 length of an interval for the lanes from `lane` on."""
-    start = load(registers, interval["start_address"] + lane)
-    return max(load(registers, interval["stop_address"] + lane) + interval["offset"] - start, 0)
+    start = load(registers, interval.start_address + lane)
+    return max(load(registers, interval.stop_address + lane) + interval.offset - start, 0)
 
 
 @leaf_kernel
 def sample_packed_group(
     registers: Array,
-    group: Array,
+    group: Row,
     rates: tuple[float, float],
     sites: Array,
     key: Any,
@@ -117,7 +117,7 @@ def draw_gaps(process: PoissonProcess, key: Any, first_index: int) -> None:
 @inline_kernel
 def sample_sparse_group(
     registers: Array,
-    group: Array,
+    group: Row,
     rates: tuple[float, float],
     sites: Array,
     process: PoissonProcess,

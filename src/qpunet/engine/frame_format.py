@@ -1,9 +1,9 @@
 """The QPU program: what a QPU node executes for every tile of a batch.
 
 A row holds one bit for each of a tile's shots: the X or the Z part of one qubit's Pauli frame, or a
-measurement's flip. A Clifford gate is a few XORs of rows, and a single-qubit gate often only renames
-them. Instructions run in phases. A phase starts when the corrections that it reads have arrived,
-and its own corrections are sent when it ends.
+measurement's flip. A Clifford gate is a few XORs of rows, and a single-qubit gate often only
+renames them. Instructions run in phases. A phase starts when the corrections that it reads have
+arrived, and its own corrections are sent when it ends.
 """
 
 import numpy as np

@@ -182,7 +182,7 @@ def load_kernels() -> None:
     parameters["register_file_size"] = LANE_COUNT
     dtypes = (columns.REQUEST, columns.CLAIM, columns.HOP, columns.RELEASE, columns.IDLE_GROUP)
     rows = (np.zeros(0, dtype) for dtype in (*dtypes, np.dtype(np.int32)))
-    arrays = dict(
+    arrays: dict[str, Array] = dict(
         zip(Timeline._fields, [parameters, *rows, np.zeros((1, 2), np.int32)], strict=True)
     )
     arrays["packed_offsets"] = arrays["sparse_offsets"] = np.zeros(2, np.int64)

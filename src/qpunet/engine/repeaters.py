@@ -1,19 +1,19 @@
 """Requests that need entanglement swapping or purification, simulated one shot at a time.
 
-A pair is Bell-diagonal. Its Pauli error is tracked as the eigenvalues of its channel, conditional on
-every purification outcome so far, and is drawn once on delivery. That gives the same joint
+A pair is Bell-diagonal. Its Pauli error is tracked as the eigenvalues of its channel, conditional
+on every purification outcome so far, and is drawn once on delivery. That gives the same joint
 distribution of times and errors as drawing it at the start.
 
-Each hop purifies by recurrence (DEJMPS): a pair of level k + 1 consumes two of level k, and a failed
-round loses both. All intermediate QPUs swap as soon as every hop holds a pair. The cutoff applies to
-each stored pair from the moment that it was heralded, purified or swapped.
+Each hop purifies by recurrence (DEJMPS): a pair of level k + 1 consumes two of level k, and a
+failed round loses both. All intermediate QPUs swap as soon as every hop holds a pair. The cutoff
+applies to each stored pair from the moment that it was heralded, purified or swapped.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.engine.simd import broadcast, get_lane
 from qpunet.engine.streams import compute_decay, derive_key, to_exponential, to_uniform
 from qpunet.engine.timeline_format import ATTEMPTS, EBITS, EXPIRED, MAX_TICKS
@@ -85,12 +85,12 @@ def _age_pair(route: Route, pair: Eigenvalues, age: int) -> Eigenvalues:
 
 
 @inline_kernel
-def _read_pair(route: Route, stored: Any, time: int) -> Eigenvalues:
+def _read_pair(route: Route, stored: Row, time: int) -> Eigenvalues:
     return _age_pair(route, (stored.x, stored.z, stored.y), time - stored.time)
 
 
 @inline_kernel
-def _write_pair(stored: Any, time: int, pair: Eigenvalues) -> None:
+def _write_pair(stored: Row, time: int, pair: Eigenvalues) -> None:
     stored.time, stored.x, stored.z, stored.y = time, pair[0], pair[1], pair[2]
 
 

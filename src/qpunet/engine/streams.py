@@ -117,7 +117,7 @@ def _fill_geometric_scales(probabilities: Array, scales: Array) -> None:
 
 
 def compute_geometric_scales(probabilities: Array) -> Array:
-    """Return float32 scales such that floor(scale * exponential) counts failures before a success."""
+    """Return float32 scales: floor(scale * exponential) is the failures before a success."""
     scales = np.empty(len(probabilities), np.float32)
     _fill_geometric_scales(np.ascontiguousarray(probabilities, np.float64), scales)
     return scales

@@ -1,10 +1,10 @@
-"""Runs a link program for one group of `LANE_COUNT` shots. See `timeline_format` for the program."""
+"""Runs a link program (`timeline_format`) for one group of `LANE_COUNT` shots."""
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.decoherence import (
     PoissonProcess,
@@ -84,14 +84,12 @@ def _load_later_time(registers: Array, addresses: Array, offsets: Array, lane: i
 
 
 @inline_kernel
-def _wait_for_slots(registers: Array, request: Array, claims: Array) -> None:
+def _wait_for_slots(registers: Array, request: Row, claims: Array) -> None:
     """Compute when the request starts and when both ends have begun its step."""
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        need = _load_later_time(
-            registers, request["begin_addresses"], request["begin_offsets"], lane
-        )
+        need = _load_later_time(registers, request.begin_addresses, request.begin_offsets, lane)
         start = _load_later_time(
-            registers, request["trigger_addresses"], request["trigger_offsets"], lane
+            registers, request.trigger_addresses, request.trigger_offsets, lane
         )
         store(registers, _NEED + lane, need)
         store(registers, _START + lane, start)
@@ -111,11 +109,11 @@ def _keep_earlier(registers: Array, address: int, skip: int, value: Vector) -> V
 
 
 @inline_kernel
-def _insert_into_pool(registers: Array, pool: Array, time: tuple[int, int], skip: int) -> None:
+def _insert_into_pool(registers: Array, pool: Row, time: tuple[int, int], skip: int) -> None:
     """Insert the time (address, offset) in sorted position, in place of the first entry if `skip`
     is 1 and of the last if it is 0."""
-    first = pool["address"]
-    last = first + (pool["size"] - 1) * LANE_COUNT
+    first = pool.address
+    last = first + (pool.size - 1) * LANE_COUNT
     # Four vectors at a time share the cost of the loop over the pool.
     for lane in range(0, LANE_COUNT, 4 * VECTOR_LANES):
         source = time[0] + lane
@@ -135,13 +133,13 @@ def _insert_into_pool(registers: Array, pool: Array, time: tuple[int, int], skip
 
 
 @inline_kernel
-def _finish_request(registers: Array, request: Array, claims: Array) -> None:
+def _finish_request(registers: Array, request: Row, claims: Array) -> None:
     """Extend the step at both ends, and return the claimed slots to their pools."""
-    consume_address = request["consume_address"]
+    consume_address = request.consume_address
     for side in range(2):
-        previous_address = request["previous_end_addresses"][side]
-        previous_offset = request["previous_end_offsets"][side]
-        end_address, duration = request["end_addresses"][side], request["durations"][side]
+        previous_address = request.previous_end_addresses[side]
+        previous_offset = request.previous_end_offsets[side]
+        end_address, duration = request.end_addresses[side], request.durations[side]
         for lane in range(0, LANE_COUNT, VECTOR_LANES):
             previous = load(registers, previous_address + lane) + previous_offset
             end = max(previous, load(registers, consume_address + lane) + duration)
@@ -246,14 +244,14 @@ def _update_maximum(totals: Totals, column: int, value: float) -> None:
 def _serve_repeated_request(
     route: Route,
     registers: Array,
-    request: Array,
+    request: Row,
     stream: tuple[Any, int],
     masks: Array,
     totals: tuple[Totals, int],
 ) -> bool:
     """Deliver a swapped or purified pair in every lane. Returns False if a lane is abandoned."""
     (key, shot_count), (sums, index) = stream, totals
-    state, site_masks, row = route.state[0], masks[request["site"]], sums.requests[index]
+    state, site_masks, row = route.state[0], masks[request.site], sums.requests[index]
     for word in range(2 * MASK_WORDS):
         site_masks[word] = 0
     for lane in range(LANE_COUNT):
@@ -263,7 +261,7 @@ def _serve_repeated_request(
         if is_abandoned(route, consume):
             _update_maximum(sums, columns.MAX_DURATION, consume)
             return False
-        registers[request["consume_address"] + lane] = consume
+        registers[request.consume_address + lane] = consume
         registers[_HERALD + lane] = consume - age
         x, z, y = compute_pauli_probabilities(pair)
         uniform = draw_sample(route)[1]
@@ -282,16 +280,16 @@ def _serve_repeated_request(
 
 
 @inline_kernel
-def _release_slot(registers: Array, release: Array, shot_count: int, totals: Totals) -> None:
+def _release_slot(registers: Array, release: Row, shot_count: int, totals: Totals) -> None:
     total, maximum = broadcast(np.float32(0)), broadcast(np.int32(0))
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         is_counted = get_lane_indices(np.int32) < shot_count - lane
         hold_time = select(is_counted, measure_interval(registers, release, lane), 0)
         total += convert(hold_time, np.float32)
         maximum = max(maximum, hold_time)
-    totals.hold_times[release["qpu"]] += _round_sum(total, 1.0)
+    totals.hold_times[release.qpu] += _round_sum(total, 1.0)
     _update_maximum(totals, columns.MAX_HOLD, max_lanes(maximum))
-    time = (int(release["stop_address"]), int(release["offset"]))
+    time = (int(release.stop_address), int(release.offset))
     _insert_into_pool(registers, release, time, 0)
 
 

@@ -132,7 +132,7 @@ class Totals(NamedTuple):
         idle_means: float64, shape (idle_group_count, 2): the last lane group's mean probabilities
             of X (equal to Y) and of Z, for packed groups.
         trace: int32, shape (request_count + release_count, TRACE_COLUMN_COUNT, traced lanes): the
-            times in the last lane group's first lanes. A release's row runs from its start to its end.
+            times in the last lane group's first lanes. A release's row spans its interval.
     """
 
     scalars: Array
