@@ -93,20 +93,24 @@ def _load_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
     return _wrap_pymatching(matching, observable_count, is_correlated=False)
 
 
-def _load_correlated_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
+def compile_correlated_matching(error_model: Any) -> Any:
+    """Return the `pymatching.Matching` of a `stim.DetectorErrorModel`, or raise `ValueError`."""
     import pymatching
 
-    error_model = _load_error_model(model)
-    matching = pymatching.Matching.from_detector_error_model(error_model, enable_correlations=True)
+    return pymatching.Matching.from_detector_error_model(error_model, enable_correlations=True)
+
+
+def _load_correlated_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
+    matching = compile_correlated_matching(_load_error_model(model))
     return _wrap_pymatching(matching, observable_count, is_correlated=True)
 
 
 def _load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
-    import ldpc
+    from ldpc.bposd_decoder import BpOsdDecoder
 
     node_count = len(model["node_detectors"])
     columns = SetTable(model["column_offsets"], model["column_nodes"])
-    decoder = ldpc.BpOsdDecoder(
+    decoder = BpOsdDecoder(
         columns.to_matrix(node_count).T,
         error_channel=model["column_probabilities"].tolist(),
         # The order counts columns outside a basis, and ldpc does not check that it has so many.

@@ -1,4 +1,4 @@
-"""Splits components with more than two detectors into edges that other mechanisms already have.
+"""Splits faults that flip more than two detectors into edges that other faults already have.
 
 As in Stim, an exact cover by existing edges comes first. Failing that, one new edge may take up
 what a greedy cover leaves.
@@ -26,72 +26,73 @@ class HyperedgeError(RefusalError):
 
 
 def split_hyperedges(model: ErrorModel, *, allow_ambiguous: bool) -> ErrorModel:
-    """Return an equivalent model in which no used component has more than two detectors.
+    """Return the model in which each hyperedge adds its probability to the edges that cover it.
 
     Args:
-        allow_ambiguous: accept a mechanism whose detectors existing edges explain, but only with
+        allow_ambiguous: accept a hyperedge whose detectors existing edges explain, but only with
             other observables. Matching then mispredicts that single fault.
 
     Raises:
-        HyperedgeError: a component does not split.
+        HyperedgeError: a fault does not split.
     """
-    detector_counts = model.count_detectors()
-    probabilities = model.sum_over_components(model.probabilities)
-    hyperedges = np.flatnonzero((detector_counts > 2) & (probabilities > 0))
+    detectors = model.list_detectors()
+    hyperedges = np.flatnonzero(detectors.sizes > 2)
     if not len(hyperedges):
         return model
-    edges = _index_edges(model, hyperedges, detector_counts, probabilities)
-    component_count = len(detector_counts)
-    covers = []
-    remnants: list[list[int]] = []
+    edges = _index_edges(model, detectors, hyperedges)
+    probabilities = model.probabilities.tolist()
+    remnants = []
     for hyperedge in hyperedges.tolist():
-        detectors, observables = _split_targets(model, hyperedge)
-        cover = _find_exact_cover(edges, detectors, observables, iter(range(_MAX_SEARCH_STEPS)))
-        if cover is None:
-            cover, remainder, observables = _cover_greedily(edges, detectors, observables)
-            if len(remainder) > 2 or (not allow_ambiguous and not remainder):
-                raise HyperedgeError(
-                    f"one fault flips {len(detectors)} detectors ({_format_detectors(detectors)}) "
-                    "and does not split into faults that flip at most 2"
-                )
-            cover.append(component_count + len(remnants))
-            remnants.append([*remainder, *sorted(observables)])
-        covers.append(cover)
-    # Row c of `replacements` holds the components that take the place of component c.
-    rows = np.arange(component_count)
-    rows[hyperedges] = component_count + np.arange(len(hyperedges))
-    identity = SetTable.from_sizes(np.ones_like(rows), np.arange(component_count))
-    replacements = identity.append(covers).select(rows)
-    return model._replace(
-        components=model.components.append(remnants),
-        mechanisms=model.mechanisms.compose(replacements),
+        cover, remnant = _find_cover(edges, *_split_targets(model, hyperedge), allow_ambiguous)
+        for edge in cover:
+            probabilities[edge] += probabilities[hyperedge] * (1 - 2 * probabilities[edge])
+        if remnant:
+            remnants.append(remnant)
+            probabilities.append(probabilities[hyperedge])
+        probabilities[hyperedge] = 0
+    model = model._replace(
+        faults=model.faults.append(remnants), probabilities=np.array(probabilities)
     )
+    return model.select(np.flatnonzero(model.probabilities > 0))
+
+
+def _find_cover(
+    edges: _Edges, detectors: tuple[int, ...], observables: _Targets, allow_ambiguous: bool
+) -> tuple[list[int], list[int]]:
+    """Return existing edges, and the targets of the new edge that completes them, if any."""
+    cover = _find_exact_cover(edges, detectors, observables, iter(range(_MAX_SEARCH_STEPS)))
+    if cover is not None:
+        return cover, []
+    cover, remainder, observables = _cover_greedily(edges, detectors, observables)
+    if len(remainder) > 2 or (observables and not remainder and not allow_ambiguous):
+        raise HyperedgeError(
+            f"one fault flips {len(detectors)} detectors ({_format_detectors(detectors)}) "
+            "and does not split into faults that flip at most 2"
+        )
+    return cover, [*remainder, *sorted(observables)]
 
 
 def _format_detectors(detectors: tuple[int, ...]) -> str:
     return " ".join(f"D{detector}" for detector in detectors[:8]) + " ..." * (len(detectors) > 8)
 
 
-def _split_targets(model: ErrorModel, component: int) -> tuple[tuple[int, ...], _Targets]:
-    targets = model.components.get_set(component)
+def _split_targets(model: ErrorModel, fault: int) -> tuple[tuple[int, ...], _Targets]:
+    targets = model.faults.get_set(fault)
     detectors = tuple(target for target in targets if target < model.detector_count)
     return detectors, frozenset(targets[len(detectors) :])
 
 
-def _index_edges(
-    model: ErrorModel, hyperedges: Array, detector_counts: Array, probabilities: Array
-) -> _Edges:
+def _index_edges(model: ErrorModel, detectors: SetTable, hyperedges: Array) -> _Edges:
     """Index the edges whose detectors all occur in `hyperedges`."""
-    is_relevant = np.zeros(model.detector_count + model.observable_count, np.bool_)
-    is_relevant[model.components.select(hyperedges).elements] = True
-    is_relevant[model.detector_count :] = False
-    relevant_counts = model.components.sum_rows(is_relevant[model.components.elements])
-    is_edge = (detector_counts > 0) & (detector_counts <= 2) & (probabilities > 0)
-    components = np.flatnonzero(is_edge & (relevant_counts == detector_counts))
+    is_relevant = np.zeros(model.detector_count, np.bool_)
+    is_relevant[detectors.select(hyperedges).elements] = True
+    sizes = detectors.sizes
+    has_relevant_ends = detectors.sum_rows(is_relevant[detectors.elements]) == sizes
+    faults = np.flatnonzero(has_relevant_ends & (sizes > 0) & (sizes <= 2))
     edges: _Edges = {}
-    for component in components[np.argsort(-probabilities[components], kind="stable")].tolist():
-        detectors, observables = _split_targets(model, component)
-        edges.setdefault(detectors, []).append((component, observables))
+    for fault in faults[np.argsort(-model.probabilities[faults], kind="stable")].tolist():
+        ends, observables = _split_targets(model, fault)
+        edges.setdefault(ends, []).append((fault, observables))
     return edges
 
 
@@ -105,11 +106,11 @@ def _find_exact_cover(
         return None
     first, others = detectors[0], detectors[1:]
     for index in range(len(others) + 1):
-        for component, flips in edges.get((first, *others[index : index + 1]), ()):
+        for fault, flips in edges.get((first, *others[index : index + 1]), ()):
             remainder = others[:index] + others[index + 1 :]
             cover = _find_exact_cover(edges, remainder, observables ^ flips, steps)
             if cover is not None:
-                return [*cover, component]
+                return [*cover, fault]
     return None
 
 
@@ -123,8 +124,8 @@ def _cover_greedily(
     pairs = [(first, second) for first in searched for second in searched if first < second]
     for key in [*pairs, *zip(searched)]:
         if key in edges and remainder.issuperset(key):
-            component, flips = edges[key][0]
-            cover.append(component)
+            fault, flips = edges[key][0]
+            cover.append(fault)
             remainder.difference_update(key)
             observables ^= flips
     return cover, sorted(remainder), observables

@@ -5,7 +5,6 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.error_model import build_error_model
-from qpunet.decoding.graph import pack_observables
 from qpunet.decoding.set_table import SetTable
 from qpunet.jit import kernel
 
@@ -22,18 +21,16 @@ def compute_graphlike_distance(circuit: Circuit) -> int | None:
         RefusalError: a detector or observable is not deterministic.
     """
     model = build_error_model(circuit, should_decompose=False)
-    is_used = model.sum_over_components(model.probabilities) > 0
-    edges = np.flatnonzero(is_used & (model.count_detectors() <= 2))
-    targets = model.components.select(edges)
-    detectors = targets.keep_elements(targets.elements < model.detector_count)
+    model = model.select(np.flatnonzero(model.list_detectors().sizes <= 2))
+    detectors = model.list_detectors()
     # Node 0 is the boundary, which most logical errors pass through. Searches start there.
-    ends = np.zeros((len(edges), 2), np.int32)
+    ends = np.zeros((detectors.set_count, 2), np.int32)
     rows = detectors.list_rows()
     ends[rows, np.arange(len(rows)) - detectors.offsets[rows]] = detectors.elements + 1
     order = np.argsort(ends.ravel(), kind="stable")
     degrees = np.bincount(ends.ravel(), minlength=model.detector_count + 1)
     neighbors = SetTable.from_sizes(degrees, ends[:, ::-1].ravel()[order])
-    masks = pack_observables(model, edges)
+    masks = model.pack_observables()
     distance = _NO_CYCLE
     for observable in range(model.observable_count):
         flips = (masks[:, observable // 64] >> np.uint64(observable % 64)).astype(np.uint8) & 1

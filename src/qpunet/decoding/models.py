@@ -7,13 +7,18 @@ Every model has these arrays, and those of its decoder:
     target_flips: uint8, one per detector and then per observable: inverted before decoding.
 """
 
+from collections.abc import Callable
+from typing import Any
+
 import numpy as np
+import stim
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
+from qpunet.decoding.decoders import compile_correlated_matching
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
-from qpunet.decoding.error_model import ErrorModel, build_error_model
+from qpunet.decoding.error_model import build_error_model, propagate_deterministic
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.plugins import find_plugin
@@ -24,37 +29,37 @@ AUTO_MATCHING_DECODER = "pymatching"
 """What `auto` chooses for a model that matching can represent."""
 
 
-def build_decoder_model(decoder_name: str, circuit: Circuit) -> dict[str, Array]:
+def build_decoder_model(
+    decoder_name: str, circuit: Circuit, export_text: Callable[[], str] | None = None
+) -> dict[str, Array]:
     """Return the arrays of `decoder.bin` for a distributed circuit.
 
     A circuit without observables has nothing to predict, and gets the decoder `none`.
+
+    Args:
+        export_text: returns `circuit` as Stim text. Required only for the decoders that take a
+            `stim.DetectorErrorModel`: `pymatching-correlated` and plug-ins.
 
     Raises:
         RefusalError: the circuit has no error model, the decoder cannot represent it, or the
             decoder is a plug-in that is not installed.
     """
-    if decoder_name.startswith(PLUGIN_PREFIX):
+    is_plugin = decoder_name.startswith(PLUGIN_PREFIX)
+    if is_plugin:
         find_plugin(decoder_name.removeprefix(PLUGIN_PREFIX))
     elif decoder_name not in DECODER_NAMES:
         raise InvalidInputError(f"decoder is {decoder_name!r}, expected one of {DECODER_NAMES}")
     if decoder_name == "none" or not len(circuit.observables):
-        return _create_model("none", circuit, node_detectors=np.zeros(0, np.int32))
-    if decoder_name.startswith(PLUGIN_PREFIX):
-        return _build_plugin_model(decoder_name, circuit)
-    if decoder_name == "bposd":
-        return _build_bposd_model(circuit)
-    is_auto = decoder_name == "auto"
-    try:
-        model = build_error_model(circuit, should_decompose=True)
-        model = split_hyperedges(model, allow_ambiguous=not is_auto)
-    except HyperedgeError as error:
-        if is_auto:
-            return _build_bposd_model(circuit)
-        raise RefusalError(
-            f'decoder "{decoder_name}" cannot represent the error model: {error}; '
-            'use decoder = "bposd" or "auto"'
-        ) from error
-    return _build_matching_model(AUTO_MATCHING_DECODER if is_auto else decoder_name, circuit, model)
+        decoder_name, arrays = "none", {"node_detectors": np.zeros(0, np.int32)}
+    elif is_plugin or decoder_name == "pymatching-correlated":
+        if export_text is None:
+            raise ValueError(f"decoder {decoder_name!r} needs export_text")
+        arrays = _build_stim_arrays(decoder_name, circuit, export_text())
+    else:
+        decoder_name, arrays = _build_native_arrays(decoder_name, circuit)
+    target_count = len(circuit.detectors) + len(circuit.observables)
+    arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
+    return create_bundle(decoder=encode_text(decoder_name), **arrays)
 
 
 def get_decoder_name(model_arrays: ArrayBundle) -> str:
@@ -62,64 +67,59 @@ def get_decoder_name(model_arrays: ArrayBundle) -> str:
     return decode_text(model_arrays["decoder"])
 
 
-def format_error_model(model: ErrorModel) -> str:
-    """Return `model` as the text of a `stim.DetectorErrorModel`."""
-    names = [f"D{index}" for index in range(model.detector_count)]
-    names += [f"L{index}" for index in range(model.observable_count)]
-    components = {
-        component: " ".join([names[target] for target in model.components.get_set(component)])
-        for component in np.unique(model.mechanisms.elements).tolist()
-    }
-    parts = [components[component] for component in model.mechanisms.elements.tolist()]
-    offsets = model.mechanisms.offsets.tolist()
-    lines = [
-        f"error({probability!r}) {' ^ '.join(parts[offsets[index] : offsets[index + 1]])}"
-        for index, probability in enumerate(model.probabilities.tolist())
-        if probability > 0 and offsets[index] < offsets[index + 1]
-    ]
-    lines += [f"detector {name}" for name in names[: model.detector_count][-1:]]
-    lines += [f"logical_observable {name}" for name in names[model.detector_count :][-1:]]
-    return "\n".join(lines)
+def _create_refusal(decoder_name: str, error: Exception) -> RefusalError:
+    cause = str(error).splitlines()[0].rstrip(".")
+    return RefusalError(
+        f'decoder "{decoder_name}" cannot represent the error model: {cause}; use decoder = "auto"'
+    )
 
 
-def _create_model(decoder_name: str, circuit: Circuit, **arrays: Array) -> dict[str, Array]:
-    target_count = len(circuit.detectors) + len(circuit.observables)
-    arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
-    return create_bundle(decoder=encode_text(decoder_name), **arrays)
-
-
-def _get_text_arrays(model: ErrorModel) -> dict[str, Array]:
-    return {
-        "node_detectors": np.arange(model.detector_count, dtype=np.int32),
-        "error_model": encode_text(format_error_model(model)),
-    }
-
-
-def _build_matching_model(name: str, circuit: Circuit, model: ErrorModel) -> dict[str, Array]:
-    model, target_flips = remove_likely_faults(model)
-    if name == "pymatching-correlated":
-        # Every detector matters here. PyMatching rejects components without detectors.
-        is_detectable = (model.count_detectors() > 0)[model.mechanisms.elements]
-        mechanisms = model.mechanisms.keep_elements(is_detectable)
-        arrays = _get_text_arrays(model._replace(mechanisms=mechanisms))
-    else:
-        arrays = build_matching_graph(model)
-    if name == "matching" and (node_count := len(arrays["node_detectors"])):
+def _build_native_arrays(decoder_name: str, circuit: Circuit) -> tuple[str, dict[str, Array]]:
+    """Return the decoder that `decoder_name` resolves to, and its arrays."""
+    if decoder_name == "bposd":
+        model, flips = remove_likely_faults(build_error_model(circuit, should_decompose=False))
+        return decoder_name, {"target_flips": flips, **build_check_matrix(model)}
+    is_auto = decoder_name == "auto"
+    model = build_error_model(circuit, should_decompose=True)
+    try:
+        model, flips = remove_likely_faults(split_hyperedges(model, allow_ambiguous=not is_auto))
+    except HyperedgeError as error:
+        if is_auto:
+            return _build_native_arrays("bposd", circuit)
+        raise _create_refusal(decoder_name, error) from error
+    decoder_name = AUTO_MATCHING_DECODER if is_auto else decoder_name
+    arrays = {"target_flips": flips, **build_matching_graph(model)}
+    if decoder_name == "matching" and (node_count := len(arrays["node_detectors"])):
         edges = [arrays.pop(key) for key in ("edge_nodes", "edge_weights", "edge_observables")]
         arrays |= build_matching_tables(node_count, *edges)
-    return _create_model(name, circuit, target_flips=target_flips, **arrays)
+    return decoder_name, arrays
 
 
-def _build_bposd_model(circuit: Circuit) -> dict[str, Array]:
-    model, target_flips = remove_likely_faults(build_error_model(circuit, should_decompose=False))
-    return _create_model("bposd", circuit, target_flips=target_flips, **build_check_matrix(model))
-
-
-def _build_plugin_model(name: str, circuit: Circuit) -> dict[str, Array]:
-    """Like sinter, give a plug-in the decomposed model if there is one, else the plain model."""
+def _build_stim_arrays(decoder_name: str, circuit: Circuit, text: str) -> dict[str, Array]:
+    """Return Stim's error model over all detectors, as sinter would give it to the decoder."""
+    propagate_deterministic(circuit)
     try:
-        model = build_error_model(circuit, should_decompose=True)
-        model = split_hyperedges(model, allow_ambiguous=True)
-    except HyperedgeError:
-        model = build_error_model(circuit, should_decompose=False)
-    return _create_model(name, circuit, **_get_text_arrays(model))
+        if decoder_name == "pymatching-correlated":
+            error_model = _analyze_errors(text, should_decompose=True)
+            compile_correlated_matching(error_model)  # Refuse here what a node could not load.
+        else:
+            error_model = _analyze_errors_for_plugin(text)
+    except ValueError as error:
+        raise _create_refusal(decoder_name, error) from error
+    return {
+        "node_detectors": np.arange(len(circuit.detectors), dtype=np.int32),
+        "error_model": encode_text(str(error_model)),
+    }
+
+
+def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
+    return stim.Circuit(text).detector_error_model(
+        decompose_errors=should_decompose, approximate_disjoint_errors=True
+    )
+
+
+def _analyze_errors_for_plugin(text: str) -> Any:
+    try:
+        return _analyze_errors(text, should_decompose=True)
+    except ValueError:
+        return _analyze_errors(text, should_decompose=False)

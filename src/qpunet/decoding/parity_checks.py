@@ -21,7 +21,7 @@ from qpunet.decoding.set_pool import MAX_ELEMENT_COUNT, extend_array
 from qpunet.decoding.set_table import SetTable
 from qpunet.engine.simd import count_trailing_zeros
 from qpunet.errors import RefusalError
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.jit import int64_kernel
 
 _ONE = np.uint64(1)
 # The last rows of `frames`: two for scratch, and the mask of free columns.
@@ -80,14 +80,14 @@ def _grow_gauges(gauges: _Gauges) -> _Gauges:
     return gauges._replace(entries=extend_array(gauges.entries, 2 * (entry_count + column_count)))
 
 
-@inline_kernel
+@int64_kernel
 def _toggle_pauli(frames: Array, qubit: int, pauli: int, column: int) -> None:
     for component in range(2):
         if pauli >> component & 1:
             frames[2 * qubit + component, column >> 6] ^= _ONE << np.uint64(column & 63)
 
 
-@leaf_kernel
+@int64_kernel
 def _add_free_column(gauges: _Gauges, qubit: int, pauli: int) -> None:
     column = gauges.counts[_COLUMN_COUNT]
     gauges.counts[_COLUMN_COUNT] += 1
@@ -95,20 +95,20 @@ def _add_free_column(gauges: _Gauges, qubit: int, pauli: int) -> None:
     _toggle_pauli(gauges.frames, qubit, pauli, column)
 
 
-@leaf_kernel
+@int64_kernel
 def _start_gauges(gauges: _Gauges, qubit_count: int) -> None:
     for qubit in range(qubit_count):
-        _add_free_column(gauges, qubit, np.int64(PAULI_Z))
+        _add_free_column(gauges, qubit, PAULI_Z)
 
 
-@leaf_kernel
+@int64_kernel
 def _add_row(frames: Array, destination: int, source: int) -> None:
     destination_row, source_row = frames[destination], frames[source]
     for word in range(len(source_row)):
         destination_row[word] ^= source_row[word]
 
 
-@leaf_kernel
+@int64_kernel
 def _find_anticommuting(frames: Array, qubit: int, pauli: int, scratch: int) -> None:
     """Set row `scratch` to the columns that anticommute with `pauli` on `qubit`."""
     _add_row(frames, scratch, scratch)
@@ -117,7 +117,7 @@ def _find_anticommuting(frames: Array, qubit: int, pauli: int, scratch: int) -> 
             _add_row(frames, scratch, 2 * qubit + component)
 
 
-@leaf_kernel
+@int64_kernel
 def _apply_pauli(frames: Array, qubit: int, pauli: int, scratch: int) -> None:
     """Multiply the columns in row `scratch` by `pauli` on `qubit`."""
     for component in range(2):
@@ -125,15 +125,16 @@ def _apply_pauli(frames: Array, qubit: int, pauli: int, scratch: int) -> None:
             _add_row(frames, 2 * qubit + component, scratch)
 
 
-@inline_kernel
+@int64_kernel
 def _find_free_column(frames: Array, scratch: int) -> int:
     for word in range(frames.shape[1]):
-        if bits := frames[scratch, word] & frames[_FREE, word]:
+        bits = frames[scratch, word] & frames[_FREE, word]
+        if bits:
             return 64 * word + int(count_trailing_zeros(bits))
     return -1
 
 
-@inline_kernel
+@int64_kernel
 def _tie_column(gauges: _Gauges, column: int, record: int, scratch: int) -> None:
     """Add `column` to the other columns in row `scratch`, and leave only it in that row."""
     frames, word, bit = gauges.frames, column >> 6, _ONE << np.uint64(column & 63)
@@ -148,7 +149,7 @@ def _tie_column(gauges: _Gauges, column: int, record: int, scratch: int) -> None
     gauges.is_random[record] = True
 
 
-@inline_kernel
+@int64_kernel
 def _store_record(gauges: _Gauges, record: int, scratch: int) -> None:
     end = gauges.spans[record, 0] = gauges.counts[_ENTRY_COUNT]
     for word in range(gauges.frames.shape[1]):
@@ -160,7 +161,7 @@ def _store_record(gauges: _Gauges, record: int, scratch: int) -> None:
     gauges.spans[record, 1] = gauges.counts[_ENTRY_COUNT] = end
 
 
-@leaf_kernel
+@int64_kernel
 def _apply_operations(gauges: _Gauges, operations: Array, position: int) -> int:
     """Continue from `position` while there is room for another column and another record."""
     frames, counts = gauges.frames, gauges.counts
@@ -170,12 +171,12 @@ def _apply_operations(gauges: _Gauges, operations: Array, position: int) -> int:
             break
         operation = operations[position]
         position += 1
-        kind, code, record = operation["kind"], np.int64(operation["code"]), operation["argument"]
-        a, b = np.int64(operation["a"]), np.int64(operation["b"])
+        kind, code, record = operation["kind"], operation["code"], operation["argument"]
+        a, b = operation["a"], operation["b"]
         if kind == model.GATE1:
             # The X component is what anticommutes with Z. Each component adds its own change.
-            _find_anticommuting(frames, a, np.int64(PAULI_Z), first)
-            _find_anticommuting(frames, a, np.int64(PAULI_X), second)
+            _find_anticommuting(frames, a, PAULI_Z, first)
+            _find_anticommuting(frames, a, PAULI_X, second)
             _apply_pauli(frames, a, CONJUGATED_PAULI[code, PAULI_X] ^ PAULI_X, first)
             _apply_pauli(frames, a, CONJUGATED_PAULI[code, PAULI_Z] ^ PAULI_Z, second)
         elif kind == model.GATE2:
@@ -190,7 +191,7 @@ def _apply_operations(gauges: _Gauges, operations: Array, position: int) -> int:
             _find_anticommuting(frames, a, code, first)
             column = _find_free_column(frames, first)
             if kind == model.RESET:
-                _apply_pauli(frames, a, np.int64(ANTICOMMUTING_PAULI[code]), first)
+                _apply_pauli(frames, a, ANTICOMMUTING_PAULI[code], first)
             else:
                 if column >= 0:
                     _tie_column(gauges, column, record, first)

@@ -5,7 +5,7 @@ targets, named by its id in a `SetPool`. Walking the circuit backwards, `qubit_s
 the sensitivities to an X and to a Z error on that qubit at the current position.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,7 +24,7 @@ from qpunet.decoding.set_pool import (
     xor_sets,
 )
 from qpunet.decoding.set_table import SetTable
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.jit import int64_kernel, leaf_kernel
 
 
 class Sensitivities(NamedTuple):
@@ -105,64 +105,57 @@ def _add_record_sets(pool: SetPool, position: int, targets: SetTable, record_set
     return position
 
 
-@inline_kernel
-def get_pauli_set(pool: SetPool, sets: Array, row: int, pauli: int) -> int:
-    """Return the sensitivity to `pauli`, from those to X and Z in `sets[row, :2]`."""
-    x_set = sets[row, 0] if pauli & PAULI_X else EMPTY_SET
-    z_set = sets[row, 1] if pauli & PAULI_Z else EMPTY_SET
+@int64_kernel
+def _get_pauli_set(pool: SetPool, sets: Array, qubit: int, pauli: int) -> int:
+    x_set = sets[qubit, 0] if pauli & PAULI_X else EMPTY_SET
+    z_set = sets[qubit, 1] if pauli & PAULI_Z else EMPTY_SET
     return xor_sets(pool, x_set, z_set)
 
 
-@leaf_kernel
-def _spread(pool: SetPool, qubit_sets: Array, qubit: int, pauli: int, set_id: int) -> None:
+@int64_kernel
+def _spread(pool: SetPool, sets: Array, qubit: int, pauli: int, set_id: int) -> None:
     """Make each error on `qubit` that anticommutes with `pauli` flip set `set_id` too."""
     for column in range(2):
         if anticommute(1 << column, pauli):
-            qubit_sets[qubit, column] = xor_sets(pool, qubit_sets[qubit, column], set_id)
+            sets[qubit, column] = xor_sets(pool, sets[qubit, column], set_id)
 
 
-@inline_kernel
-def _check_stabilizer(state: _State, set_id: int) -> None:
-    """Record a gauge if `set_id`, the sensitivity to a stabilizer of the state, is not empty."""
-    state.gauge_sets[0] = max(state.gauge_sets[0], set_id)
+@leaf_kernel
+def _undo_operation(pool: SetPool, sets: Array, record_sets: Array, operation: Any) -> int:
+    """Move `sets` to before `operation`.
 
-
-@inline_kernel
-def _undo_two_qubit_operation(
-    pool: SetPool, state: _State, kind: int, code: int, a: int, b: int
-) -> None:
-    sets = state.qubit_sets
-    if kind == model.GATE2:
-        a_set = get_pauli_set(pool, sets, a, code & 3)
-        b_set = get_pauli_set(pool, sets, b, code >> 2)
-        _spread(pool, sets, a, code & 3, b_set)
-        _spread(pool, sets, b, code >> 2, a_set)
-    for column in range(2):
-        if kind == model.TRANSFER:
-            sets[a, column], sets[b, column] = sets[b, column], sets[a, column]
-        elif kind == model.PAIR:
-            _check_stabilizer(state, xor_sets(pool, sets[a, column], sets[b, column]))
-            sets[a, column] = sets[b, column] = EMPTY_SET
-
-
-@inline_kernel
-def _undo_one_qubit_operation(
-    pool: SetPool, state: _State, kind: int, code: int, a: int, record: int
-) -> None:
-    sets = state.qubit_sets
+    Returns:
+        The id of a set that a stabilizer of the state after `operation` flips. Its targets are
+        random, so it is empty in a valid circuit.
+    """
+    kind, code, a, b = operation["kind"], operation["code"], operation["a"], operation["b"]
+    record, gauge_set = operation["argument"], EMPTY_SET
     if kind == model.GATE1:
-        x_set = get_pauli_set(pool, sets, a, np.int64(CONJUGATED_PAULI[code, PAULI_X]))  # type: ignore[arg-type]
-        z_set = get_pauli_set(pool, sets, a, np.int64(CONJUGATED_PAULI[code, PAULI_Z]))  # type: ignore[arg-type]
+        x_set = _get_pauli_set(pool, sets, a, CONJUGATED_PAULI[code, PAULI_X])
+        z_set = _get_pauli_set(pool, sets, a, CONJUGATED_PAULI[code, PAULI_Z])
         sets[a, 0], sets[a, 1] = x_set, z_set
+    elif kind == model.GATE2:
+        a_set = _get_pauli_set(pool, sets, a, code & 3)
+        _spread(pool, sets, a, code & 3, _get_pauli_set(pool, sets, b, code >> 2))
+        _spread(pool, sets, b, code >> 2, a_set)
     elif kind == model.FEEDBACK:
-        pauli_set = get_pauli_set(pool, sets, a, code)
-        state.record_sets[record] = xor_sets(pool, state.record_sets[record], pauli_set)
-    if kind == model.MEASURE or kind == model.RESET:
-        _check_stabilizer(state, get_pauli_set(pool, sets, a, code))
-    if kind == model.MEASURE or kind == model.PROBE:
-        _spread(pool, sets, a, code, np.int64(state.record_sets[record]))  # type: ignore[arg-type]
+        pauli_set = _get_pauli_set(pool, sets, a, code)
+        record_sets[record] = xor_sets(pool, record_sets[record], pauli_set)
+    elif kind in (model.MEASURE, model.PROBE):
+        if kind == model.MEASURE:
+            gauge_set = _get_pauli_set(pool, sets, a, code)
+        _spread(pool, sets, a, code, record_sets[record])
     elif kind == model.RESET:
+        gauge_set = _get_pauli_set(pool, sets, a, code)
         sets[a, 0] = sets[a, 1] = EMPTY_SET
+    elif kind == model.PAIR:
+        for column in range(2):
+            gauge_set = max(gauge_set, xor_sets(pool, sets[a, column], sets[b, column]))
+            sets[a, column] = sets[b, column] = EMPTY_SET
+    elif kind == model.TRANSFER:
+        for column in range(2):
+            sets[a, column], sets[b, column] = sets[b, column], sets[a, column]
+    return gauge_set
 
 
 @leaf_kernel
@@ -172,17 +165,12 @@ def _undo_operations(pool: SetPool, position: int, operations: Array, state: _St
         index = len(operations) - 1 - position
         position += 1
         operation = operations[index]
-        kind, code = operation["kind"], np.int64(operation["code"])
-        a, b = np.int64(operation["a"]), np.int64(operation["b"])
-        if a < 0:
+        if operation["a"] < 0:
             continue
-        is_two_qubit = kind in (model.GATE2, model.NOISE2, model.PAIR, model.TRANSFER)
         for column in range(2):
-            state.operation_sets[index, column] = state.qubit_sets[a, column]
-            if is_two_qubit:
-                state.operation_sets[index, 2 + column] = state.qubit_sets[b, column]
-        if is_two_qubit:
-            _undo_two_qubit_operation(pool, state, kind, code, a, b)
-        else:
-            _undo_one_qubit_operation(pool, state, kind, code, a, operation["argument"])
+            state.operation_sets[index, column] = state.qubit_sets[operation["a"], column]
+            if operation["kind"] in (model.GATE2, model.NOISE2, model.PAIR, model.TRANSFER):
+                state.operation_sets[index, 2 + column] = state.qubit_sets[operation["b"], column]
+        gauge_set = _undo_operation(pool, state.qubit_sets, state.record_sets, operation)
+        state.gauge_sets[0] = max(state.gauge_sets[0], gauge_set)
     return position

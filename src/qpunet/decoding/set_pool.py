@@ -12,7 +12,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.jit import int64_kernel, leaf_kernel
 
 EMPTY_SET = 0
 MAX_ELEMENT_COUNT = 1 << 28
@@ -21,6 +21,7 @@ _SETS_PER_STEP = 32
 """An upper bound on the sets that a kernel adds between two `has_room` checks."""
 _ID_MASK = (1 << 32) - 1
 _HASH_MASK = (1 << 31) - 1
+_END_OF_SET = (1 << 31) - 1
 _HASH_MULTIPLIER = 0x5851F42D4C957F2D
 
 
@@ -66,45 +67,37 @@ def run_with_pool(pool: SetPool, step_count: int, resume: Callable[[SetPool, int
 
 
 def grow_pool(pool: SetPool) -> SetPool:
-    """Return `pool` with each array doubled that has too little room for another step."""
-    if not _has_set_room(pool):
+    """Return `pool` with its arrays doubled until there is room for another step."""
+    if pool.counts[0] + _SETS_PER_STEP >= len(pool.offsets):
         slots = np.zeros(2 * len(pool.slots), np.int64)
         _rehash(pool.slots, slots)
         pool = pool._replace(offsets=extend_array(pool.offsets, len(slots) // 2 + 1), slots=slots)
-    if not _has_element_room(pool):
+    while not has_room(pool):
         if len(pool.elements) >= MAX_ELEMENT_COUNT:
             raise RefusalError(
                 f"the circuit's error model has more than {MAX_ELEMENT_COUNT:,} entries; "
                 'use decoder = "none"'
             )
-        capacity = min(2 * len(pool.elements), MAX_ELEMENT_COUNT)
-        pool = pool._replace(elements=extend_array(pool.elements, capacity))
+        pool = pool._replace(elements=extend_array(pool.elements, 2 * len(pool.elements)))
     return pool
 
 
 def extend_array(array: Array, length: int) -> Array:
     """Return `array` padded with zeros to `length`. The padding's pages are not touched."""
+    if len(array) == length:
+        return array
     extended = np.zeros(length, array.dtype)
     extended[: len(array)] = array
     return extended
 
 
-@inline_kernel
-def _has_set_room(pool: SetPool) -> bool:
-    return bool(pool.counts[0] + _SETS_PER_STEP < len(pool.offsets))
-
-
-@inline_kernel
-def _has_element_room(pool: SetPool) -> bool:
-    # A step's sets are sums of at most eight sets that existed before it.
-    reserve = 8 * _SETS_PER_STEP * pool.counts[1]
-    return bool(pool.offsets[pool.counts[0]] + reserve <= len(pool.elements))
-
-
-@inline_kernel
+@leaf_kernel
 def has_room(pool: SetPool) -> bool:
     """Return whether a kernel may take another step."""
-    return _has_set_room(pool) and _has_element_room(pool)
+    # A step's sets are sums of at most four sets that existed before it.
+    element_end = pool.offsets[pool.counts[0]] + 4 * _SETS_PER_STEP * pool.counts[1]
+    set_end = pool.counts[0] + _SETS_PER_STEP
+    return bool(set_end < len(pool.offsets) and element_end <= len(pool.elements))
 
 
 @leaf_kernel
@@ -118,17 +111,7 @@ def _rehash(old_slots: Array, slots: Array) -> None:
             slots[slot] = entry
 
 
-@inline_kernel
-def _equals_range(pool: SetPool, set_id: int, start: int, end: int) -> bool:
-    shift = pool.offsets[set_id] - start
-    is_equal = bool(pool.offsets[set_id + 1] == end + shift)
-    while is_equal and start < end:
-        is_equal = pool.elements[start] == pool.elements[start + shift]
-        start += 1
-    return is_equal
-
-
-@leaf_kernel
+@int64_kernel
 def _intern_tail(pool: SetPool, end: int) -> int:
     """Return the id of the set that was written behind the last one, up to index `end`."""
     set_count: int = pool.counts[0]
@@ -143,8 +126,13 @@ def _intern_tail(pool: SetPool, end: int) -> int:
     slot = digest & mask
     while pool.slots[slot]:
         set_id: int = pool.slots[slot] & _ID_MASK
-        if pool.slots[slot] >> 32 == digest and _equals_range(pool, set_id, start, end):
-            return set_id
+        shift = pool.offsets[set_id] - start
+        if pool.slots[slot] >> 32 == digest and pool.offsets[set_id + 1] == end + shift:
+            index = start
+            while index < end and pool.elements[index] == pool.elements[index + shift]:
+                index += 1
+            if index == end:
+                return set_id
         slot = (slot + 1) & mask
     pool.slots[slot] = digest << 32 | set_count
     pool.offsets[set_count + 1] = end
@@ -153,7 +141,7 @@ def _intern_tail(pool: SetPool, end: int) -> int:
     return set_count
 
 
-@inline_kernel
+@int64_kernel
 def add_set(pool: SetPool, values: Array, start: int, end: int) -> int:
     """Return the id of the set `values[start:end]`, which is ascending."""
     shift = pool.offsets[pool.counts[0]] - start
@@ -162,25 +150,20 @@ def add_set(pool: SetPool, values: Array, start: int, end: int) -> int:
     return _intern_tail(pool, end + shift)
 
 
-@leaf_kernel
-def _merge_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+@int64_kernel
+def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+    """Return the id of the symmetric difference of two sets."""
+    if min(left_id, right_id) == EMPTY_SET or left_id == right_id:
+        return left_id ^ right_id
     elements = pool.elements
     left, left_end = pool.offsets[left_id], pool.offsets[left_id + 1]
     right, right_end = pool.offsets[right_id], pool.offsets[right_id + 1]
     end = pool.offsets[pool.counts[0]]
     while left < left_end or right < right_end:
-        left_value = elements[left] if left < left_end else _HASH_MASK
-        right_value = elements[right] if right < right_end else _HASH_MASK
+        left_value = elements[left] if left < left_end else _END_OF_SET
+        right_value = elements[right] if right < right_end else _END_OF_SET
         elements[end] = min(left_value, right_value)
         end += left_value != right_value
         left += left_value <= right_value
         right += right_value <= left_value
     return _intern_tail(pool, end)
-
-
-@inline_kernel
-def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
-    """Return the id of the symmetric difference of two sets."""
-    if left_id == EMPTY_SET or right_id == EMPTY_SET or left_id == right_id:
-        return left_id ^ right_id
-    return _merge_sets(pool, np.int64(left_id), np.int64(right_id))  # type: ignore[arg-type]

@@ -66,12 +66,3 @@ class SetTable(NamedTuple):
         values = np.ones(len(self.elements), np.uint8)
         shape = (self.set_count, column_count)
         return scipy.sparse.csr_matrix((values, self.elements, self.offsets), shape, copy=True)
-
-    def compose(self, inner: "SetTable") -> "SetTable":
-        """Return, for each set, the symmetric difference of the sets of `inner` that it names."""
-        column_count = int(inner.elements.max(initial=0)) + 1
-        product = self.to_matrix(inner.set_count) @ inner.to_matrix(column_count)
-        product.data &= 1
-        product.eliminate_zeros()
-        product.sort_indices()
-        return SetTable.from_sizes(np.diff(product.indptr), product.indices)
