@@ -23,7 +23,7 @@ def emit_client_file(
     client: "Client", token: str, output: Path | None, output_format: Format, **fields: str
 ) -> None:
     """Write or print a client file with `token` and every host's endpoint."""
-    from qpunet.cluster.machine import write_private_file
+    from qpunet.ledger.files import write_durably
 
     endpoints = [host["endpoint"] for host in client.get_cluster_status()["hosts"]]
     if None in endpoints:
@@ -32,7 +32,7 @@ def emit_client_file(
         client.settings, token=token, endpoints=tuple(dict.fromkeys(endpoints))
     )
     if output:
-        write_private_file(output, settings.format_toml())
+        write_durably(output, settings.format_toml().encode())
         print_message(f"wrote {output}")
     if output_format == Format.JSON:
         print_json(fields | dataclasses.asdict(settings))

@@ -102,7 +102,8 @@ class Dispatcher:
         async with asyncio.TaskGroup() as calls:
             while True:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._changed.wait(), REPORT_INTERVAL_S / 2)
+                    async with asyncio.timeout(REPORT_INTERVAL_S / 2):
+                        await self._changed.wait()
                 self._changed.clear()
                 if self._scheduler is None:
                     continue

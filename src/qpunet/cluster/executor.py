@@ -90,7 +90,8 @@ class Executor:
                     self._start_lease(lease, grant.position, tasks)
                 await asyncio.sleep(0)  # A call to this host itself never yields.
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._report_due.wait(), REPORT_INTERVAL_S)
+                    async with asyncio.timeout(REPORT_INTERVAL_S):
+                        await self._report_due.wait()
 
     async def _handle_wake(self, _: Empty) -> Empty:
         self._report_due.set()

@@ -25,9 +25,9 @@ from qpunet.cluster.machine import (
     DataDirectory,
     MachineOptions,
     MachineSettings,
-    write_private_file,
 )
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.files import write_durably
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
@@ -177,7 +177,7 @@ def _prepare(
         directory.get_error_file(name).unlink(missing_ok=True)
     client = provisioning.build_client_settings(directory, settings)
     if client.token:
-        write_private_file(directory.client_file, client.format_toml())
+        write_durably(directory.client_file, client.format_toml().encode())
     return settings, client
 
 

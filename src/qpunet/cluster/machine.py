@@ -3,9 +3,7 @@
 import contextlib
 import fcntl
 import ipaddress
-import os
 import socket
-import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +11,7 @@ import msgspec
 
 from qpunet.cluster.client_file import CLIENT_FILE_NAME
 from qpunet.errors import QpunetError
+from qpunet.ledger.files import write_durably
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
@@ -64,20 +63,6 @@ class MachineSettings(msgspec.Struct, frozen=True):
 def get_address_family(address: str) -> socket.AddressFamily:
     """Return the family of an IP address. A host name counts as IPv4."""
     return socket.AF_INET6 if ":" in address else socket.AF_INET
-
-
-def write_private_file(path: Path, text: str) -> None:
-    """Replace `path` atomically and durably with a file that only its owner can read."""
-    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
-        file.write(text)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @dataclass(frozen=True)
@@ -134,8 +119,9 @@ class DataDirectory:
 
     def write_settings(self, settings: MachineSettings) -> None:
         """Store `settings`."""
-        text = msgspec.json.format(msgspec.json.encode(settings).decode())
-        write_private_file(self.path / "machine.json", text + "\n")
+        write_durably(
+            self.path / "machine.json", msgspec.json.format(msgspec.json.encode(settings))
+        )
 
     def get_watchdog_pid(self) -> int | None:
         """Return the process ID of the running watchdog, or None if there is none."""

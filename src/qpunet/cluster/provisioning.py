@@ -15,10 +15,10 @@ from qpunet.cluster.machine import (
     DataDirectory,
     MachineSettings,
     get_address_family,
-    write_private_file,
 )
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.entries import AddUser
+from qpunet.ledger.files import write_durably
 from qpunet.ledger.model import hash_token
 
 ADMINISTRATOR_NAME = "admin"
@@ -29,7 +29,7 @@ _DEFAULT_PORTS = range(10_000, 20_000)
 def _add_administrator(directory: DataDirectory) -> list[AddUser]:
     """Return a new ledger's first entries. The token is stored first, so that it cannot be lost."""
     if not directory.token_file.exists():
-        write_private_file(directory.token_file, secrets.token_urlsafe(32))
+        write_durably(directory.token_file, secrets.token_urlsafe(32).encode())
     return [AddUser(ADMINISTRATOR_NAME, hash_token(directory.token_file.read_text()), True)]
 
 
@@ -94,16 +94,13 @@ def provision_member(
             f"{directory.path} already holds a cluster with another address or port; "
             "start it with `qpunet cluster up`"
         )
-    for offset in range(4):
+    for offset in range(1 + identity.PORTS_PER_HOST):
         require_free_port(address, port + offset)
-    names = {"name": name} if name else {}
     if join_file is None:
         entries = _add_administrator(directory)
-        host = identity.create_first_host(
-            directory.path, address, port + 1, initial_entries=entries, **names
-        )
+        host = identity.create_first_host(directory.path, address, port + 1, name, entries)
     else:
-        host = identity.create_joining_host(directory.path, join_file, address, port + 1, **names)
+        host = identity.create_joining_host(directory.path, join_file, address, port + 1, name)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
     )
@@ -115,5 +112,5 @@ def build_client_settings(directory: DataDirectory, settings: MachineSettings) -
     return ClientSettings(
         tuple(map(settings.get_endpoint, settings.ports)),
         directory.token_file.read_text() if directory.token_file.exists() else "",
-        Path(host.credentials.ca_path).read_text() if settings.uses_tls else None,
+        host.credentials.ca_path.read_text() if settings.uses_tls else None,
     )

@@ -19,7 +19,8 @@ from pathlib import Path
 import psutil
 
 from qpunet.cluster.logs import configure_logging
-from qpunet.cluster.machine import DataDirectory, write_private_file
+from qpunet.cluster.machine import DataDirectory
+from qpunet.ledger.files import write_durably
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 
 _logger = logging.getLogger("qpunet.cluster.watchdog")
@@ -120,7 +121,7 @@ def main() -> None:
     os.closerange(3, 1 << 20)  # An inherited pipe would keep its reader waiting.
     configure_logging()
     adopt_orphans()
-    write_private_file(directory.pid_file, f"{os.getpid()}\n")
+    write_durably(directory.pid_file, b"%d\n" % os.getpid())
     with directory.pid_file.open() as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
         watchdog = Watchdog(directory)

@@ -18,7 +18,7 @@ from qpunet.cluster.client_file import POSITION_HEADER
 from qpunet.cluster.workers import WorkerUnavailableError
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.server import cluster_routes, models, sweep_routes, user_routes
+from qpunet.server import cluster_routes, dashboard, models, sweep_routes, user_routes
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.context import REQUEST_BURST, REQUESTS_PER_SECOND, RateLimiter
 from qpunet.server.metrics import Metrics
@@ -115,6 +115,6 @@ def create_app(agent: Agent) -> FastAPI:
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)
-    for router in (sweep_routes.router, user_routes.router, cluster_routes.router):
-        app.include_router(router)
+    for module in (sweep_routes, user_routes, cluster_routes, dashboard):
+        app.include_router(module.router)
     return app
