@@ -47,7 +47,7 @@ _TAG = r"(?:\[[^\]\n]*+\])?+"
 _DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
     rf"^((?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*+)[ \t]*+"
-    rf"(?:([a-z][a-z0-9_]*+){_TAG}(\([^)\n]*+\))?+)?+([^#\n]*+).*+",
+    rf"(?:([a-z][a-z0-9_]*+){_TAG}(?!\[)(\([^)\n]*+\))?+)?+([^#\n]*+).*+",
     re.MULTILINE,
 )
 """Block delimiters, name, parenthesized arguments and targets. It matches every line."""
@@ -105,6 +105,20 @@ def _split_chunks(text: str) -> Iterator[str]:
     yield text[start:]
 
 
+def _is_printable_ascii(source: str) -> bool:
+    """Stim skips some control characters and stops at others, so they never reach it."""
+    return source.isascii() and source.replace("\n", "").replace("\t", "").isprintable()
+
+
+def _find_stim_error(source: str) -> str | None:
+    try:
+        # Without a final line end, Stim 1.16 allocates memory without bound on an unclosed tag.
+        stim.Circuit(source + "\n")
+    except (ValueError, IndexError) as error:
+        return " ".join(str(error).split())[:200]
+    return None
+
+
 def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | None:
     is_known = name in _GATE_INDICES
     if _NON_CLIFFORD_NAME.fullmatch(name) and (arguments or not is_known):
@@ -116,14 +130,10 @@ def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | Non
         suggestion = f"; did you mean {nearest[0].upper()}?" if nearest else ""
         return f"{name[:40].upper()} is not a Stim instruction{suggestion}"
     if not name and targets.strip(" \t"):
-        return "expected the name of a Stim instruction"
-    if not (arguments + targets).isascii():
-        return "a character outside ASCII is valid only in a comment or a tag"
-    try:
-        stim.Circuit(name + arguments + targets)
-    except (ValueError, IndexError) as error:
-        return " ".join(str(error).split())[:200]
-    return None
+        return "expected the name of a Stim instruction, with at most one [tag]"
+    if not _is_printable_ascii(arguments + targets):
+        return "a character outside printable ASCII is valid only in a comment or a tag"
+    return _find_stim_error(name + arguments + targets)
 
 
 def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
@@ -192,13 +202,8 @@ class _Scanner:
         """Let Stim parse the whole chunk, and single lines only to locate an error."""
         lines = list(zip(names, arguments, targets, strict=True))
         source = "\n".join(map("".join, lines))
-        # Stim skips other control characters before a name, which `_LINE` takes for a target.
-        if source.isascii() and source.replace("\n", "").replace("\t", "").isprintable():
-            try:
-                stim.Circuit(source)
-                return
-            except (ValueError, IndexError):
-                pass
+        if _is_printable_ascii(source) and _find_stim_error(source) is None:
+            return
         for row, line in enumerate(lines):
             if problem := _describe_syntax_error(*line):
                 raise build_line_error(self.text, self.next_line + row, problem)

@@ -1,0 +1,137 @@
+import dataclasses
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit import model
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.compiler.export import format_circuit, get_export_record_indices
+from tests.support.distributions import (
+    assert_rate,
+    assert_same_distribution,
+    assert_same_support,
+    sample_measurements,
+)
+from tests.support.random_circuits import generate_mirror_circuit, generate_random_circuit
+
+
+def round_trip(text):
+    return format_circuit(parse_circuit(text))
+
+
+def get_error_probabilities(text):
+    error_model = stim.Circuit(text).detector_error_model(
+        approximate_disjoint_errors=True, flatten_loops=True
+    )
+    errors = (instruction for instruction in error_model if instruction.type == "error")
+    return {str(error.targets_copy()): error.args_copy()[0] for error in errors}
+
+
+@pytest.mark.parametrize("noise", ["none", "certain"])
+@pytest.mark.parametrize("seed", range(40))
+def test_round_trip_keeps_outcomes_and_annotations_exactly(seed, noise):
+    text = generate_random_circuit(seed, instruction_count=100, noise=noise)
+    exported = round_trip(text)
+    samples = sample_measurements(text, 400)
+    assert_same_support(sample_measurements(exported, 400, seed=1), samples)
+    actual, expected = (
+        stim.Circuit(source)
+        .compile_m2d_converter(skip_reference_sample=True)
+        .convert(measurements=samples, append_observables=True)
+        for source in (exported, text)
+    )
+    np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_round_trip_keeps_noisy_distribution(seed):
+    text = generate_random_circuit(seed, instruction_count=100)
+    assert_same_distribution(sample_measurements(round_trip(text), 20_000, seed=1), text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [generate_mirror_circuit(seed) for seed in range(20)]
+    + [
+        generate_circuit_text(generator, 5, 4, 0.00123456789012)
+        for generator in ("surface_code:rotated_memory_x", "color_code:memory_xyz")
+    ]
+    + [
+        "RY 0\nOBSERVABLE_INCLUDE(1) Y0 Z3\nDEPOLARIZE2(0.1) 0 3\nOBSERVABLE_INCLUDE(1) Y0\n"
+        "M(0.01) 3\nOBSERVABLE_INCLUDE(1) rec[-1]"
+    ],
+    ids=lambda text: f"{len(text)}_characters",
+)
+def test_round_trip_keeps_error_model(text):
+    expected = get_error_probabilities(text)
+    assert expected
+    assert get_error_probabilities(round_trip(text)) == pytest.approx(expected, rel=1e-12)
+
+
+def test_lines_are_merged_and_use_the_cheapest_channel():
+    text = """
+        PAULI_CHANNEL_1(0.1234567890123, 0, 0) 5
+        X_ERROR(0.1234567890123) 7
+        PAULI_CHANNEL_1(0.01, 0.01, 0.01) 5
+        DEPOLARIZE2(0.001) 5 7
+        E(0.25) X5
+        E(0.25) X5
+        M 5
+        DETECTOR rec[-1]
+        M 7
+        H 5
+        DETECTOR rec[-1] rec[-2]
+        OBSERVABLE_INCLUDE(0)
+    """
+    assert round_trip(text).splitlines() == [
+        "X_ERROR(0.1234567890123) 5 7",
+        "DEPOLARIZE1(0.03) 5",
+        "DEPOLARIZE2(0.001) 5 7",
+        "E(0.25) X5",
+        "E(0.25) X5",
+        "M 5 7",
+        "DETECTOR rec[-2]",
+        "DETECTOR rec[-2] rec[-1]",
+        "H 5",
+        "OBSERVABLE_INCLUDE(0)",
+    ]
+
+
+def test_empty_circuit():
+    assert stim.Circuit(round_trip("")) == stim.Circuit()
+
+
+def replace_identity_gates(circuit, replacements):
+    """Replace each I gate of `circuit` by the next (kind, code, a, b) of `replacements`."""
+    operations = circuit.operations.copy()
+    indices = np.flatnonzero((operations["kind"] == model.GATE1) & (operations["code"] == 0))
+    for index, (kind, code, a, b) in zip(indices, replacements, strict=True):
+        operations[index] = (kind, code, model.INSTANT, 0, a, b, -1)
+    return dataclasses.replace(circuit, operations=operations)
+
+
+def test_pair_is_a_bell_state_and_transfer_moves_it():
+    circuit = parse_circuit("H 0 1\nI 0 0\nMPP X0*X2 Z0*Z2")
+    circuit = replace_identity_gates(circuit, [(model.PAIR, 0, 0, 1), (model.TRANSFER, 0, 1, 2)])
+    assert not sample_measurements(format_circuit(circuit), 100).any()
+
+
+def test_noise_copy_flips_copies_with_their_root():
+    circuit = parse_circuit(
+        "RY 0\nHERALDED_PAULI_CHANNEL_1(0, 0.1, 0.3, 0.1) 0\nI 0 0\nMY 0\nM 1 2"
+    )
+    copies = [(model.NOISE_COPY, model.PAULI_Y, copy, 0) for copy in (1, 2)]
+    samples = sample_measurements(format_circuit(replace_identity_gates(circuit, copies)), 10_000)
+    assert_rate(samples[:, 0], 0.5)
+    assert_rate(samples[:, 1], 0.2)
+    assert (samples[:, 2:] == samples[:, 1:2]).all()
+
+
+def test_records_out_of_index_order_are_mapped():
+    circuit = parse_circuit("X 1\nM 0 1\nDETECTOR rec[-2]")
+    operations = circuit.operations.take([0, 2, 1])
+    circuit = dataclasses.replace(circuit, operations=operations)
+    assert get_export_record_indices(circuit).tolist() == [1, 0]
+    assert format_circuit(circuit) == "X 1\nM 1 0\nDETECTOR rec[-1]\n"
