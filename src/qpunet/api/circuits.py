@@ -1,6 +1,5 @@
 """Turns the circuit that a user names into validated Stim text."""
 
-import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -14,7 +13,10 @@ from qpunet.spec.text_files import read_text_file
 
 def load_circuit(source: object, noise: float | None) -> str:
     """Return the Stim text of a file or a circuit object, with standard `noise` if it is given."""
-    assert isinstance(source, Path) and noise is None and os
+    if not isinstance(source, Path) or noise is not None:
+        raise InvalidInputError(
+            f"circuit = {source!r}: expected the path of a Stim file, without noise"
+        )
     text = read_text_file(source, limits.MAX_TEXT_SIZE)
     try:
         validate_circuit_text(text)

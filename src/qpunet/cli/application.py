@@ -38,7 +38,7 @@ app.command("dashboard")(sweep_commands.show_dashboard_url)
 
 @app.command("setup")
 def prepare_installation() -> None:
-    """Compile the kernels and install etcd now, so that the first run is as quick as any other."""
+    """Compile the kernels and install etcd before a first run."""
     from qpunet.api import installation
 
     installation.prepare_installation(show_progress=True)

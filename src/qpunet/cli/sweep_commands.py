@@ -122,7 +122,10 @@ def download_samples(
     ] = SampleFormat.B8,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Write committed shots to a file, replayed and checked against their digests."""
+    """Write committed shots to a file.
+
+    They are replayed, and checked against the committed digests.
+    """
     from qpunet.analysis.progress import track_items
     from qpunet.api.samples import write_samples
 
@@ -151,7 +154,7 @@ def write_report(
     ],
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Write a self-contained HTML report of a sweep, partial or final."""
+    """Write a sweep's self-contained HTML report."""
     with qpunet.Client() as client:
         write_output_file(output, client.get_results(sweep_id).to_html())
     if output_format == Format.JSON:

@@ -35,11 +35,11 @@ async def _get_sweep(agent: AgentDependency, sweep_id: str) -> Sweep:
     return sweep
 
 
-_Sweep = Annotated[Sweep, Depends(_get_sweep)]
+SweepDependency = Annotated[Sweep, Depends(_get_sweep)]
 
 
 async def _get_configuration(
-    agent: AgentDependency, sweep: _Sweep, index: Annotated[int, Path(ge=0)]
+    agent: AgentDependency, sweep: SweepDependency, index: Annotated[int, Path(ge=0)]
 ) -> ConfigurationStatus:
     if (found := agent.host.state.get_status(ConfigurationKey(sweep.sweep_id, index))) is None:
         raise HTTPException(
@@ -104,7 +104,9 @@ async def list_sweeps(
 
 
 @router.get("/{sweep_id}", response_model=models.SweepResults)
-async def get_results(views: ViewsDependency, sweep: _Sweep, detail: bool = True) -> Response:
+async def get_results(
+    views: ViewsDependency, sweep: SweepDependency, detail: bool = True
+) -> Response:
     """Return the committed results. Without `detail` they omit the figures per QPU and link."""
     return JsonResponse(await views.build_results(sweep.sweep_id, detail))
 
@@ -112,7 +114,7 @@ async def get_results(views: ViewsDependency, sweep: _Sweep, detail: bool = True
 @router.get("/{sweep_id}/progress", response_model=models.SweepProgress)
 async def get_progress(
     views: ViewsDependency,
-    sweep: _Sweep,
+    sweep: SweepDependency,
     revision: str = "",
     wait: Annotated[float, Query(ge=0, le=_MAX_WAIT_S)] = 0,
 ) -> Response:
@@ -123,7 +125,9 @@ async def get_progress(
 
 
 @router.post("/{sweep_id}/cancel", response_model=models.SweepSummary)
-async def cancel_sweep(agent: AgentDependency, user: CurrentUser, sweep: _Sweep) -> Response:
+async def cancel_sweep(
+    agent: AgentDependency, user: CurrentUser, sweep: SweepDependency
+) -> Response:
     """Cancel the unfinished configurations. Committed batches stay readable."""
     if sweep.owner != user.name and not user.is_administrator:
         raise HTTPException(

@@ -2,8 +2,10 @@
 // comparison. Each build function returns {traces, layout}, or null if there is nothing to draw.
 "use strict";
 
-const COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#6a3d9a", "#8c6d31"];
-const MAX_LEGEND_ENTRIES = 12;
+const COLORS = [
+  "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9",
+  "#6a3d9a", "#8c6d31", "#e41a1c", "#a6d854", "#444444", "#17becf",
+];
 const MAX_BAR_COUNT = 24;
 
 /** `getPoint` returns [value, interval]. A rate of zero is drawn at its upper bound. */
@@ -101,28 +103,26 @@ function buildPointTrace(rows, getX, metric, name, color) {
   };
 }
 
-function buildReferenceShapes(references, metric) {
-  return references
-    .filter((row) => getHeight(row, metric) > 0)
-    .map((row, position) => ({
-      type: "line",
-      xref: "paper",
-      x0: 0,
-      x1: 1,
-      y0: getHeight(row, metric),
-      y1: getHeight(row, metric),
-      line: { color: "#1c2430", width: 1, dash: "dash" },
-      name: metric.getPoint(row)[0] === 0 ? "uncut (upper bound)" : "uncut",
-      showlegend: position === 0,
-    }));
+/** Horizontal lines across the plot. Unlike shapes, traces are fitted into the axis range. */
+function buildReferenceTraces(references, metric) {
+  const drawn = references.filter((row) => getHeight(row, metric) > 0);
+  return drawn.map((row) => ({
+    name: `uncut #${row.index}${metric.getPoint(row)[0] === 0 ? " (upper bound)" : ""}`,
+    mode: "lines",
+    xaxis: "x2",
+    x: [0, 1],
+    y: [getHeight(row, metric), getHeight(row, metric)],
+    line: { color: "#1c2430", width: 1, dash: "dash" },
+    hoverinfo: "skip",
+  }));
 }
 
-function buildMetricLayout(xAxis, metric, references, seriesCount) {
+function buildMetricLayout(xAxis, metric, seriesCount) {
   return {
     xaxis: xAxis,
+    xaxis2: { overlaying: "x", visible: false, range: [0, 1], fixedrange: true },
     yaxis: buildAxis(metric.title, { type: "log", minorloglabels: "complete", exponentformat: "e" }),
-    shapes: buildReferenceShapes(references, metric),
-    showlegend: seriesCount <= MAX_LEGEND_ENTRIES,
+    showlegend: seriesCount <= COLORS.length,
   };
 }
 
@@ -146,8 +146,8 @@ function buildCostChart({ rows, references, fronts, metric, getSeriesName, costK
   );
   const xAxis = buildAxis(costTitle, { exponentformat: "none" });
   return {
-    traces: [frontTrace, ...traces],
-    layout: buildMetricLayout(xAxis, metric, references, series.length),
+    traces: [frontTrace, ...traces, ...buildReferenceTraces(references, metric)],
+    layout: buildMetricLayout(xAxis, metric, series.length),
   };
 }
 
@@ -165,7 +165,10 @@ function buildKeyChart({ series, references, metric, key }) {
     return { ...trace, mode: isNumeric ? "lines+markers" : "markers", line: { width: 1.5 } };
   });
   const xAxis = buildAxis(key, { type: isNumeric ? "linear" : "category" });
-  return { traces, layout: buildMetricLayout(xAxis, metric, references, drawn.length) };
+  return {
+    traces: [...traces, ...buildReferenceTraces(references, metric)],
+    layout: buildMetricLayout(xAxis, metric, drawn.length),
+  };
 }
 
 function buildFaultChart(allRows) {
@@ -180,8 +183,6 @@ function buildFaultChart(allRows) {
     hovertext: rows.map((row) => escapeLabel(row.label)),
   }));
   const xTitle = allRows.length > MAX_BAR_COUNT ? `First ${MAX_BAR_COUNT} configurations` : "Configuration";
-  return {
-    traces,
-    layout: { barmode: "stack", xaxis: buildAxis(xTitle), yaxis: buildAxis(METRICS.faults.title) },
-  };
+  const xAxis = buildAxis(xTitle, { type: "category" });
+  return { traces, layout: { barmode: "stack", xaxis: xAxis, yaxis: buildAxis(METRICS.faults.title) } };
 }

@@ -5,9 +5,11 @@ const ALL_GROUPS = "all";
 const COST_TITLES = { ebits_per_shot: "Ebits per shot", mean_duration_s: "Mean simulated duration (s)" };
 const PILOT_CAPTION = "Predicted by the plan's pilot run";
 
+/** A name such as "graph" explains itself in a legend, and a number needs its key. */
 function describeValues(row, keys) {
-  const present = keys.filter((key) => row.parameters[key] != null);
-  return present.map((key) => `${key.split(".").pop()}=${row.values[key]}`).join(", ");
+  const describeValue = (key) =>
+    /^[a-z]/i.test(row.values[key]) ? row.values[key] : `${key.split(".").pop()}=${row.values[key]}`;
+  return keys.filter((key) => row.parameters[key] != null).map(describeValue).join(" / ");
 }
 
 function describeShots(rows) {
@@ -230,8 +232,9 @@ class SweepView {
     const otherKeys = this.comparison.varying_keys.filter((other) => other !== key);
     const namingKeys = otherKeys.filter((other) => rows.some((row) => row.values[other] !== rows[0].values[other]));
     const cuts = [...this.rows.values()].filter((row) => !row.is_uncut);
-    const series = groupValues(cuts, (row) => describeValues(row, otherKeys));
-    const identities = [...new Set(rows.map((row) => describeValues(row, otherKeys)))];
+    const identifySeries = (row) => JSON.stringify(otherKeys.map((other) => row.values[other]));
+    const series = groupValues(cuts, identifySeries);
+    const identities = [...new Set(rows.map(identifySeries))];
     return identities.map((id) => [describeValues(series.get(id)[0], namingKeys) || "cut", series.get(id)]);
   }
 

@@ -1,0 +1,73 @@
+import math
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import sinter
+
+from qpunet import Results, Sweep
+from qpunet.analysis.output_files import open_output_file
+from tests.support.results import SURFACE_CODE, build_results
+
+
+@pytest.fixture(scope="module")
+def results():
+    axes = {"link.fidelity": [0.9, 0.95, 0.99]}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+    return build_results(sweep, ['needs "more", sorry', (30,), (3,)])
+
+
+def run_sinter(*arguments):
+    command = [Path(sys.executable).with_name("sinter"), *arguments]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def test_sinter_combines_and_plots_the_csv(results, tmp_path):
+    results.write_files(tmp_path)
+    (tmp_path / "combined.csv").write_text(run_sinter("combine", tmp_path / "results.csv"))
+    rows = sinter.read_stats_from_csv_files(tmp_path / "combined.csv")
+    rows.sort(key=lambda row: row.json_metadata["link.fidelity"])
+    assert [(row.shots, row.errors, row.seconds) for row in rows] == [
+        (0, 0, 0),
+        (10_000, 30, 2),
+        (10_000, 3, 2),
+    ]
+    assert rows[0].json_metadata["reason"] == 'needs "more", sorry'
+    assert rows[1].custom_counts["ebits"] == 80_000
+    x_function = "metadata['link.fidelity']"
+    plot_path = tmp_path / "plot.png"
+    run_sinter("plot", "--in", tmp_path / "results.csv", "--x_func", x_function, "--out", plot_path)
+    assert plot_path.read_bytes().startswith(b"\x89PNG")
+
+
+def test_repeated_configuration_is_not_counted_twice():
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"seed": [1, 1, 2]})
+    rows = build_results(sweep, [(1, 8, 1, 500), (3,), (4,)]).to_task_stats()
+    assert [(row.shots, row.errors) for row in rows] == [(10_000, 3), (10_000, 4)]
+
+
+def test_dataframes(results):
+    frame = results.to_dataframe()
+    assert frame["link.fidelity"].tolist() == [0.9, 0.95, 0.99]
+    assert (
+        frame.loc[1, "confidence_interval_low"] < 0.003 < frame.loc[1, "confidence_interval_high"]
+    )
+    assert math.isnan(frame.loc[0, "logical_error_rate"])
+    assert frame.loc[2, "qpu.t1"] == math.inf
+    assert results.to_dataframe("qpus").loc[1, "qpu"].tolist() == [0, 1]
+    assert results.to_dataframe("links")["ebits_per_shot"].tolist() == [8, 8]
+
+
+def test_json_reads_back(results, tmp_path):
+    results.write_files(tmp_path)
+    assert Results.from_file(tmp_path / "results.json") == results
+
+
+def test_failed_write_keeps_the_old_file(tmp_path):
+    path = tmp_path / "results.json"
+    path.write_text("old")
+    with pytest.raises(KeyboardInterrupt), open_output_file(path) as file:
+        file.write(b"new")
+        raise KeyboardInterrupt
+    assert [(entry.name, entry.read_text()) for entry in tmp_path.iterdir()] == [(path.name, "old")]
