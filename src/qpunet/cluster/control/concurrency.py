@@ -1,0 +1,76 @@
+"""Small asyncio primitives."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from qpunet.ledger.errors import UnavailableError
+
+Result = TypeVar("Result")
+
+_logger = logging.getLogger(__name__)
+
+
+class Notifier:
+    """A condition variable that needs no lock, so that synchronous code can notify."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        """Make every waiter evaluate its predicate again."""
+        self._event.set()
+        self._event.clear()
+
+    async def wait_until(
+        self, predicate: Callable[[], object], timeout: float | None = None
+    ) -> bool:
+        """Wait until `predicate` holds or `timeout` seconds pass, and return whether it holds."""
+        if predicate():
+            return True
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while not predicate():
+                    await self._event.wait()
+        return bool(predicate())
+
+
+class TaskSet:
+    """Owns background tasks, and logs their exceptions."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._keyed_tasks: dict[str, asyncio.Task[Any]] = {}
+
+    def start(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        """Run `coroutine` in the background."""
+        task = asyncio.create_task(coroutine, name=getattr(coroutine, "__qualname__", None))
+        self._tasks.add(task)
+        task.add_done_callback(self._finish)
+        return task
+
+    def start_once(
+        self, key: str, create_coroutine: Callable[[], Coroutine[Any, Any, Result]]
+    ) -> asyncio.Task[Result]:
+        """Return the running task named `key`, and start it if there is none."""
+        if key not in self._keyed_tasks:
+            self._keyed_tasks[key] = self.start(create_coroutine())
+            self._keyed_tasks[key].add_done_callback(lambda _: self._keyed_tasks.pop(key))
+        return self._keyed_tasks[key]
+
+    def _finish(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if isinstance(error, UnavailableError):
+            _logger.info("%s stopped: %s", task.get_name(), error)
+        elif error:
+            _logger.error("%s failed", task.get_name(), exc_info=error)
+
+    async def cancel(self) -> None:
+        """Cancel every task, and wait until all have ended."""
+        while self._tasks:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks, timeout=0.1)

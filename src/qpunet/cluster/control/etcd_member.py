@@ -1,0 +1,149 @@
+"""The etcd process of one host.
+
+A member that restarts on an old or empty disk can vote and lose acknowledged writes, and etcd
+cannot detect that. So no member ever restarts: each process starts with an empty directory and a
+new member ID, and the hosts' replicas are the durable copy. For the same reason etcd need not sync.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import shutil
+import subprocess
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from yarl import URL
+
+from qpunet.cluster.control.identity import HostIdentity
+from qpunet.cluster.control.protocol import EtcdReport, StartEtcdRequest
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.files import create_private_directory
+from qpunet.ledger.model import Member
+from qpunet.processes import exit_with_parent
+
+_SERVING_TIMEOUT_S = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+def get_client_url(member: Member) -> str:
+    """Return the URL at which the etcd member of host `member` serves clients."""
+    return str(URL.build(scheme="https", host=member.address, port=member.port + 1))
+
+
+def get_peer_url(member: Member) -> str:
+    """Return the URL at which the etcd member of host `member` serves other members."""
+    return str(URL.build(scheme="https", host=member.address, port=member.port + 2))
+
+
+class EtcdMember:
+    """Runs at most one etcd process, which ends with this process."""
+
+    def __init__(self, identity: HostIdentity, program: Path) -> None:
+        self._identity = identity
+        self._program = program
+        self._directory = identity.state_directory / "etcd"
+        self._process: subprocess.Popen[bytes] | None = None
+        self._epoch = 0
+        self._start_token = secrets.token_hex(8)
+        self._lock = asyncio.Lock()
+
+    @property
+    def pid(self) -> int | None:
+        """The ID of the running process."""
+        return self._process.pid if self._process and self._process.poll() is None else None
+
+    def get_report(self) -> EtcdReport:
+        """Return what other hosts need to know."""
+        return EtcdReport(self._epoch if self.pid else None, self._start_token)
+
+    def _build_command(self, request: StartEtcdRequest) -> list[str]:
+        member, credentials = self._identity.member, self._identity.credentials
+        options: dict[str, object] = {
+            "name": member.name,
+            "data-dir": self._directory,
+            "listen-client-urls": get_client_url(member),
+            "advertise-client-urls": get_client_url(member),
+            "listen-peer-urls": get_peer_url(member),
+            "initial-advertise-peer-urls": get_peer_url(member),
+            "initial-cluster": ",".join(map("=".join, request.peer_urls.items())),
+            "initial-cluster-state": "new" if request.is_founder else "existing",
+            "initial-cluster-token": f"qpunet-epoch-{request.epoch}",
+            "unsafe-no-fsync": "true",
+            "pre-vote": "true",
+            "heartbeat-interval": 60,
+            "election-timeout": 600,
+            # The strict check refuses to replace a member while any other one is down.
+            "strict-reconfig-check": "false",
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "5s",
+            "snapshot-count": 2000,
+            "max-wals": 2,
+            "max-snapshots": 2,
+            "logger": "zap",
+            "log-level": "error",
+        }
+        for prefix in ("", "peer-"):
+            options[f"{prefix}client-cert-auth"] = "true"
+            options[f"{prefix}trusted-ca-file"] = credentials.ca_path
+            options[f"{prefix}cert-file"] = credentials.certificate_path
+            options[f"{prefix}key-file"] = credentials.key_path
+        return [str(self._program), *(f"--{name}={value}" for name, value in options.items())]
+
+    async def start(self, request: StartEtcdRequest) -> None:
+        """Replace any running process with an empty member."""
+        async with self._lock:
+            if request.start_token != self._start_token:
+                raise UnavailableError("the request to start etcd is out of date")
+            self._start_token = secrets.token_hex(8)
+            await self._kill()
+            try:
+                create_private_directory(self._directory)
+                with self._directory.with_suffix(".log").open("wb") as log_file:
+                    self._process = subprocess.Popen(
+                        self._build_command(request),
+                        # The environment is not inherited: ETCD_* and proxy variables alter etcd.
+                        env={"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"},
+                        stdin=subprocess.DEVNULL,
+                        stdout=log_file,
+                        stderr=log_file,
+                        start_new_session=True,
+                        preexec_fn=partial(exit_with_parent, os.getpid()),
+                    )
+            except OSError as error:
+                raise UnavailableError(f"cannot start {self._program}: {error}") from error
+            self._epoch = request.epoch
+            _logger.info("started etcd for epoch %d with pid %s", request.epoch, self.pid)
+            await self._wait_until_serving()
+
+    async def _wait_until_serving(self) -> None:
+        """Wait briefly until the process completes a TLS handshake on its peer port."""
+        url = URL(get_peer_url(self._identity.member))
+        context = self._identity.credentials.create_context(is_server=False)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SERVING_TIMEOUT_S):
+                while self.pid:
+                    await asyncio.sleep(0.02)
+                    with suppress(OSError):
+                        _, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
+                        writer.transport.abort()
+                        return
+        if not self.pid:
+            output = self._directory.with_suffix(".log").read_text(errors="replace")
+            raise UnavailableError(f"etcd ended on host {self._identity.name}: {output[-300:]}")
+
+    async def _kill(self) -> None:
+        if self._process:
+            self._process.kill()
+            await asyncio.to_thread(self._process.wait)
+            self._process = None
+        await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
+
+    async def stop(self, below_epoch: int | None = None) -> None:
+        """End the process and delete its data; with `below_epoch`, only for an earlier epoch."""
+        async with self._lock:
+            if below_epoch is None or (self._process and self._epoch < below_epoch):
+                await self._kill()

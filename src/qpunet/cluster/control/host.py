@@ -1,0 +1,344 @@
+"""The ledger as an agent uses it."""
+
+import asyncio
+import fcntl
+import logging
+import random
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import msgspec
+
+from qpunet.cluster.control import protocol
+from qpunet.cluster.control.election import Election
+from qpunet.cluster.control.identity import HostIdentity, update_seeds
+from qpunet.cluster.control.leader import Leader
+from qpunet.cluster.control.participant import Participant, Subscriber
+from qpunet.cluster.control.protocol import (
+    HEARTBEAT_INTERVAL_S,
+    LEADER_TIMEOUT_S,
+    RETRY_DELAY_S,
+    TRANSFER_TIMEOUT_S,
+    AppendRequest,
+    AppendResponse,
+    FetchRequest,
+    MemberChange,
+    is_majority,
+)
+from qpunet.cluster.control.rpc import Method, Request, Response
+from qpunet.cluster.control.settings import StorageSettings
+from qpunet.errors import QpunetError
+from qpunet.ledger.entries import Entry, Outcome
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.files import create_private_directory
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.state import LedgerState
+
+_RECOVERY_TIMEOUT_S = 30.0
+
+_logger = logging.getLogger(__name__)
+
+
+class HostStatus(msgspec.Struct, frozen=True):
+    """A host's view of the ledger. `reason` says why it is not ready."""
+
+    name: str
+    is_ready: bool
+    reason: str | None
+    position: Position
+    leader_name: str | None
+    has_space: bool
+    etcd_pid: int | None
+
+
+class LedgerHost:
+    """One host's access to the replicated ledger, and to the other hosts."""
+
+    def __init__(
+        self, identity: HostIdentity, etcd_path: Path, settings: StorageSettings | None = None
+    ) -> None:
+        self.name = identity.name
+        self._identity = identity
+        self._resources = ExitStack()
+        self._lock_identity()
+        create_private_directory(identity.ledger_directory)
+        self._participant = Participant(identity, etcd_path, settings or StorageSettings())
+        self._election = Election(self._participant)
+        self._changed = self._participant.changed
+        self.register(protocol.APPEND, self._serve_append)
+        self.register(protocol.CONFIRM_POSITION, self._serve_confirm_position)
+        self.register(protocol.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
+        self.register(protocol.CHANGE_MEMBER, self.change_member)
+        self.register(protocol.SYNCHRONIZE, lambda _: self.synchronize())
+        self.register(protocol.RECOVER, lambda _: self.recover())
+
+    def _lock_identity(self) -> None:
+        lock_file = self._resources.enter_context(
+            (self._identity.identity_directory / "host.json").open()
+        )
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self._resources.close()
+            raise QpunetError(f"host {self.name} is already running") from None
+
+    async def start(self) -> None:
+        """Load the replica and start replicating. It does not wait for other hosts."""
+        participant = self._participant
+        await participant.open()
+        await participant.rpc.listen()
+        for loop in (participant.maintain, self._election.run, self._join, self._record_seeds):
+            participant.tasks.start(loop())
+
+    async def stop(self) -> None:
+        """Stop replicating, and end the etcd process."""
+        with self._resources:
+            await self._participant.close()
+
+    @property
+    def state(self) -> LedgerState:
+        """The majority-durable state. It may be old: call `synchronize` before a client's read."""
+        return self._participant.replica.state
+
+    @property
+    def leader_name(self) -> str | None:
+        """The host that this one follows."""
+        return leader.name if (leader := self._participant.leader) else None
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this host leads, and its state holds every earlier commit."""
+        return self._election.leader is not None and self._election.leader.is_established
+
+    @property
+    def term(self) -> Position:
+        """Identifies the current leadership."""
+        return self._participant.term
+
+    @property
+    def etcd_pid(self) -> int | None:
+        """The process ID of this host's etcd member, if it runs one."""
+        return self._participant.etcd.pid
+
+    def get_status(self) -> HostStatus:
+        """Return this host's view, without asking any other host."""
+        participant = self._participant
+        reason = None
+        if participant.leader is None:
+            reason = self._election.obstacle
+        elif participant.promised_epoch > self.term.epoch:
+            reason = f"epoch {participant.promised_epoch} is starting"
+        elif participant.admission != "admitted" or self.state.position < self.term:
+            reason = f"the host is catching up with leader {self.leader_name}"
+        elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
+            reason = "the host is joining the cluster"
+        return HostStatus(
+            name=self.name,
+            is_ready=reason is None,
+            reason=reason,
+            position=self.state.position,
+            leader_name=self.leader_name,
+            has_space=participant.has_space,
+            etcd_pid=self.etcd_pid,
+        )
+
+    async def wait_until_ready(self) -> None:
+        """Wait until this host is a caught-up voter with a leader."""
+        while not await self._changed.wait_until(lambda: self.get_status().is_ready, RETRY_DELAY_S):
+            pass
+
+    def subscribe(self, callback: Subscriber) -> None:
+        """Call `callback` with the changed configurations' keys, or with None for "any"."""
+        self._participant.subscribers.append(callback)
+
+    async def wait_for_change(self, position: Position, timeout: float) -> bool:
+        """Wait until the state is past `position`, and return False after `timeout` seconds."""
+        return await self._changed.wait_until(lambda: self.state.position > position, timeout)
+
+    def register(
+        self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
+    ) -> None:
+        """Serve `method` to the other hosts."""
+        self._participant.rpc.register(method, handler)
+
+    async def call(
+        self,
+        host_name: str,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float = 2,
+    ) -> Response:
+        """Call `method` on a member once. Every failure raises `UnavailableError`."""
+        participant = self._participant
+        peer = (
+            participant.member
+            if host_name == self.name
+            else participant.replica.members.get(host_name)
+        )
+        if peer is None:
+            raise UnavailableError(f"host {host_name} is not a member")
+        return await participant.rpc.call(peer, method, request, timeout)
+
+    async def call_leader(
+        self, method: Method[Request, Response], request: Request, timeout: float = 2
+    ) -> Response:
+        """Call `method` on the leader once, and give up as soon as the leader is lost."""
+        participant = self._participant
+        leader = participant.leader
+        if leader is None:
+            raise UnavailableError(f"host {self.name} has no leader: {self._election.obstacle}")
+        call = asyncio.ensure_future(participant.rpc.call(leader, method, request, timeout))
+        try:
+            while not call.done() and participant.leader == leader:
+                await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
+            if not call.done():
+                raise UnavailableError(f"host {self.name} lost leader {leader.name}")
+            return call.result()
+        finally:
+            if not call.cancel() and not call.cancelled():
+                call.exception()  # Marks it as retrieved if this task was cancelled.
+
+    async def _retry(self, attempt: Callable[[], Awaitable[Response]], timeout: float) -> Response:
+        """Repeat an idempotent `attempt` until it succeeds or `timeout` seconds pass."""
+        reason = None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while True:
+                    try:
+                        return await attempt()
+                    except StorageFullError:
+                        raise
+                    except UnavailableError as error:
+                        reason = str(error)
+                    await asyncio.sleep(RETRY_DELAY_S)
+        reason = self.get_status().reason or reason or "no majority of the hosts answered"
+        raise UnavailableError(f"the ledger is unavailable after {timeout:g} s: {reason}")
+
+    async def _wait_for_position(self, position: Position) -> None:
+        replica = self._participant.replica
+        await self._changed.wait_until(
+            lambda: self.state.position >= position and not replica.is_damaged
+        )
+
+    async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
+        """Wait until `state` holds everything that any host showed or acknowledged before now."""
+
+        async def attempt() -> Position:
+            position = await self.call_leader(protocol.CONFIRM_POSITION, None, timeout)
+            await self._wait_for_position(position)
+            return self.state.position
+
+        position = await self._retry(attempt, timeout)
+        if minimum and minimum > position:
+            raise UnavailableError(f"position {minimum} is beyond the ledger's end, {position}")
+        return position
+
+    async def _distribute_blobs(self, digests: set[str]) -> None:
+        """Have a majority copy the blobs, so that their transfer does not delay other entries."""
+        participant = self._participant
+        members = participant.replica.members
+        request = FetchRequest(participant.member, sorted(digests))
+        holder_names = set()
+
+        async def offer(peer: Member) -> None:
+            with suppress(UnavailableError):
+                await participant.rpc.call(
+                    peer, protocol.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S
+                )
+                holder_names.add(peer.name)
+
+        for offered in asyncio.as_completed(
+            [participant.tasks.start(offer(m)) for m in members.values()]
+        ):
+            await offered
+            if is_majority(members, holder_names):
+                return
+
+    async def append(
+        self, entry: Entry, blobs: Iterable[bytes] = (), timeout: float = 10
+    ) -> Outcome:
+        """Return the outcome of `entry` once it and `blobs` are majority-durable and in `state`.
+
+        After an `UnavailableError` the entry may still commit. Repeating it is safe.
+        """
+        participant = self._participant
+        request = AppendRequest(participant.member, msgspec.json.encode(entry))
+        try:
+            for data in blobs:
+                await participant.blobs.put(data)
+        except OSError as error:
+            raise StorageFullError(f"host {self.name} cannot store a blob: {error}") from error
+
+        async def attempt() -> Outcome:
+            if entry.blob_digests:
+                await self._distribute_blobs(entry.blob_digests)
+            response = await self.call_leader(protocol.APPEND, request, timeout)
+            await self._wait_for_position(response.position)
+            return response.outcome
+
+        return await self._retry(attempt, timeout)
+
+    async def get_blob(self, digest: str) -> bytes:
+        """Return a blob, from another host if this one lacks it or its copy is corrupt."""
+        participant = self._participant
+        data = await participant.blobs.get(digest)
+        if data is None:
+            await participant.transfer.fetch_blobs([digest], participant.leader)
+            data = await participant.blobs.get(digest)
+        if data is None:
+            raise UnavailableError(f"host {self.name} cannot read blob {digest}")
+        return data
+
+    async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
+        """Join, drain, resume or remove a host."""
+        method = protocol.LEADER_CHANGE_MEMBER
+        return await self._retry(lambda: self.call_leader(method, change, timeout), timeout)
+
+    async def recover(self) -> Position:
+        """Resume service from a bare majority of intact hosts, if the cluster is waiting."""
+        with suppress(UnavailableError):
+            return await self.synchronize(timeout=LEADER_TIMEOUT_S)
+        await self._election.force_recovery()
+        return await self.synchronize(timeout=_RECOVERY_TIMEOUT_S)
+
+    def _get_own_term(self) -> Leader:
+        if self._election.leader is None:
+            raise UnavailableError(f"host {self.name} does not lead")
+        return self._election.leader
+
+    async def _serve_append(self, request: AppendRequest) -> AppendResponse:
+        return await self._get_own_term().serve_append(request)
+
+    async def _serve_confirm_position(self, _: None) -> Position:
+        return await self._get_own_term().confirm_position()
+
+    async def _serve_leader_change_member(self, change: MemberChange) -> Outcome:
+        if self._election.membership is None:
+            raise UnavailableError(f"host {self.name} does not lead")
+        return await self._election.membership.change_member(change)
+
+    async def _join(self) -> None:
+        """Ask the seeds for membership, until a leader has filled this host's empty replica."""
+        participant = self._participant
+        seeds = [seed for seed in self._identity.seeds if seed.name != self.name]
+        change = MemberChange("join", participant.member)
+        while seeds and not participant.replica.metadata.is_intact:
+            if participant.leader is None:
+                with suppress(UnavailableError):
+                    seed = random.choice(seeds)
+                    outcome = await participant.rpc.call(
+                        seed, protocol.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
+                    )
+                    self._election.join_refusal = outcome.reason
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def _record_seeds(self) -> None:
+        """Keep the join file's list of hosts current."""
+        known_names = {seed.name for seed in self._identity.seeds}
+        while True:
+            await asyncio.sleep(LEADER_TIMEOUT_S)
+            if members := [m for name, m in self.state.members.items() if name not in known_names]:
+                known_names.update(member.name for member in members)
+                with suppress(QpunetError, OSError):  # The operator may have removed the file.
+                    await asyncio.to_thread(update_seeds, self._identity, members)

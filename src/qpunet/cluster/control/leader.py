@@ -1,0 +1,332 @@
+"""One term of leadership: orders entries in etcd, replicates them, and confirms reads."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from qpunet.cluster.control.concurrency import Notifier, TaskSet
+from qpunet.cluster.control.follower_link import FollowerLink
+from qpunet.cluster.control.participant import Participant
+from qpunet.cluster.control.protocol import (
+    HEARTBEAT_INTERVAL_S,
+    LEADER_TIMEOUT_S,
+    RETRY_DELAY_S,
+    AppendRequest,
+    AppendResponse,
+    Report,
+    get_majority_size,
+    is_majority,
+    list_voters,
+)
+from qpunet.ledger.entries import Entry, Outcome, SetMembers, SubmitSweep
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.etcd_client import EtcdUnavailableError
+from qpunet.ledger.etcd_log import EtcdLog
+from qpunet.ledger.model import Position
+from qpunet.ledger.records import Record
+
+_GROUP_BYTES = 2 << 20
+_MAX_PENDING_RECORD_COUNT = 8
+_UNPACED_HOST_COUNT = 9
+_PACING_PER_HOST_S = 0.0006
+_ENTRY_DECODER = msgspec.json.Decoder(Entry)
+
+_logger = logging.getLogger(__name__)
+
+
+class _Proposal(NamedTuple):
+    """An entry that waits for its record. `result` gets None if the leadership ends first."""
+
+    entry: Entry
+    size: int
+    result: "asyncio.Future[AppendResponse | None]"
+
+
+class Leader:
+    """Leads from the moment that its term's first record is in etcd and synced locally.
+
+    Args:
+        reports: the hosts' reports from the election.
+        founders: the incarnations that promised this epoch, if this term starts it.
+
+    Attributes:
+        round_number: raised for each confirmation. An answer to a request that was sent afterwards
+            proves that the follower had accepted no later term or epoch by then.
+        has_lost_etcd: the term ended because etcd stopped answering.
+    """
+
+    def __init__(
+        self,
+        participant: Participant,
+        log: EtcdLog,
+        term: Position,
+        reports: dict[str, Report],
+        founders: Iterable[str],
+    ) -> None:
+        self.participant = participant
+        self.log = log
+        self.term = term
+        self.links: dict[str, FollowerLink] = {}
+        self.round_number = 0
+        self.work_available = Notifier()
+        self.has_lost_etcd = False
+        self._replica = participant.replica
+        self._incarnation = participant.incarnation
+        self._admissions = dict.fromkeys(founders, term)
+        self._proposals: deque[_Proposal] = deque()
+        self._groups: dict[int, list[_Proposal]] = {}
+        self._confirmed_round = 0
+        self._progressed = Notifier()
+        self._resigned = asyncio.Event()
+        self._tasks = TaskSet()
+        self._update_links(reports)
+
+    @property
+    def is_current(self) -> bool:
+        """Whether this host itself still accepts this leadership."""
+        return (
+            not self._resigned.is_set()
+            and self.participant.accepts_term(self.term)
+            and self.participant.incarnation == self._incarnation
+            and not self._replica.is_damaged
+        )
+
+    @property
+    def is_established(self) -> bool:
+        """Whether the term's first record is durable, and with it every earlier commit."""
+        return self.is_current and self._replica.state.position >= self.term
+
+    @property
+    def pacing_s(self) -> float:
+        """The pause between requests to one host. It bounds the leader's CPU use at any size."""
+        return max(0, len(self.links) - _UNPACED_HOST_COUNT) * _PACING_PER_HOST_S
+
+    def resign(self, reason: str) -> None:
+        """End this term."""
+        if not self._resigned.is_set():
+            _logger.warning("term %s ends: %s", self.term, reason)
+            self._resigned.set()
+            self._progressed.notify()
+
+    async def _run_duty(self, duty: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        try:
+            await duty()
+        except UnavailableError as error:
+            self.has_lost_etcd |= isinstance(error, EtcdUnavailableError)
+            self.resign(str(error))
+        finally:
+            self.resign(f"{duty.__name__} stopped")
+
+    async def run(self, duties: list[Callable[[], Coroutine[Any, Any, None]]]) -> None:
+        """Lead, with further `duties` running alongside, until any of them stops."""
+        _logger.info("term %s begins", self.term)
+        for duty in (self._write_records, self._monitor_quorum, *duties):
+            self._tasks.start(self._run_duty(duty))
+        try:
+            await self._resigned.wait()
+        finally:
+            self._resigned.set()
+            self._progressed.notify()
+            await self._tasks.cancel()
+            for group in (self._proposals, *self._groups.values()):
+                for proposal in group:
+                    if not proposal.result.done():
+                        proposal.result.set_result(None)
+            if self.participant.leader == self.participant.member:
+                self.participant.follow(None)
+            self.participant.publish(None)
+
+    def _update_links(self, reports: dict[str, Report]) -> None:
+        members = self._replica.members
+        for name, link in list(self.links.items()):
+            if name in members:
+                link.member = members[name]
+            else:
+                del self.links[name]
+        for name in members.keys() - self.links.keys() - {self.participant.member.name}:
+            self.links[name] = FollowerLink(self, members[name], reports.get(name))
+            self._tasks.start(self.links[name].replicate())
+
+    def list_reports(self, max_age_s: float) -> dict[str, Report]:
+        """Return the reports of this host and of those that answered within `max_age_s`."""
+        oldest_time = time.monotonic() - max_age_s
+        links = (link for link in self.links.values() if link.answer_time > oldest_time)
+        reports = [self.participant.get_report(), *(link.report for link in links if link.report)]
+        return {report.member.name: report for report in reports}
+
+    def _get_majority_value(self, own_value: int, get_value: Callable[[FollowerLink], int]) -> int:
+        """Return the highest value that a majority of the voters has reached."""
+        members = self._replica.members
+        values = {name: get_value(link) for name, link in self.links.items()}
+        if self.participant.admission == "admitted":
+            values[self.participant.member.name] = own_value
+        voter_values = [values.get(voter.name, 0) for voter in list_voters(members)]
+        return sorted(voter_values, reverse=True)[get_majority_size(members) - 1]
+
+    def count_acknowledgements(self) -> None:
+        """Apply the records that are now majority-durable, and complete confirmation rounds."""
+        if not self.is_current:
+            return
+        if self._confirmed_round < self.round_number:
+            self._confirmed_round = self._get_majority_value(
+                self.round_number, lambda link: link.confirmed_round
+            )
+            self._progressed.notify()
+        if self._replica.pending:
+            own_index = (
+                self._replica.head.position.index if self.participant.get_report().has_blobs else 0
+            )
+            index = self._get_majority_value(own_index, lambda link: link.acknowledged_index)
+            # A majority on a record of an earlier epoch does not stop a later epoch replacing it.
+            if index >= self.term.index and index > self._replica.state.position.index:
+                self._apply_through(index)
+
+    def _apply_through(self, durable_index: int) -> None:
+        was_established = self.is_established
+        for index, outcomes in self.participant.apply_through(durable_index).items():
+            position = Position(self.term.epoch, index)
+            for proposal, outcome in zip(self._groups.pop(index, ()), outcomes, strict=False):
+                if not proposal.result.done():
+                    proposal.result.set_result(AppendResponse(outcome, position))
+        if not was_established:
+            self.participant.publish(None)
+        self._progressed.notify()
+        self.work_available.notify()
+
+    def _require_current(self) -> None:
+        if not self.is_current:
+            raise UnavailableError(f"host {self.participant.member.name} no longer leads")
+
+    async def confirm_position(self) -> Position:
+        """Return a position that includes everything that any host made visible before the call."""
+        self.round_number += 1
+        round_number = self.round_number
+        self.work_available.notify()
+        self.count_acknowledgements()
+        await self._progressed.wait_until(
+            lambda: (
+                not self.is_current
+                or (self.is_established and self._confirmed_round >= round_number)
+            )
+        )
+        self._require_current()
+        return self._replica.state.position
+
+    def get_admission(self, incarnation: str) -> tuple[str, Position] | None:
+        """Return the position that admits `incarnation`, or None while that is being confirmed."""
+
+        async def confirm_admission() -> None:
+            await self.confirm_position()
+            # The head, because an earlier incarnation's acknowledgement may still be counted.
+            self._admissions[incarnation] = self._replica.head.position
+
+        if incarnation in self._admissions:
+            return incarnation, self._admissions[incarnation]
+        self._tasks.start_once(incarnation, confirm_admission)
+        return None
+
+    async def propose(self, entry: Entry, size: int = 0) -> AppendResponse:
+        """Add `entry`, of `size` bytes, to the next record, and wait until that is durable."""
+        self._require_current()
+        proposal = _Proposal(entry, size, asyncio.get_running_loop().create_future())
+        self._proposals.append(proposal)
+        self._progressed.notify()
+        response = await proposal.result
+        if response is None:
+            raise UnavailableError(f"term {self.term} ended before the entry was durable")
+        return response
+
+    async def serve_append(self, request: AppendRequest) -> AppendResponse:
+        """Validate a host's entry, fetch its blobs, and propose it."""
+        try:
+            entry = _ENTRY_DECODER.decode(request.entry_json)
+            if isinstance(entry, SetMembers):
+                raise ValueError("only the leader changes the membership")
+            for digest in entry.blob_digests:
+                self.participant.blobs.get_path(digest)
+        except (ValueError, msgspec.DecodeError) as error:
+            return AppendResponse(Outcome("rejected", f"invalid entry: {error}"), Position())
+        if isinstance(entry, SubmitSweep) and not self._replica.state.get_sweep(entry.sweep_id):
+            self._require_space()
+        await self.participant.transfer.fetch_blobs(entry.blob_digests, request.origin)
+        return await self.propose(entry, len(request.entry_json))
+
+    def _require_space(self) -> None:
+        reports = self.list_reports(2 * LEADER_TIMEOUT_S)
+        full_names = sorted(name for name, report in reports.items() if not report.has_space)
+        if full_names and not is_majority(self._replica.members, reports.keys() - full_names):
+            raise StorageFullError(
+                f"new sweeps are refused: the disk of {', '.join(full_names)} has less than "
+                f"{self.participant.settings.min_free_bytes >> 20} MiB free or cannot be written"
+            )
+
+    def _take_group(self) -> list[_Proposal]:
+        group = []
+        size = 0
+        while self._proposals and size < _GROUP_BYTES:
+            group.append(self._proposals.popleft())
+            size += group[-1].size
+        return group
+
+    async def _store_record(self, record: Record) -> None:
+        """Sync `record` locally. On a full disk, reads are served unless another host can lead."""
+        while True:
+            try:
+                return await self.participant.store_records([record], self.term.epoch, None)
+            except StorageFullError:
+                reports = self.list_reports(LEADER_TIMEOUT_S)
+                if is_majority(
+                    self._replica.members, (n for n, r in reports.items() if r.has_space)
+                ):
+                    raise
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def _write_records(self) -> None:
+        while True:
+            await self._progressed.wait_until(
+                lambda: (
+                    self._proposals
+                    and self.is_established
+                    and len(self._replica.pending) < _MAX_PENDING_RECORD_COUNT
+                )
+            )
+            group, previous = self._take_group(), self._replica.head
+            entries = [proposal.entry for proposal in group]
+            record = Record.create(previous, self.term, self._incarnation, entries)
+            self._groups[record.position.index] = group
+            await self.log.append(record, previous)
+            await self._store_record(record)
+            self._update_links({})
+            self.work_available.notify()
+            self.count_acknowledgements()
+            await asyncio.sleep(self.pacing_s)
+
+    async def _monitor_quorum(self) -> None:
+        """Resign once no majority can acknowledge, so that an election can restore one."""
+        participant = self.participant
+        quorum_time = time.monotonic()
+        while time.monotonic() - quorum_time < LEADER_TIMEOUT_S:
+            self._require_current()
+            participant.follow(participant.member)
+            if self._incarnation in self._admissions:
+                await participant.admit_at(self.term)
+            self.count_acknowledgements()
+            self._update_trim_index()
+            reports = self.list_reports(LEADER_TIMEOUT_S).items()
+            names = (name for name, report in reports if report.admission != "none")
+            if is_majority(self._replica.members, names):
+                quorum_time = time.monotonic()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S if self.is_established else RETRY_DELAY_S)
+        raise UnavailableError("no majority of the hosts answers")
+
+    def _update_trim_index(self) -> None:
+        oldest_time = time.monotonic() - self.participant.settings.log_retention_s
+        indices = [
+            link.synced_index for link in self.links.values() if link.progress_time > oldest_time
+        ]
+        self.participant.trim_index = min([self._replica.state.position.index, *indices])

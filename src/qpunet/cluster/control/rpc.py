@@ -1,0 +1,251 @@
+"""Typed calls between hosts, multiplexed on one mutual-TLS connection per peer.
+
+A frame is a 4-byte length and a MessagePack `_Frame`, so integers are limited to 64 bits.
+"""
+
+import asyncio
+import itertools
+import logging
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from qpunet.cluster.control.concurrency import TaskSet
+from qpunet.cluster.control.identity import HostIdentity
+from qpunet.cluster.control.tls import get_server_name
+from qpunet.errors import QpunetError
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.model import Member
+
+Request = TypeVar("Request")
+Response = TypeVar("Response")
+
+_PROTOCOL = "qpunet/1"
+_MAX_FRAME_BYTES = 256 << 20
+_CONNECT_TIMEOUT_S = 2.0
+_MAX_SILENCE_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Method(Generic[Request, Response]):
+    """A remote method: its unique name, and the msgspec types of its request and response."""
+
+    name: str
+    request_type: type[Request]
+    response_type: type[Response]
+
+
+class _Frame(msgspec.Struct, array_like=True):
+    """`label` is the method's name in a request, and the error's class name or "" in a response."""
+
+    call_id: int
+    label: str
+    body: msgspec.Raw
+
+
+def _write_frame(writer: asyncio.StreamWriter, call_id: int, label: str, body: object) -> None:
+    data = msgspec.msgpack.encode((call_id, label, body))
+    if not writer.is_closing():
+        writer.write(len(data).to_bytes(4, "big") + data)
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> _Frame | None:
+    """Return the next frame, or None once the connection is closed or unusable."""
+    with suppress(OSError, EOFError, msgspec.DecodeError):
+        size = int.from_bytes(await reader.readexactly(4), "big")
+        if size <= _MAX_FRAME_BYTES:
+            return msgspec.msgpack.decode(await reader.readexactly(size), type=_Frame)
+    return None
+
+
+class _Connection:
+    """An outgoing connection, and the calls that await a response on it."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.writer = writer
+        self._reader = reader
+        self._call_ids = itertools.count()
+        self._responses: dict[int, asyncio.Future[_Frame | None]] = {}
+        self._silence_start: float | None = None
+
+    async def receive_responses(self) -> None:
+        try:
+            while frame := await _read_frame(self._reader):
+                self._silence_start = None
+                if (future := self._responses.get(frame.call_id)) and not future.done():
+                    future.set_result(frame)
+        finally:
+            self.writer.transport.abort()
+            for future in self._responses.values():
+                if not future.done():
+                    future.set_result(None)
+
+    async def call(self, method_name: str, request: object) -> _Frame | None:
+        if self.writer.is_closing():
+            return None
+        call_id = next(self._call_ids)
+        _write_frame(self.writer, call_id, method_name, request)
+        silence_start = self._silence_start = self._silence_start or time.monotonic()
+        self._responses[call_id] = asyncio.get_running_loop().create_future()
+        try:
+            return await self._responses[call_id]
+        finally:
+            del self._responses[call_id]
+            # After a partition, a new connection is quicker than TCP's retransmission backoff.
+            is_silent = self._silence_start == silence_start
+            if is_silent and time.monotonic() - silence_start > _MAX_SILENCE_S:
+                self.writer.transport.abort()
+
+
+class RpcEndpoint:
+    """Calls hosts and, after `listen`, serves calls; those from its own host use no socket."""
+
+    def __init__(self, identity: HostIdentity) -> None:
+        self._identity = identity
+        self._client_context = identity.credentials.create_context(is_server=False)
+        self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
+        self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | str]] = {}
+        self._server: asyncio.Server | None = None
+        self._tasks = TaskSet()
+
+    def register(
+        self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
+    ) -> None:
+        """Serve `method` with `handler`. Calls run concurrently."""
+        if method.name in self._handlers:
+            raise ValueError(f"method {method.name!r} is already registered")
+        self._handlers[method.name] = (method, handler)
+
+    async def listen(self) -> None:
+        """Accept connections on the host's address and port."""
+        address, port = self._identity.address, self._identity.port
+        context = self._identity.credentials.create_context(is_server=True)
+        try:
+            self._server = await asyncio.start_server(
+                self._accept, address, port, ssl=context, backlog=1024
+            )
+        except OSError as error:
+            raise QpunetError(f"cannot listen on {address} port {port}: {error}") from error
+
+    async def close(self) -> None:
+        """Stop listening, and drop every connection and running handler."""
+        if self._server:
+            self._server.close()
+        await self._tasks.cancel()
+
+    def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if self._server and self._server.is_serving():
+            self._tasks.start(self._serve_connection(reader, writer))
+        else:
+            writer.transport.abort()
+
+    async def _serve_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        try:
+            with suppress(OSError, AttributeError):  # The peer may have closed the socket already.
+                writer.get_extra_info("socket").setsockopt(
+                    socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1
+                )
+            greeting = await _read_frame(reader)
+            while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
+                self._tasks.start(self._serve_call(frame, writer))
+        finally:
+            writer.transport.abort()
+
+    async def _serve_call(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
+        try:
+            response = await self._invoke(frame.label, frame.body)
+        except UnavailableError as error:
+            _write_frame(writer, frame.call_id, type(error).__name__, str(error))
+        else:
+            _write_frame(writer, frame.call_id, "", response)
+
+    async def _invoke(self, method_name: str, request: object) -> Any:
+        try:
+            method, handler = self._handlers[method_name]
+            if isinstance(request, msgspec.Raw):
+                request = msgspec.msgpack.decode(request, type=method.request_type)
+            return await handler(request)
+        except UnavailableError:
+            raise
+        except Exception as error:
+            _logger.exception("method %s failed", method_name)
+            raise UnavailableError(f"method {method_name} failed: {error!r}") from error
+
+    async def _connect(self, peer: Member) -> _Connection | str:
+        """Return a new connection, or the reason why there is none."""
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(
+                    peer.address,
+                    peer.port,
+                    ssl=self._client_context,
+                    server_hostname=get_server_name(peer.name),
+                    local_addr=(self._identity.address, 0),
+                )
+        except OSError as error:
+            return repr(error)
+        _write_frame(writer, 0, _PROTOCOL, None)
+        connection = _Connection(reader, writer)
+        self._tasks.start(connection.receive_responses())
+        return connection
+
+    async def _get_connection(self, peer: Member) -> _Connection:
+        key = (peer.name, peer.address, peer.port)
+        task = self._connections.get(key)
+        if task and task.done():
+            previous = None if task.cancelled() else task.result()
+            if isinstance(previous, _Connection) and not previous.writer.is_closing():
+                return previous
+        if task is None or task.done():
+            task = self._connections[key] = self._tasks.start(self._connect(peer))
+        connection = await asyncio.shield(task)
+        if isinstance(connection, str):
+            raise UnavailableError(f"cannot connect to host {peer.name}: {connection}")
+        return connection
+
+    async def call(
+        self, peer: Member, method: Method[Request, Response], request: Request, timeout: float
+    ) -> Response:
+        """Call `method` on `peer` once. Every failure raises `UnavailableError`."""
+        try:
+            async with asyncio.timeout(timeout):
+                if self._server and peer.name == self._identity.name:
+                    response: Response = await self._invoke(method.name, request)
+                    return response
+                frame = await (await self._get_connection(peer)).call(method.name, request)
+        except TimeoutError:
+            message = f"host {peer.name} did not answer {method.name} within {timeout:.3g} s"
+            raise UnavailableError(message) from None
+        if frame is None:
+            raise UnavailableError(f"the connection to host {peer.name} closed")
+        if frame.label:
+            is_full = frame.label == StorageFullError.__name__
+            message = msgspec.msgpack.decode(frame.body)
+            raise (StorageFullError if is_full else UnavailableError)(message)
+        return msgspec.msgpack.decode(frame.body, type=method.response_type)
+
+    async def call_all(
+        self,
+        peers: list[Member],
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float,
+    ) -> dict[str, Response]:
+        """Call `method` on all `peers` at once, and return the responses of those that answer."""
+        responses = {}
+
+        async def call_peer(peer: Member) -> None:
+            with suppress(UnavailableError):
+                responses[peer.name] = await self.call(peer, method, request, timeout)
+
+        await asyncio.gather(*map(call_peer, peers))
+        return responses

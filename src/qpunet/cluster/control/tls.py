@@ -1,0 +1,111 @@
+"""The cluster's certificate authority, and mutual TLS between hosts and to etcd."""
+
+import ssl
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from ipaddress import ip_address
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+# Validity is unbounded in practice, so that a wrong clock cannot disconnect a host.
+_VALID_FROM = datetime(1970, 1, 2, tzinfo=UTC)
+_VALID_UNTIL = datetime(9999, 12, 31, tzinfo=UTC)
+
+
+class KeyPair(msgspec.Struct, frozen=True):
+    """A certificate and its private key, in PEM."""
+
+    certificate: str
+    key: str
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """The PEM files with which a host proves its identity and verifies other hosts."""
+
+    ca_path: Path
+    certificate_path: Path
+    key_path: Path
+
+    def create_context(self, *, is_server: bool) -> ssl.SSLContext:
+        """Return a context that accepts only peers with a certificate from the cluster's CA."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(self.ca_path)
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        return context
+
+
+def get_server_name(host_name: str) -> str:
+    """Return the DNS name that only the certificate of host `host_name` carries."""
+    return f"{host_name}.qpunet.internal"
+
+
+def _create_key_pair(
+    name: str, authority: KeyPair | None, extensions: list[x509.ExtensionType]
+) -> KeyPair:
+    """Return a new key with a certificate from `authority`, or a self-signed CA if that is None."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    issuer, issuer_key = subject, key
+    if authority:
+        issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
+        loaded_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
+        assert isinstance(loaded_key, ec.EllipticCurvePrivateKey)
+        issuer_key = loaded_key
+    is_authority = authority is None
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = x509.CertificateBuilder(
+        issuer, subject, key.public_key(), x509.random_serial_number(), _VALID_FROM, _VALID_UNTIL
+    )
+    builder = builder.add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+    builder = builder.add_extension(key_usage, critical=True)
+    for extension in [
+        x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
+        x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
+        *extensions,
+    ]:
+        builder = builder.add_extension(extension, critical=False)
+    pem = serialization.Encoding.PEM
+    key_text = key.private_bytes(
+        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    certificate_text = builder.sign(issuer_key, hashes.SHA256()).public_bytes(pem)
+    return KeyPair(certificate_text.decode(), key_text.decode())
+
+
+def create_authority() -> KeyPair:
+    """Return a new certificate authority."""
+    return _create_key_pair("qpunet cluster CA", None, [])
+
+
+def issue_host_certificate(
+    authority: KeyPair, host_name: str, address: str, dns_names: list[str]
+) -> KeyPair:
+    """Return a host's key and certificate, valid as both server and client.
+
+    etcd checks a peer's source address against its certificate, and a connection to any loopback
+    address comes from 127.0.0.1.
+    """
+    names: list[x509.GeneralName] = [
+        *(x509.DNSName(name) for name in (get_server_name(host_name), "localhost", *dns_names)),
+        *(x509.IPAddress(ip_address(text)) for text in sorted({address, "127.0.0.1"})),
+    ]
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    extensions = [x509.SubjectAlternativeName(names), x509.ExtendedKeyUsage(usages)]
+    return _create_key_pair(host_name, authority, extensions)

@@ -1,0 +1,103 @@
+"""A host's content-addressed, compressed blobs."""
+
+import asyncio
+import hashlib
+import logging
+import re
+import time
+from collections.abc import Set
+from pathlib import Path
+
+import zstandard
+
+from qpunet.ledger.files import create_private_directory, write_durably
+
+_logger = logging.getLogger(__name__)
+
+
+def compute_digest(data: bytes) -> str:
+    """Return the digest that names the blob `data`."""
+    return hashlib.sha256(data).hexdigest()
+
+
+def _decompress_verified(digest: str, compressed: bytes) -> bytes | None:
+    try:
+        # The streaming call does not allocate the size that a corrupt header claims.
+        data = zstandard.ZstdDecompressor().decompressobj().decompress(compressed)
+    except zstandard.ZstdError:
+        return None
+    return data if compute_digest(data) == digest else None
+
+
+class BlobStore:
+    """One Zstandard file per blob. Compression, hashing and syncing run in threads."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        create_private_directory(directory)
+        for path in directory.glob("*.partial"):
+            path.unlink()
+        self._use_times = {path.stem: time.monotonic() for path in directory.glob("*.zst")}
+
+    def __contains__(self, digest: str) -> bool:
+        return digest in self._use_times
+
+    def get_path(self, digest: str) -> Path:
+        """Return the file of the blob `digest`."""
+        if not re.fullmatch("[0-9a-f]{64}", digest):
+            raise ValueError(f"blob digest {digest!r} is not 64 hexadecimal digits")
+        return self._directory / f"{digest}.zst"
+
+    def retain(self, digest: str) -> bool:
+        """Restart a blob's retention time, and return whether the blob is present."""
+        if digest in self and self.get_path(digest).exists():
+            self._use_times[digest] = time.monotonic()
+            return True
+        self._use_times.pop(digest, None)
+        return False
+
+    async def put(self, data: bytes) -> str:
+        """Store `data` durably, and return its digest."""
+        digest = await asyncio.to_thread(compute_digest, data)
+        if not self.retain(digest):
+            await self._write(digest, await asyncio.to_thread(zstandard.compress, data, 3))
+        return digest
+
+    async def put_compressed(self, digest: str, compressed: bytes) -> bool:
+        """Store a copy of another host's file if it matches `digest`, and return whether it did."""
+        if await asyncio.to_thread(_decompress_verified, digest, compressed) is None:
+            return False
+        await self._write(digest, compressed)
+        return True
+
+    async def _write(self, digest: str, compressed: bytes) -> None:
+        create_private_directory(self._directory)
+        await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
+        self._use_times[digest] = time.monotonic()
+
+    async def get(self, digest: str) -> bytes | None:
+        """Return a blob, or None if it is absent. A corrupt blob is deleted and so is absent."""
+        if digest not in self:
+            return None
+        path = self.get_path(digest)
+        try:
+            data = await asyncio.to_thread(lambda: _decompress_verified(digest, path.read_bytes()))
+        except FileNotFoundError:
+            data = None
+        if data is None and digest in self:
+            _logger.error("blob %s is corrupt or missing", digest)
+            self._delete(digest)
+        return data
+
+    def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
+        """Delete the blobs that have been neither referenced nor retained for `retention_s`."""
+        now = time.monotonic()
+        for digest, use_time in list(self._use_times.items()):
+            if digest in referenced_digests:
+                self._use_times[digest] = now
+            elif now - use_time > retention_s:
+                self._delete(digest)
+
+    def _delete(self, digest: str) -> None:
+        del self._use_times[digest]
+        self.get_path(digest).unlink(missing_ok=True)

@@ -1,0 +1,235 @@
+"""A replica's SQLite file: the log's tail, a checkpoint of the state, and metadata."""
+
+import sqlite3
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from qpunet.errors import QpunetError
+from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError
+from qpunet.ledger.files import sync_path
+from qpunet.ledger.model import Position
+from qpunet.ledger.records import Record
+from qpunet.ledger.tables import encode_value
+
+FORMAT_VERSION = 1
+
+_SCHEMA = f"""
+PRAGMA auto_vacuum = FULL;
+BEGIN;
+CREATE TABLE log (record_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE rows (
+    table_name TEXT, key TEXT, checksum INTEGER NOT NULL, value BLOB NOT NULL,
+    PRIMARY KEY (table_name, key)
+);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+# In WAL mode, only `synchronous = FULL` syncs every commit.
+_WRITER_SETTINGS = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA journal_size_limit = 4194304;
+"""
+_METADATA_TABLE = "metadata"
+
+TableChanges = Mapping[str, Mapping[str, object]]
+
+
+class Metadata(msgspec.Struct, frozen=True):
+    """Values that are stored with the checkpoint.
+
+    Attributes:
+        position: the last record that the checkpoint includes.
+        row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
+        promised_epoch: this host refuses the leaders of lower epochs.
+        is_intact: the replica was complete once, as opposed to empty or still catching up.
+    """
+
+    position: Position = Position()
+    row_checksum: int = 0
+    promised_epoch: int = 0
+    is_intact: bool = False
+
+
+def _compute_checksum(table_name: str, key: str, value: bytes) -> int:
+    """Return a hash of the row, in 63 bits to fit SQLite's signed integers."""
+    seed = xxhash.xxh3_64_intdigest(f"{table_name}/{key}".encode())
+    return xxhash.xxh3_64_intdigest(value, seed) >> 1
+
+
+def list_database_files(path: Path) -> list[Path]:
+    """Return the files that make up the database at `path`."""
+    return [path, *(path.with_name(path.name + suffix) for suffix in ("-wal", "-shm"))]
+
+
+class Database:
+    """An open, verified replica file.
+
+    Reads and writes use separate connections: one thread may read while another one writes.
+
+    Args:
+        report_corruption: called, in any thread, before a `CorruptReplicaError` is raised.
+    """
+
+    def __init__(self, path: Path, report_corruption: Callable[[], object] = lambda: None) -> None:
+        self.path = path
+        self._report_corruption = report_corruption
+        path.touch(mode=0o600)
+        self._inode = path.stat().st_ino
+        self._writer = sqlite3.connect(path, check_same_thread=False)
+        self._reader = sqlite3.connect(path, check_same_thread=False)
+        try:
+            with self._translate_errors():
+                self._prepare()
+                stored = self.read_row(_METADATA_TABLE, "")
+                self.metadata = msgspec.json.decode(stored or b"{}", type=Metadata)
+                self._verify()
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Close both connections."""
+        self._reader.close()
+        self._writer.close()
+
+    def _prepare(self) -> None:
+        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            self._writer.executescript(_SCHEMA)
+            sync_path(self.path.parent)
+        elif version != FORMAT_VERSION:
+            raise QpunetError(f"{self.path} has format {version}, expected {FORMAT_VERSION}")
+        self._writer.executescript(_WRITER_SETTINGS)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError as error:
+            raise UnavailableError(f"{self.path} is not open: {error}") from error
+        except (sqlite3.DatabaseError, CorruptReplicaError, UnicodeDecodeError) as error:
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN):
+                raise StorageFullError(f"cannot write {self.path}: {error}") from error
+            if code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PERM):
+                raise QpunetError(f"cannot use {self.path}: {error}") from error
+            self._report_corruption()
+            raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
+
+    def _query(self, statement: str, *parameters: object) -> sqlite3.Cursor:
+        return self._reader.execute(statement, parameters)
+
+    def _verify(self) -> None:
+        """Check every page, row and record, because SQLite has no checksums of its own."""
+        (verdict,) = self._query("PRAGMA integrity_check(1)").fetchone()
+        if verdict != "ok":
+            raise CorruptReplicaError(verdict)
+        row_checksum = 0
+        for row in self._query("SELECT table_name, key, checksum, value FROM rows"):
+            self._verify_row(*row)
+            row_checksum ^= row[2] if row[0] != _METADATA_TABLE else 0
+        if row_checksum != self.metadata.row_checksum:
+            raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
+        for previous, record in pairwise(self.iterate_records(0)):
+            if record.previous_digest != previous.digest:
+                raise CorruptReplicaError(f"the hash chain breaks at record {record.position}")
+        index = self.metadata.position.index
+        if index and self.read_record(index) is None:
+            raise CorruptReplicaError(f"the checkpoint's record {index} is missing")
+
+    @staticmethod
+    def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
+        if not isinstance(value, bytes) or checksum != _compute_checksum(table_name, key, value):
+            raise CorruptReplicaError(f"row {key!r} of {table_name} does not match its checksum")
+        return value
+
+    def read_row(self, table_name: str, key: str) -> bytes | None:
+        """Return one row of the checkpoint."""
+        statement = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
+        with self._translate_errors():
+            row = self._query(statement, table_name, key).fetchone()
+            return self._verify_row(table_name, key, *row) if row else None
+
+    def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
+        """Return one table of the checkpoint."""
+        statement = "SELECT key, checksum, value FROM rows WHERE table_name = ?"
+        with self._translate_errors():
+            rows = self._query(statement, table_name)
+            return [(row[0], self._verify_row(table_name, *row)) for row in rows]
+
+    def read_record(self, index: int) -> Record | None:
+        """Return the record at `index`, or None if the log does not hold it."""
+        with self._translate_errors():
+            row = self._query("SELECT data FROM log WHERE record_index = ?", index).fetchone()
+            return Record.decode(row[0]) if row else None
+
+    def iterate_records(self, first_index: int) -> Iterator[Record]:
+        """Yield the log's records from `first_index` on."""
+        statement = "SELECT data FROM log WHERE record_index >= ? ORDER BY record_index"
+        with self._translate_errors():
+            for (data,) in self._query(statement, first_index):
+                yield Record.decode(data)
+
+    @contextmanager
+    def _transact(self) -> Iterator[None]:
+        with self._translate_errors():
+            with self._writer:
+                yield
+            # A write to an unlinked file succeeds, but is not durable.
+            if not self.path.exists() or self.path.stat().st_ino != self._inode:
+                raise CorruptReplicaError("the file was deleted or replaced")
+
+    def write_records(self, first_index: int, records: Sequence[Record]) -> None:
+        """Replace the log from `first_index` on with `records`, durably."""
+        with self._transact():
+            self._writer.execute("DELETE FROM log WHERE record_index >= ?", (first_index,))
+            rows = [(record.position.index, record.encode()) for record in records]
+            self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
+
+    def _write_row(self, table_name: str, key: str, value: bytes | None) -> int:
+        """Replace or delete a row, and return the XOR of its old and new checksums."""
+        where = "FROM rows WHERE table_name = ? AND key = ?"
+        old_row = self._writer.execute(f"SELECT checksum {where}", (table_name, key)).fetchone()
+        checksum = 0
+        if value is None:
+            self._writer.execute(f"DELETE {where}", (table_name, key))
+        else:
+            checksum = _compute_checksum(table_name, key, value)
+            row = (table_name, key, checksum, value)
+            self._writer.execute("REPLACE INTO rows VALUES (?, ?, ?, ?)", row)
+        return checksum ^ (int(old_row[0]) if old_row else 0)
+
+    def update_metadata(self, **values: object) -> None:
+        """Change fields of `metadata` durably."""
+        self._commit({}, replace(self.metadata, **values), 0)
+
+    def write_checkpoint(self, changes: TableChanges, position: Position, trim_index: int) -> None:
+        """Store the state's `changes` up to `position`, and trim the log below `trim_index`."""
+        trim_index = min(trim_index, position.index)
+        self._commit(changes, replace(self.metadata, position=position), trim_index)
+
+    def _commit(self, changes: TableChanges, metadata: Metadata, trim_index: int) -> None:
+        row_checksum = metadata.row_checksum
+        with self._transact():
+            for table_name, rows in changes.items():
+                for key, value in rows.items():
+                    data = None if value is None else encode_value(value)
+                    row_checksum ^= self._write_row(table_name, key, data)
+            metadata = replace(metadata, row_checksum=row_checksum)
+            self._write_row(_METADATA_TABLE, "", msgspec.json.encode(metadata))
+            self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
+        self.metadata = metadata
+
+    def write_snapshot(self, target: Path) -> None:
+        """Write a consistent copy to `target`. Reads and writes may continue meanwhile."""
+        target.touch(mode=0o600)
+        with self._translate_errors(), closing(sqlite3.connect(self.path)) as connection:
+            connection.execute("VACUUM INTO ?", (str(target),))

@@ -1,0 +1,40 @@
+"""Files that survive a power loss and are closed to other users."""
+
+import os
+import tempfile
+from pathlib import Path
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file's contents, or a directory's entries, to the disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_private_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably, with mode 0700."""
+    if not directory.is_dir():
+        create_private_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_path(directory.parent)
+
+
+def replace_durably(source: Path, target: Path) -> None:
+    """Rename `source` to `target`. After a power loss, `target` is the old or the new file."""
+    sync_path(source)
+    source.replace(target)
+    sync_path(target.parent)
+
+
+def write_durably(path: Path, data: bytes) -> None:
+    """Replace `path` atomically with `data`, with mode 0600."""
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, suffix=".partial")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+        replace_durably(Path(temporary_name), path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)

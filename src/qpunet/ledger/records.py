@@ -1,0 +1,90 @@
+"""Records: numbered, hash-chained groups of entries."""
+
+import hashlib
+from collections.abc import Sequence
+from functools import cached_property
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import Entry
+from qpunet.ledger.errors import CorruptReplicaError
+from qpunet.ledger.model import Position
+from qpunet.ledger.tables import encode_value
+
+_ENTRIES_DECODER = msgspec.json.Decoder(list[Entry])
+
+
+class RecordId(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a record and, through the hash chain, every record before it."""
+
+    position: Position = Position()
+    digest: str = ""
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """A group of entries that commits as a whole.
+
+    Attributes:
+        term: the position of the first record that this record's leader wrote.
+        author: the leader's incarnation. It makes the records of two candidates differ.
+        payload: the entries in the form of `encode_value`.
+        digest: hash of all other fields.
+    """
+
+    position: Position
+    term: Position
+    author: str
+    previous_digest: str
+    payload: bytes
+    digest: str = ""
+
+    @classmethod
+    def create(
+        cls, previous: RecordId, term: Position, author: str, entries: Sequence[Entry] = ()
+    ) -> "Record":
+        """Return the record that follows `previous`."""
+        position = Position(term.epoch, previous.position.index + 1)
+        record = cls(position, term, author, previous.digest, encode_value(entries))
+        return replace(record, digest=record._compute_digest())
+
+    @classmethod
+    def create_first_of_term(
+        cls, previous: RecordId, epoch: int, author: str, entries: Sequence[Entry] = ()
+    ) -> "Record":
+        """Return the record that follows `previous` and starts a term of `epoch`."""
+        return cls.create(previous, Position(epoch, previous.position.index + 1), author, entries)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Record":
+        """Return the record that `encode` wrote, after checking its digest."""
+        try:
+            record = msgspec.msgpack.decode(data, type=cls)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise CorruptReplicaError(f"a stored record is malformed: {error}") from error
+        if record.digest != record._compute_digest():
+            raise CorruptReplicaError(f"record {record.position} does not match its digest")
+        return record
+
+    def encode(self) -> bytes:
+        """Return the stored form."""
+        return msgspec.msgpack.encode(self)
+
+    def _compute_digest(self) -> str:
+        return hashlib.sha256(replace(self, digest="").encode()).hexdigest()
+
+    @property
+    def id(self) -> RecordId:
+        """The position and the digest."""
+        return RecordId(self.position, self.digest)
+
+    @cached_property
+    def entries(self) -> list[Entry]:
+        """The decoded payload."""
+        return _ENTRIES_DECODER.decode(zstandard.decompress(self.payload))
+
+    @property
+    def blob_digests(self) -> set[str]:
+        """The blobs that the entries refer to."""
+        return {digest for entry in self.entries for digest in entry.blob_digests}

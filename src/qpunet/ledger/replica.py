@@ -1,0 +1,277 @@
+"""A host's copy of the ledger: a durable log, and the state at the majority-durable position."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+from qpunet.ledger.database import Database, Metadata, list_database_files
+from qpunet.ledger.entries import Outcome, SetMembers
+from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
+from qpunet.ledger.files import create_private_directory, replace_durably
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.records import Record, RecordId
+from qpunet.ledger.state import LedgerState
+from qpunet.ledger.transitions import apply_entry
+
+Result = TypeVar("Result")
+
+DATABASE_NAME = "replica.sqlite"
+_PAGE_BYTES = 1 << 20
+
+_logger = logging.getLogger(__name__)
+
+
+class Replica:
+    """The log is synced record by record; the state follows it in periodic checkpoints.
+
+    Writes run one at a time, in a thread, and finish even if their caller is cancelled.
+
+    Attributes:
+        state: the result of the records that are known to be majority-durable.
+        pending: the records after `state.position`. A new epoch may replace them.
+        is_damaged: the file or the state is unusable, and `open` must be called again.
+    """
+
+    state: LedgerState
+    pending: list[Record]
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.is_damaged = False
+        self._path = directory / DATABASE_NAME
+        self._lock = asyncio.Lock()
+        self._trim_index = 0
+        self._is_open = False
+
+    async def _run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
+        async def run() -> Result:
+            async with self._lock:
+                return await operation()
+
+        return await asyncio.shield(run())
+
+    async def _write(self, operation: Callable[[], Awaitable[None]]) -> None:
+        async def check_and_write() -> None:
+            if self.is_damaged or not self._is_open:
+                raise UnavailableError(f"replica {self._path} is not open")
+            await operation()
+
+        await self._run_exclusively(check_and_write)
+
+    def _mark_damaged(self) -> None:
+        self.is_damaged = True
+
+    def _load(self) -> tuple[Database, LedgerState, list[Record]]:
+        create_private_directory(self.directory)
+        try:
+            database = Database(self._path, self._mark_damaged)
+        except CorruptReplicaError as error:
+            _logger.error("starting with an empty replica: %s", error)
+            for path in list_database_files(self._path):
+                if path.exists():
+                    path.replace(path.with_name(f"corrupt-{path.name}"))
+            database = Database(self._path, self._mark_damaged)
+        position = database.metadata.position
+        state = LedgerState(database, position)
+        return database, state, list(database.iterate_records(position.index))
+
+    async def _reload(self) -> None:
+        self.is_damaged = True
+        self._close_database()
+        self._database, self.state, records = await asyncio.to_thread(self._load)
+        self._last_applied = records.pop(0) if self.state.position.index else None
+        self.pending = records
+        self._is_open, self.is_damaged = True, False
+
+    def _close_database(self) -> None:
+        if self._is_open:
+            self._is_open = False
+            self._database.close()
+
+    async def open(self) -> None:
+        """Load the file. A corrupt one is renamed to `corrupt-*`, and the replica starts empty."""
+        await self._run_exclusively(self._reload)
+
+    async def needs_reopening(self) -> bool:
+        """Return whether the replica is damaged, as opposed to being in the middle of a reload."""
+        async with self._lock:
+            return self.is_damaged
+
+    async def close(self) -> None:
+        """Wait for the running write, and close the file."""
+        async with self._lock:
+            self._close_database()
+
+    @property
+    def metadata(self) -> Metadata:
+        """The stored metadata."""
+        return self._database.metadata
+
+    @property
+    def _last_record(self) -> Record | None:
+        return self.pending[-1] if self.pending else self._last_applied
+
+    @property
+    def head(self) -> RecordId:
+        """The last synced record."""
+        return record.id if (record := self._last_record) else RecordId()
+
+    @property
+    def term(self) -> Position:
+        """The term of the last synced record."""
+        return record.term if (record := self._last_record) else Position()
+
+    @property
+    def promised_epoch(self) -> int:
+        """The lowest epoch whose records this replica still accepts."""
+        return max(self.metadata.promised_epoch, self.term.epoch)
+
+    @property
+    def members(self) -> dict[str, Member]:
+        """The membership that defines a majority: the latest in the log, durable or not."""
+        for record in reversed(self.pending):
+            for entry in reversed(record.entries):
+                if isinstance(entry, SetMembers):
+                    return entry.members
+        return self.state.members
+
+    @property
+    def referenced_blobs(self) -> set[str]:
+        """The digests of the blobs that the state or a pending record refers to."""
+        pending_digests = (record.blob_digests for record in self.pending)
+        return set(self.state.blob_references.rows).union(*pending_digests)
+
+    def get_record(self, index: int) -> Record | None:
+        """Return the record at `index`, or None if it is trimmed or not yet synced."""
+        offset = index - self.state.position.index
+        if offset > 0:
+            return self.pending[offset - 1] if offset <= len(self.pending) else None
+        return self._database.read_record(index) if offset else self._last_applied
+
+    def has_record(self, record_id: RecordId) -> bool:
+        """Return whether the log holds the record `record_id`."""
+        record = self.get_record(record_id.position.index)
+        return record is not None and record.digest == record_id.digest
+
+    def read_page(self, previous: RecordId) -> list[Record] | None:
+        """Return about 1 MiB of the records after `previous`, or None if it is not in the log."""
+        if not self.has_record(previous):
+            return None
+        records: list[Record] = []
+        size = 0
+        index = previous.position.index
+        while size < _PAGE_BYTES and (record := self.get_record(index + len(records) + 1)):
+            records.append(record)
+            size += len(record.payload) + 256
+        return records
+
+    def _require_epoch(self, epoch: int) -> None:
+        if epoch < self.promised_epoch:
+            raise UnavailableError(f"epoch {epoch} is below epoch {self.promised_epoch}")
+
+    def _check_successor(self, record: Record) -> None:
+        """Raise unless `record` may be written at its index, replacing any record there."""
+        index = record.position.index
+        previous, replaced = self.get_record(index - 1), self.get_record(index)
+        if previous is None or previous.digest != record.previous_digest:
+            raise UnavailableError(f"record {record.position} does not extend this replica's log")
+        if replaced and (
+            index <= self.state.position.index or replaced.position == record.position
+        ):
+            _logger.error("the ledger diverges at record %s", record.position)
+            raise UnavailableError(f"record {record.position} conflicts with a final record")
+
+    async def store_records(self, records: Sequence[Record], epoch: int) -> None:
+        """Sync consecutive `records` on the authority of a leader or coordinator of `epoch`."""
+
+        async def write() -> None:
+            self._require_epoch(epoch)
+            new_records = [record for record in records if not self.has_record(record.id)]
+            if not new_records:
+                return
+            self._check_successor(new_records[0])
+            index = new_records[0].position.index
+            # Replaced records must not be applied while the write is in progress.
+            replaced = self.pending[index - self.state.position.index - 1 :]
+            del self.pending[len(self.pending) - len(replaced) :]
+            try:
+                await asyncio.to_thread(self._database.write_records, index, new_records)
+            except UnavailableError:
+                self.pending += replaced
+                raise
+            self.pending += new_records
+
+        await self._write(write)
+
+    def apply_through(self, index: int) -> dict[int, list[Outcome]]:
+        """Apply the pending records up to `index`, and return their outcomes by record index."""
+        outcomes = {}
+        while self.pending and self.state.position.index < index and not self.is_damaged:
+            record = self._last_applied = self.pending.pop(0)
+            self.state.position = record.position
+            try:
+                outcomes[record.position.index] = [
+                    apply_entry(self.state, entry) for entry in record.entries
+                ]
+            except BaseException:
+                self._mark_damaged()
+                raise
+        return outcomes
+
+    async def promise_epoch(self, epoch: int) -> None:
+        """Durably refuse every epoch up to and excluding `epoch`, which must be a new one."""
+
+        async def write() -> None:
+            self._require_epoch(epoch - 1)
+            await asyncio.to_thread(self._database.update_metadata, promised_epoch=epoch)
+
+        await self._write(write)
+
+    async def mark_intact(self) -> None:
+        """Record that this replica has caught up, so that it counts at a cold start."""
+        await self._write(lambda: asyncio.to_thread(self._database.update_metadata, is_intact=True))
+
+    async def write_checkpoint(self, trim_index: int = 0) -> None:
+        """Store the state's buffered changes, and trim the applied records below `trim_index`."""
+
+        async def write() -> None:
+            position, tables = self.state.position, self.state.tables
+            if position == self.metadata.position and trim_index <= self._trim_index:
+                return
+            changes = {table.name: dict(table.changes) for table in tables}
+            await asyncio.to_thread(self._database.write_checkpoint, changes, position, trim_index)
+            self._trim_index = min(trim_index, position.index)
+            for table in tables:
+                table.discard_saved_changes(changes[table.name])
+
+        await self._write(write)
+
+    async def write_snapshot(self, target: Path) -> None:
+        """Copy the current state and the log to the new file `target`."""
+        await self.write_checkpoint()
+        await asyncio.to_thread(self._database.write_snapshot, target)
+
+    async def install_snapshot(self, snapshot: Path, epoch: int) -> None:
+        """Replace the state and the log with another replica's `snapshot`, which is consumed."""
+
+        def prepare() -> None:
+            with closing(Database(snapshot)) as database:
+                if database.metadata.position.index < self.state.position.index:
+                    raise UnavailableError(f"the snapshot is older than {self.state.position}")
+                is_intact = self.metadata.is_intact
+                database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)
+
+        async def write() -> None:
+            self._require_epoch(epoch)
+            await asyncio.to_thread(prepare)
+            self._mark_damaged()
+            self._close_database()
+            for path in list_database_files(self._path)[1:]:
+                path.unlink(missing_ok=True)
+            await asyncio.to_thread(replace_durably, snapshot, self._path)
+            await self._reload()
+
+        await self._write(write)

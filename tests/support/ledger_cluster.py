@@ -1,0 +1,157 @@
+"""A cluster of `ledger_host_main` processes, with real disks, sockets and etcd."""
+
+import asyncio
+import functools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.control.identity import create_local_hosts
+from qpunet.cluster.control.rpc import RpcEndpoint
+from qpunet.ledger.errors import UnavailableError
+from qpunet.processes import exit_with_parent
+from tests.support import ledger_host_main as methods
+
+TIMEOUT_S = 90.0
+
+
+def run_async(test):
+    """Turn a coroutine function into an ordinary test function."""
+
+    @functools.wraps(test)
+    def run_test(*arguments, **options):
+        asyncio.run(test(*arguments, **options))
+
+    return run_test
+
+
+async def wait_until(get_value, timeout=TIMEOUT_S):
+    """Return the first true result of `get_value`, a function or a coroutine function."""
+    deadline = time.monotonic() + timeout
+    last_error = None
+    while time.monotonic() < deadline:
+        try:
+            value = get_value()
+            if value := await value if asyncio.iscoroutine(value) else value:
+                return value
+        except UnavailableError as error:
+            last_error = error
+        await asyncio.sleep(0.05)
+    raise AssertionError(f"the condition did not hold within {timeout} s; last error: {last_error}")
+
+
+class LedgerCluster:
+    """Hosts are named by their indices. Each one logs to `host-<index>.log`."""
+
+    def __init__(self, directory, host_count, **settings):
+        find_etcd()
+        self.directory = directory
+        self.settings = settings
+        self.identities = create_local_hosts(directory, host_count)
+        self.processes = {}
+        self.rpc = RpcEndpoint(self.identities[0])
+
+    async def __aenter__(self):
+        self.start(*range(len(self.identities)))
+        try:
+            await self.wait_until_ready()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_):
+        self.kill(*self.processes)
+        await self.rpc.close()
+
+    def add_hosts(self, count):
+        first_index = len(self.identities)
+        self.identities = create_local_hosts(self.directory, first_index + count)
+        self.start(*range(first_index, first_index + count))
+
+    def start(self, *indices, **settings):
+        for index in indices:
+            arguments = [self.directory, f"host-{index}", json.dumps(self.settings | settings)]
+            with (self.directory / f"host-{index}.log").open("ab") as log_file:
+                self.processes[index] = subprocess.Popen(
+                    [sys.executable, "-m", methods.__name__, *arguments],
+                    cwd=Path(__file__).parents[2],
+                    stderr=log_file,
+                    preexec_fn=functools.partial(exit_with_parent, os.getpid()),
+                )
+
+    def send_signal(self, number, *indices):
+        """Signal hosts together with their etcd processes."""
+        for index in indices:
+            with suppress(psutil.NoSuchProcess):
+                agent = psutil.Process(self.processes[index].pid)
+                for process in [agent, *agent.children()]:
+                    process.send_signal(number)
+
+    def kill(self, *indices):
+        self.send_signal(signal.SIGKILL, *indices)
+        for index in indices:
+            self.processes.pop(index).wait()
+
+    def wipe(self, *indices):
+        for index in indices:
+            shutil.rmtree(self.identities[index].state_directory)
+
+    def save_disk(self, index):
+        """Copy a stopped host's ledger, for `roll_back`."""
+        target = self.directory / f"saved-{index}"
+        shutil.copytree(self.identities[index].ledger_directory, target)
+
+    def roll_back(self, index):
+        self.wipe(index)
+        shutil.copytree(self.directory / f"saved-{index}", self.identities[index].ledger_directory)
+
+    async def call(self, index, method, request=None, timeout=TIMEOUT_S):
+        return await self.rpc.call(self.identities[index].member, method, request, timeout)
+
+    async def get_status(self, index):
+        return await self.call(index, methods.GET_STATUS, timeout=5)
+
+    async def append(self, index, entry, blobs=(), timeout=TIMEOUT_S):
+        return await self.call(index, methods.APPEND, (entry, list(blobs), timeout), timeout + 1)
+
+    async def read(self, index, timeout=TIMEOUT_S):
+        return await self.call(index, methods.READ, timeout, timeout + 1)
+
+    async def get_blob(self, index, digest):
+        return await self.call(index, methods.GET_BLOB, digest)
+
+    async def wait_for_status(self, index, predicate):
+        async def get_matching_status():
+            status = await self.get_status(index)
+            return predicate(status) and status
+
+        return await wait_until(get_matching_status)
+
+    async def wait_until_ready(self, *indices):
+        for index in indices or self.processes:
+            await self.wait_for_status(index, lambda status: status.is_ready)
+
+    async def find_leader(self, index=None):
+        index = next(iter(self.processes)) if index is None else index
+        status = await self.wait_for_status(index, lambda status: status.is_ready)
+        return int(status.leader_name.removeprefix("host-"))
+
+    async def wait_for_etcd_pids(self, member_count):
+        """Return etcd's process IDs by host, once `member_count` hosts run one."""
+
+        async def get_pids():
+            pids = {index: (await self.get_status(index)).etcd_pid for index in self.processes}
+            pids = {index: pid for index, pid in pids.items() if pid}
+            return len(pids) == member_count and pids
+
+        return await wait_until(get_pids)

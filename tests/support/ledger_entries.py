@@ -1,0 +1,34 @@
+"""Entries for ledger tests."""
+
+import random
+
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.entries import CommitBatch, CommitPlan, SubmitSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
+
+BATCH_SIZE = 100
+PROGRAM_DIGEST = "program"
+
+
+def create_sweep(name, *, shots=1000, max_errors=None, configuration_count=1, circuit=None):
+    digest = compute_digest(circuit) if circuit else None
+    spec = ConfigurationSpec("{}", shots, max_errors, digest)
+    return SubmitSweep("alice", name, name, [spec] * configuration_count)
+
+
+def get_key(sweep, index=0):
+    return ConfigurationKey(sweep.sweep_id, index)
+
+
+def create_plan(key, *, decoder=None, qpu_count=2, recipe=b"recipe"):
+    digest = compute_digest(decoder) if decoder else None
+    return CommitPlan(key, Plan(recipe, "{}", PROGRAM_DIGEST, 1, 7, BATCH_SIZE, qpu_count, digest))
+
+
+def create_batch(key, index, *, shot_count=BATCH_SIZE, errors=1, qpu_count=2, seed=0, duration=1):
+    generator = random.Random(f"{key}/{index}/{seed}")
+    records = [QpuRecord(generator.randbytes(16).hex(), shot_count, 2) for _ in range(qpu_count)]
+    tally = Tally(shot_count, errors=errors)
+    result = BatchResult(shot_count, records, LinkStatistics(duration=duration), tally)
+    return CommitBatch(key, index, PROGRAM_DIGEST, result)

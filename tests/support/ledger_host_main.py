@@ -1,0 +1,62 @@
+"""A process that runs one `LedgerHost`, with methods through which a test acts as its agent."""
+
+import asyncio
+import json
+import logging
+import signal
+import sys
+from pathlib import Path
+from types import NoneType
+
+import msgspec
+import uvloop
+
+from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.control.host import HostStatus, LedgerHost
+from qpunet.cluster.control.identity import load_identity
+from qpunet.cluster.control.rpc import Method
+from qpunet.cluster.control.settings import StorageSettings
+from qpunet.ledger.entries import Entry, Outcome
+from qpunet.ledger.model import Member, Position
+
+
+class View(msgspec.Struct):
+    """What a host shows after `synchronize`."""
+
+    position: Position
+    committed_shots: dict[str, int]
+    members: dict[str, Member]
+
+
+GET_STATUS = Method("test.get_status", NoneType, HostStatus)
+APPEND = Method("test.append", tuple[Entry, list[bytes], float], Outcome)
+READ = Method("test.read", float, View)
+GET_BLOB = Method("test.get_blob", str, bytes)
+
+
+async def run_host(data_directory, name, settings):
+    host = LedgerHost(load_identity(data_directory, name), find_etcd(), settings)
+
+    async def get_status(_):
+        return host.get_status()
+
+    async def read(timeout):
+        position = await host.synchronize(timeout=timeout)
+        shots = {sweep.name: sweep.committed_shots for sweep in host.state.list_sweeps()}
+        return View(position, shots, host.state.members)
+
+    host.register(GET_STATUS, get_status)
+    host.register(APPEND, lambda arguments: host.append(*arguments))
+    host.register(READ, read)
+    host.register(GET_BLOB, host.get_blob)
+    stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+    await host.start()
+    await stopped.wait()
+    await host.stop()
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    settings = StorageSettings(**json.loads(sys.argv[3]))
+    uvloop.run(run_host(Path(sys.argv[1]), sys.argv[2], settings))
