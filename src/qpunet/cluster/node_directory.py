@@ -88,7 +88,10 @@ class NodeDirectory:
             )
         if is_first_call:
             await asyncio.shield(self._remote_refresh)
-        return _select_nodes(self._remote_nodes, "running")
+        # Another engine version would sample other bits from the same program.
+        versions = {node.address.engine_version for node in self._local_nodes["link"]}
+        nodes = _select_nodes(self._remote_nodes, "running")
+        return [node for node in nodes if node.address.engine_version in versions]
 
     async def discover_local_nodes(self) -> None:
         """Connect to new sockets, and remove those that dead nodes have left."""

@@ -24,8 +24,12 @@ from qpunet.nodes.node import Node, NodeIdentity
 from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.paths import get_cache_directory
+from qpunet.processes import exit_with_parent
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
+_NICENESS = 5
+"""Agents, etcd and compilation get the CPU first on a saturated machine."""
+
 _MIN_RESTART_INTERVAL_S = 0.5
 _OPERATOR_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _AWAITED_SIGNALS = {signal.SIGCHLD, signal.SIGTERM}
@@ -37,7 +41,7 @@ def _fork_child(run_child: Callable[[], None]) -> int:
     if pid := os.fork():
         return pid
     try:
-        process.exit_with_parent(parent_pid)
+        exit_with_parent(parent_pid)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _AWAITED_SIGNALS)
         run_child()
         os._exit(0)
@@ -116,6 +120,7 @@ class ForkServer:
 
     def _run_node(self, slot: _Slot) -> None:
         process.set_process_name(f"qpunet-{slot.identity.role}")
+        os.nice(_NICENESS)
         process.limit_memory(self._settings.memory_limit_bytes)
         Node(slot.identity, self._directory, self._tls, slot.crash, slot.current_attempt).run()
 
@@ -144,7 +149,7 @@ class ForkServer:
 
 def main() -> None:
     settings = msgspec.json.decode(sys.argv[1], type=process.ForkServerSettings)
-    process.exit_with_parent(settings.agent_pid)
+    exit_with_parent(settings.agent_pid)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent handles Ctrl-C, and stops the nodes.
     logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s[%(process)d] %(message)s")
     process.set_process_name("qpunet-fork")

@@ -47,6 +47,7 @@ class NodeAddress(msgspec.Struct, frozen=True, array_like=True):
     pid: int
     machine: str
     socket_name: str
+    engine_version: int
     tcp_address: tuple[str, int] | None = None
 
 

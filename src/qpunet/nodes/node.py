@@ -7,6 +7,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from qpunet.arrays import Array
+from qpunet.engine.streams import ENGINE_VERSION
 from qpunet.nodes import messages
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import Connection, retain_payload
@@ -80,6 +81,7 @@ class Node:
             os.getpid(),
             transport.machine,
             transport.socket_name,
+            ENGINE_VERSION,
             transport.tcp_address,
         )
         self._crash = crash

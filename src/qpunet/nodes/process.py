@@ -2,27 +2,22 @@
 
 import contextlib
 import ctypes
-import os
 import resource
-import signal
 from pathlib import Path
 
 import msgspec
 
 from qpunet.nodes.messages import Role, TlsFiles
+from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
 
 NODE_ENVIRONMENT = {
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-    "NUMBA_NUM_THREADS": "1",
+    **SINGLE_THREAD_ENVIRONMENT,
     # By default glibc unmaps every large buffer when it is freed, and the next batch faults its
     # pages in again. These keep the pages until `release_free_memory`.
     "MALLOC_MMAP_MAX_": "0",
     "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
 }
 
-_PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _libc = ctypes.CDLL(None)
 
@@ -37,13 +32,6 @@ class ForkServerSettings(msgspec.Struct, frozen=True):
     memory_limit_bytes: int
     listen_host: str | None
     tls: TlsFiles | None
-
-
-def exit_with_parent(parent_pid: int) -> None:
-    """Have the kernel kill this process, even while it is paused, when `parent_pid` ends."""
-    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os._exit(1)
 
 
 def set_process_name(name: str) -> None:

@@ -113,10 +113,11 @@ class QpuTask(Task):
         return state.run
 
     def _finish_run(self, qpu: int, run: FrameRun) -> None:
+        records = run.records
         for node, shots in self._slices:
             words = slice(shots.first_shot // WORD_SHOTS, -(-shots.end_shot // WORD_SHOTS))
             label = (RECORD_FRAME, qpu, shots.first_shot, shots.shot_count)
-            self._send(node, label, np.ascontiguousarray(run.records[:, words]), "record")
+            self._send(node, label, np.ascontiguousarray(records[:, words]), "record")
         self._records[qpu] = run.get_record()
         self._states[qpu].run = None
         if len(self._records) == len(self._states):

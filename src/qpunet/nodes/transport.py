@@ -11,6 +11,8 @@ import ssl
 import time
 from collections.abc import Callable
 
+import msgspec
+
 from qpunet.nodes.connection import Connection, FrameHandler, TlsConnection
 from qpunet.nodes.messages import Label, NodeAddress, TlsFiles
 from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_tls_context
@@ -182,7 +184,7 @@ class Transport:
     def _read(self, connection: Connection) -> None:
         try:
             connection.read(self._read_buffer, self._handle_frame)
-        except (OSError, MemoryError) as error:
+        except (OSError, MemoryError, msgspec.DecodeError) as error:
             _logger.debug("closing a connection after a read: %r", error)
             self.close(connection)
 

@@ -1,0 +1,166 @@
+"""Times sinter with PyMatching on the circuits that qpunet exports."""
+
+import math
+import multiprocessing
+import os
+import time
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pymatching
+import scipy.sparse
+import sinter
+import stim
+
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.spec.configuration import Configuration
+
+_WARM_UP_S = 4.0
+"""sinter ramps its batches up from one shot, so its first seconds understate its speed."""
+
+
+@dataclass
+class Export:
+    """A configuration's distributed circuit on disk, whole and pruned."""
+
+    path: Path
+    pruned_path: Path
+    plan_signature: list[float]
+
+
+@dataclass
+class SinterRun:
+    """One run of sinter on all circuits at once, with a worker pinned to each core.
+
+    Attributes:
+        shot_s: by circuit, one worker's time per shot while every core is busy.
+        startup_s: the wall time until every circuit had a first result.
+        total_s: the measured wall time, or None if the run was cut short.
+    """
+
+    shot_counts: list[int]
+    error_counts: list[int]
+    shot_s: list[float]
+    startup_s: float
+    total_s: float | None
+    worker_count: int
+
+    def estimate_total_s(self, shot_count: int) -> float:
+        """Return the wall time for `shot_count` shots of each circuit, extrapolated if need be."""
+        if self.total_s is not None and set(self.shot_counts) == {shot_count}:
+            return self.total_s
+        return self.startup_s + shot_count * sum(self.shot_s) / self.worker_count
+
+
+def get_plan_signature(plan: dict[str, Any]) -> list[float]:
+    """Return figures that tell whether two runs of a configuration used the same plan."""
+    return [plan["ebits_per_shot"], plan["predicted"]["mean_duration_s"]]
+
+
+def find_relevant_detectors(circuit: stim.Circuit) -> list[bool]:
+    """Mark the detectors in those components of the matching graph that flip an observable."""
+    model = circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
+    edges = pymatching.Matching.from_detector_error_model(model).edges()
+    ends = np.array([(left, left if right is None else right) for left, right, _ in edges])
+    shape = (circuit.num_detectors, circuit.num_detectors)
+    graph = scipy.sparse.coo_array((np.ones(len(ends)), (ends[:, 0], ends[:, 1])), shape)
+    _, components = scipy.sparse.csgraph.connected_components(graph, directed=False)
+    flipping_detectors = [left for left, _, data in edges if data["fault_ids"]]
+    return list(np.isin(components, components[flipping_detectors]))
+
+
+def prune_detectors(text: str) -> str:
+    """Drop the detectors that cannot change a prediction. `text` has no REPEAT block."""
+    is_relevant = iter(find_relevant_detectors(stim.Circuit(text)))
+    lines = text.splitlines(keepends=True)
+    pruned = "".join(line for line in lines if not line.startswith("DETECTOR") or next(is_relevant))
+    if next(is_relevant, None) is not None:
+        raise ValueError("the export declares detectors inside a REPEAT block")
+    return pruned
+
+
+def _export_configuration(configuration: Configuration, path: Path, is_pruned: bool) -> Export:
+    compiled = compile_configuration(configuration, None, path.parent / "stages")
+    export = Export(path, path.with_suffix(".pruned.stim"), get_plan_signature(compiled.summary))
+    text = compiled.export()
+    path.write_text(text)
+    if is_pruned:
+        export.pruned_path.write_text(prune_detectors(text))
+    return export
+
+
+def export_circuits(
+    configurations: tuple[Configuration, ...], directory: Path, *, is_pruned: bool
+) -> list[Export]:
+    """Export generated circuits in parallel. Neither side's time includes this."""
+    worker_count = min(len(configurations), len(os.sched_getaffinity(0)))
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
+        futures = [
+            executor.submit(_export_configuration, value, directory / f"{index}.stim", is_pruned)
+            for index, value in enumerate(configurations)
+        ]
+        return [future.result() for future in futures]
+
+
+def run_sinter(
+    paths: list[Path], shot_count: int, max_batch_size: int, duration_s: float | None = None
+) -> SinterRun:
+    """Collect `shot_count` shots of each circuit, or for `duration_s` of steady state."""
+    cores = sorted(os.sched_getaffinity(0))
+    if duration_s is not None and len(paths) > len(cores):
+        return _run_in_groups(paths, len(cores), max_batch_size, duration_s)
+    totals = [sinter.AnonTaskStats() for _ in paths]
+    steady_totals = list(totals)
+    start_s, startup_s = time.monotonic(), None
+    for progress in sinter.iter_collect(
+        num_workers=len(cores),
+        tasks=[
+            sinter.Task(circuit_path=path, json_metadata=index, decoder="pymatching")
+            for index, path in enumerate(paths)
+        ],
+        max_shots=shot_count if duration_s is None else 1 << 60,
+        max_batch_size=max_batch_size,
+        max_batch_seconds=1,
+        allowed_cpu_affinity_ids=cores,
+    ):
+        elapsed_s = time.monotonic() - start_s
+        for stats in progress.new_stats:
+            totals[stats.json_metadata] += stats.to_anon_stats()
+            if startup_s is not None and elapsed_s > startup_s + _WARM_UP_S:
+                steady_totals[stats.json_metadata] += stats.to_anon_stats()
+        if startup_s is None:
+            has_started = all if duration_s is not None else any
+            startup_s = elapsed_s if has_started(total.shots for total in totals) else None
+        steady_s = elapsed_s - (startup_s or elapsed_s) - _WARM_UP_S
+        if steady_s > (duration_s or math.inf) and all(total.shots for total in steady_totals):
+            break
+    timed_totals = totals if duration_s is None else steady_totals
+    return SinterRun(
+        [total.shots for total in totals],
+        [total.errors for total in totals],
+        [total.seconds / total.shots for total in timed_totals],
+        startup_s or 0.0,
+        time.monotonic() - start_s if duration_s is None else None,
+        len(cores),
+    )
+
+
+def _run_in_groups(
+    paths: list[Path], group_size: int, max_batch_size: int, duration_s: float
+) -> SinterRun:
+    """sinter gives a worker one circuit until that is finished, so no run may have more."""
+    runs = [
+        run_sinter(paths[start : start + group_size], 0, max_batch_size, duration_s)
+        for start in range(0, len(paths), group_size)
+    ]
+    return SinterRun(
+        [count for run in runs for count in run.shot_counts],
+        [count for run in runs for count in run.error_counts],
+        [seconds for run in runs for seconds in run.shot_s],
+        runs[0].startup_s,
+        None,
+        group_size,
+    )

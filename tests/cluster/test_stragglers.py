@@ -1,0 +1,68 @@
+import pytest
+
+from qpunet.cluster.stragglers import SPIN_NS, TICK_S, NodeHealth, ProcessSample, find_slow_nodes
+
+TICK_NS = int(TICK_S * 1e9)
+TICKS_IN_3_S = int(3 / TICK_S)
+
+
+def simulate_ticks(usages, tick_count=TICKS_IN_3_S):
+    """Return nodes that have answered every probe. A usage is (busy fraction, CPU fraction)."""
+    nodes = [NodeHealth() for _ in usages]
+    for tick in range(1, tick_count):
+        now_ns = tick * TICK_NS
+        for node, (busy, cpu) in zip(nodes, usages, strict=True):
+            if node.state == "running":
+                node.start_probe(now_ns, has_tasks=True)
+                node.record_status(now_ns, int(busy * now_ns), int(cpu * now_ns))
+        find_slow_nodes(nodes)
+    return nodes
+
+
+@pytest.mark.parametrize(
+    ("usages", "expected_slow"),
+    [
+        ([(1, 0.1), (1, 1), (1, 0.9)], [0]),
+        ([(0.1, 0.09), (1, 0.1)], [1]),
+        ([(1, 0.03), (1, 0.3), (1, 0.25), (1, 0.35)], [0]),
+        ([(1, 0.05), (1, 0.1), (1, 0.08), (1, 0.12)], []),
+        ([(0.02, 0.001), (1, 1), (1, 1)], []),
+        ([(1, 0.01)], []),
+    ],
+    ids=["slow", "idle-peer", "slow-on-overload", "overload", "nearly-idle", "only-node"],
+)
+def test_only_a_node_far_behind_its_peers_is_slow(usages, expected_slow):
+    nodes = simulate_ticks(usages)
+    assert [index for index, node in enumerate(nodes) if node.state == "slow"] == expected_slow
+
+
+@pytest.mark.parametrize(
+    ("get_sample", "expected"),
+    [
+        (lambda tick: ProcessSample(5, is_runnable=False, is_stopped=True), "stalled"),
+        (lambda tick: ProcessSample(5, is_runnable=False, is_stopped=False), "stalled"),
+        (lambda tick: None, "stalled"),
+        (lambda tick: ProcessSample(tick * TICK_NS, is_runnable=True, is_stopped=False), "running"),
+        (lambda tick: ProcessSample(tick, is_runnable=False, is_stopped=False), "running"),
+    ],
+    ids=["stopped", "frozen", "remote", "long-step", "sleeping-decoder"],
+)
+def test_silence_is_a_stall_only_without_cpu_use(get_sample, expected):
+    node = NodeHealth()
+    node.start_probe(0, has_tasks=True)
+    for tick in range(1, TICKS_IN_3_S):
+        node.record_silence(tick * TICK_NS, get_sample(tick))
+    assert node.state == expected
+    node.record_status(TICKS_IN_3_S * TICK_NS, 0, 0)
+    assert node.state == "running"
+
+
+@pytest.mark.parametrize(("slowdown", "expected"), [(10, "slow"), (1.2, "running")])
+def test_a_slow_node_returns_only_after_a_fast_test(slowdown, expected):
+    nodes = simulate_ticks([(1, 0.1), (1, 1), (1, 1)])
+    now_ns = 10**10
+    spins_ns = (nodes[0].start_probe(now_ns, has_tasks=False) for _ in range(100))
+    assert SPIN_NS in spins_ns
+    nodes[0].record_status(now_ns + int(slowdown * SPIN_NS), 0, 0)
+    find_slow_nodes(nodes)
+    assert nodes[0].state == expected

@@ -1,0 +1,54 @@
+from collections import Counter
+
+from qpunet.nodes.messages import TaskHeader
+from qpunet.nodes.task import STEP_NS, FairQueue, StepSizer, Task
+
+
+class EndlessTask(Task):
+    def __init__(self, user, program_key, step_ns):
+        super().__init__(TaskHeader(0, user, program_key, "", 0, 0, 0), None)
+        self.step_ns = step_ns
+
+    def is_runnable(self):
+        return True
+
+    def run_step(self):
+        pass
+
+
+def measure_shares(queue, total_ns):
+    cpu_ns = Counter()
+    while cpu_ns.total() < total_ns:
+        task = queue.get_next()
+        queue.charge(task, task.step_ns)
+        cpu_ns[task] += task.step_ns
+    return {task: round(value / total_ns, 2) for task, value in cpu_ns.items()}
+
+
+def test_users_share_equally_and_then_their_configurations():
+    tasks = [
+        EndlessTask(*arguments)
+        for arguments in [("a", "x", 50), ("a", "x", 50), ("a", "y", 7), ("b", "z", 1)]
+    ]
+    queue = FairQueue()
+    for task in tasks:
+        queue.add(task)
+    assert measure_shares(queue, 50_000) == {tasks[0]: 0.25, tasks[2]: 0.25, tasks[3]: 0.5}
+
+
+def test_a_newcomer_has_no_credit_and_no_debt():
+    first, second, newcomer = (EndlessTask(user, user, 10) for user in "abc")
+    queue = FairQueue()
+    queue.add(first)
+    queue.add(second)
+    measure_shares(queue, 100_000)
+    queue.add(newcomer)
+    assert measure_shares(queue, 300) == dict.fromkeys((first, second, newcomer), 0.33)
+
+
+def test_steps_settle_at_their_target_duration():
+    for unit_ns in (100, 1_000_000, 10 * STEP_NS):
+        sizer = StepSizer()
+        for _ in range(10):
+            sizer.record_step(sizer.unit_count, sizer.unit_count * unit_ns)
+        assert sizer.unit_count == max(STEP_NS // unit_ns, 1)

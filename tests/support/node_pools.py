@@ -1,0 +1,84 @@
+"""Compiled programs, and pools of real node processes that run them."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from qpunet.arrays import map_arrays
+from qpunet.cluster.gang_program import BatchProgram
+from qpunet.cluster.node_options import NodeCounts, NodeOptions
+from qpunet.cluster.node_pool import NodePool
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.decoding.tally import Tallier
+from qpunet.engine.local import run_batch
+from qpunet.engine.streams import derive_batch_key
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.configuration import Configuration
+
+
+def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
+    """Compile a surface-code memory into `directory`. `values` are further configuration keys."""
+    configuration = Configuration.model_validate(
+        {
+            "circuit": {
+                "generator": "surface_code:rotated_memory_x",
+                "distance": distance,
+                "rounds": rounds,
+                "noise": 0.001,
+            },
+            "network": {"qpu_count": qpu_count},
+            "plan": {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
+            "batch_size": 16384,
+            **values,
+        }
+    )
+    compiled = compile_configuration(configuration, None)
+    compiled.write_programs(directory)
+    (directory / "decoder.bin").write_bytes(compiled.build_decoder_model())
+    return BatchProgram(
+        compiled.program_digest + configuration.decoder,
+        directory,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_record_counts,
+    )
+
+
+def compute_expected_result(program, batch_index, shot_count):
+    """Run a batch in this process, without sockets or slices."""
+    batch_key = derive_batch_key(program.stream_key, batch_index)
+    records, qpu_records, statistics = run_batch(program.directory, batch_key, shot_count)
+    tallier = Tallier(*(map_arrays(program.directory / f"{n}.bin") for n in ("readout", "decoder")))
+    return BatchResult(shot_count, qpu_records, statistics, tallier.tally(records, shot_count))
+
+
+def remove_costs(result):
+    return msgspec.structs.replace(result, costs={})
+
+
+@contextlib.asynccontextmanager
+async def start_pool(
+    socket_directory, *, host="host-0", counts=(4, 2, 2), list_remote_nodes=None, **options
+):
+    """Yield a ready pool. `counts` are its QPU, link and decoder nodes."""
+    node_options = NodeOptions(host, str(socket_directory), NodeCounts(*counts), **options)
+    pool = NodePool(node_options, list_remote_nodes)
+    await pool.start()
+    try:
+        await pool.wait_until_ready()
+        yield pool
+    finally:
+        await pool.stop()
+
+
+def list_pids(pool, role):
+    return [process.pid for process in pool.list_processes() if process.role == role]
+
+
+async def wait_until(condition, timeout_s=120):
+    deadline_s = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline_s, f"the condition is false after {timeout_s} s"
+        await asyncio.sleep(0.02)
