@@ -10,7 +10,7 @@ from qpunet.compiler.link_resources import Routes, build_claims, build_hops
 from qpunet.compiler.schedule import ANCHORS_PER_REQUEST, BEGIN, PREVIOUS_END, TRIGGER, Schedule
 from qpunet.compiler.schedule_tasks import PICOSECONDS
 from qpunet.compiler.waiting_sites import get_decay_rates
-from qpunet.engine.timeline import RESERVED_REGISTER_COUNT
+from qpunet.engine.heralding import RESERVED_REGISTER_COUNT
 from qpunet.engine.timeline_format import (
     IDLE_GROUP,
     LANE_COUNT,

@@ -98,7 +98,7 @@ def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
     workspace = create_workspace(timeline, 0, _MAX_RETRY_FACTOR * min_draw_count)
     traced_lane_count = min(_TRACE_SIZE // max(len(timeline.requests), 1) + 1, LANE_COUNT)
     totals = create_totals(timeline, traced_lane_count)
-    masks = np.empty((1, 2 * MASK_WORDS), np.uint16)
+    masks = np.empty((1, 2 * MASK_WORDS), np.uint64)
     group_count = _TARGET_REQUEST_COUNT // max(len(timeline.requests), 1)
     group_count = min(max(group_count, 1), _MAX_LANE_GROUP_COUNT)
     idle_sums = np.zeros_like(totals.idle_means)

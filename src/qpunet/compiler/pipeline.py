@@ -102,7 +102,8 @@ class CompiledConfiguration:
             RefusalError: the decoder cannot represent the circuit's errors.
         """
         distributed = self.plan.evaluation.distributed.circuit
-        return pack_arrays(build_decoder_model(self.configuration.decoder, distributed))
+        model = build_decoder_model(self.configuration.decoder, distributed, self.export)
+        return pack_arrays(model)
 
     def export(self) -> str:
         """Return the distributed circuit as Stim text."""

@@ -66,11 +66,11 @@ def compute_error_probabilities(
 
 @inline_kernel
 def write_error_masks(
-    masks: Array, site: int, lane: int, bits: Vector, probabilities: tuple[Vector, Vector]
+    masks: Array, site: int, lane: int, uniform: Vector, probabilities: tuple[Vector, Vector]
 ) -> None:
     """Draw Paulis for the lanes from `lane` on, and store their X and Z bits in a packed site."""
     x_probability, z_probability = probabilities
-    uniform, flip_probability = to_uniform(bits), x_probability + x_probability
+    flip_probability = x_probability + x_probability
     has_z = (uniform >= x_probability) & (uniform < flip_probability + z_probability)
     masks[site, lane // VECTOR_LANES] = pack_mask(uniform < flip_probability)
     masks[site, MASK_WORDS + lane // VECTOR_LANES] = pack_mask(has_z)
@@ -101,7 +101,7 @@ def sample_packed_group(
         z_total += probabilities[1]
         for site in sites:
             bits = draw_bits(key, get_lane_indices(np.uint64) + (site * LANE_COUNT + lane))
-            write_error_masks(masks, site, lane, bits, probabilities)
+            write_error_masks(masks, site, lane, to_uniform(bits), probabilities)
     return sum_lanes(x_total) / LANE_COUNT, sum_lanes(z_total) / LANE_COUNT
 
 
@@ -110,7 +110,7 @@ def draw_gaps(process: PoissonProcess, key: Any, first_index: int) -> None:
     """Refill `gaps` and `choices` from position `first_index` of the stream."""
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         bits = draw_bits(key, get_lane_indices(np.uint64) + (first_index + lane))
-        store(process.gaps, lane, to_exponential(bits))
+        store(process.gaps, lane, to_exponential(bits >> 32))
         store(process.choices, lane, convert(bits, np.int32) & 0x7FFFFFFF)
 
 
@@ -132,14 +132,11 @@ def sample_sparse_group(
     key, first_shot, draw_count, event_count = stream
     total_rate = rates[1] * np.float32(0.5) + rates[0] * np.float32(0.25)
     weight = total_rate * np.float32(len(sites))
-    x_threshold = int(rates[0] / total_rate * np.float32(1 << 29))
-    for block in range(0, LANE_COUNT, 64):
-        exhausted = np.uint64(0)
-        for shift in range(0, 64, VECTOR_LANES):
-            elapsed = convert(measure_interval(registers, group, block + shift), np.float32)
-            budget = load(process.budgets, block + shift) - elapsed * weight
-            store(process.budgets, block + shift, budget)
-            exhausted |= pack_mask(budget < 0) << np.uint64(shift)
+    for block in range(0, LANE_COUNT, VECTOR_LANES):
+        elapsed = convert(measure_interval(registers, group, block), np.float32)
+        budget = load(process.budgets, block) - elapsed * weight
+        store(process.budgets, block, budget)
+        exhausted = pack_mask(budget < 0)
         while exhausted:
             lane = block + count_trailing_zeros(exhausted)
             position = draw_count & (LANE_COUNT - 1)
@@ -147,9 +144,9 @@ def sample_sparse_group(
                 draw_gaps(process, key, draw_count)
             draw_count += 1
             scaled = process.choices[position] * len(sites)
-            fraction = scaled & 0x7FFFFFFF
-            pauli = PAULI_Z if fraction >= 2 * x_threshold else PAULI_X
-            if fraction < x_threshold:
+            drawn_rate = (scaled & 0x7FFFFFFF) * 2.0**-31 * total_rate
+            pauli = PAULI_Z if drawn_rate >= rates[0] / 2 else PAULI_X
+            if drawn_rate < rates[0] / 4:
                 pauli = PAULI_Y
             event = pauli << TILE_BITS | (first_shot + lane) & (TILE_SHOTS - 1)
             if event_count < len(process.events):

@@ -2,16 +2,19 @@
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import OUTCOME_COUNT, THRESHOLD_SCALE
 from qpunet.engine.simd import (
-    VECTOR_LANES,
+    SHORT_LANES,
     convert,
     count_trailing_zeros,
     get_lane_indices,
+    get_short_lane_indices,
     load,
+    load_short,
     pack_mask,
+    prefetch,
     store,
 )
 from qpunet.engine.streams import (
@@ -24,19 +27,19 @@ from qpunet.engine.streams import (
     draw_bits,
     to_exponential,
 )
-from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS
 from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
-_GROUP_WORDS = LANE_COUNT // 64
+_PREFETCH_DISTANCE = 12
 _SITE_BLOCK = 64
 
 
 @inline_kernel
 def _draw_hits(key: int, first_index: int, scale: float, hits: Array, address: int) -> None:
     """Store a vector of gaps between occurrences at `address`, followed by their outcome bits."""
-    bits = draw_bits(key, get_lane_indices(np.uint64) + first_index)
-    store(hits, address, convert(min(to_exponential(bits) * scale, TILE_SHOTS), np.int32) + 1)
-    store(hits, address + VECTOR_LANES, convert(bits, np.int32) & (THRESHOLD_SCALE - 1))
+    bits = draw_bits(key, get_short_lane_indices(np.uint64) + first_index)
+    store(hits, address, convert(min(to_exponential(bits >> 32) * scale, TILE_SHOTS), np.int32) + 1)
+    store(hits, address + SHORT_LANES, convert(bits, np.int32) & (THRESHOLD_SCALE - 1))
 
 
 @kernel
@@ -54,7 +57,7 @@ def sample_local_noise(
     Site s gets `events[offsets[s]:offsets[s + 1]]`, each `outcome << TILE_BITS | shot in tile`.
     Returns the number of events, or -1 if `events` may be too short.
     """
-    hits = np.empty(_SITE_BLOCK * 2 * VECTOR_LANES, np.int32)
+    hits = np.empty(_SITE_BLOCK * 2 * SHORT_LANES, np.int32)
     keys = np.empty(_SITE_BLOCK, np.uint64)
     count, first_index = 0, tile * 2 * TILE_SHOTS
     for block_start in range(0, len(sites), _SITE_BLOCK):
@@ -62,24 +65,24 @@ def sample_local_noise(
         # Drawing for a block first keeps the unpredictable branches below from stalling the draws.
         for index, site in enumerate(block):
             keys[index] = derive_key(batch_key, NOISE_STREAMS + site.stream)
-            address = index * 2 * VECTOR_LANES
+            address = index * 2 * SHORT_LANES
             _draw_hits(keys[index], first_index, scales[site.channel], hits, address)
         for index, site in enumerate(block):
             if count + TILE_SHOTS > len(events):
                 return -1
             offsets[block_start + index] = count
             limits, address = (
-                load(thresholds, site.channel * OUTCOME_COUNT),
-                index * 2 * VECTOR_LANES,
+                load_short(thresholds, site.channel * OUTCOME_COUNT),
+                index * 2 * SHORT_LANES,
             )
             shot, lane, draw_index = hits[address] - 1, 0, first_index
             while shot < TILE_SHOTS:
-                choice = hits[address + VECTOR_LANES + lane]
+                choice = hits[address + SHORT_LANES + lane]
                 events[count] = count_trailing_zeros(pack_mask(choice < limits)) << TILE_BITS | shot
                 count += 1
                 lane += 1
-                if lane == VECTOR_LANES:
-                    lane, draw_index = 0, draw_index + VECTOR_LANES
+                if lane == SHORT_LANES:
+                    lane, draw_index = 0, draw_index + SHORT_LANES
                     _draw_hits(keys[index], draw_index, scales[site.channel], hits, address)
                 shot += hits[address + lane]
     offsets[len(sites)] = count
@@ -87,20 +90,30 @@ def sample_local_noise(
 
 
 @inline_kernel
-def _copy_row(source: Array, source_start: int, target: Array, target_start: int) -> None:
-    for word in range(0, TILE_WORDS, VECTOR_LANES):
-        store(target, target_start + word, load(source, source_start + word))
+def _apply_events(rows: Array, instruction: Row, offsets: Array, events: Array) -> None:
+    target, site = np.uint64(instruction.target * TILE_WORDS), np.uint64(instruction.argument)
+    index, stop = np.uint64(offsets[site]), np.uint64(offsets[site + np.uint64(1)])
+    while index < stop:
+        event = np.uint64(events[index])
+        flip = np.uint64(instruction.table) >> (event >> np.uint64(TILE_BITS)) & np.uint64(1)
+        word = event >> np.uint64(6) & np.uint64(TILE_WORDS - 1)
+        rows[target + word] ^= flip << (event & np.uint64(63))
+        index += np.uint64(1)
 
 
 @inline_kernel
-def _apply_events(
-    rows: Array, target: int, table: int, offsets: Array, events: Array, site: int
-) -> None:
-    for index in range(offsets[site], offsets[site + 1]):
-        event = np.uint64(events[np.uint64(index)])
-        flip = np.uint64(table) >> (event >> np.uint64(TILE_BITS)) & np.uint64(1)
-        word = np.uint64(target) + (event >> np.uint64(6) & np.uint64(TILE_WORDS - 1))
-        rows[word] ^= flip << (event & np.uint64(63))
+def _apply_masks(rows: Array, instruction: Row, masks: Array) -> None:
+    target, first_word = instruction.target * TILE_WORDS, instruction.table * MASK_WORDS
+    for group in range(TILE_SHOTS // LANE_COUNT):
+        for word in range(MASK_WORDS):
+            flips = masks[group, np.uint64(instruction.argument), np.uint64(first_word + word)]
+            rows[np.uint64(target + group * MASK_WORDS + word)] ^= flips
+
+
+@inline_kernel
+def _prefetch_row(array: Array, start: int) -> None:
+    for word in range(0, TILE_WORDS, 8):
+        prefetch(array, start + word)
 
 
 @leaf_kernel
@@ -123,37 +136,29 @@ def execute_instructions(
         ports: uint64, shape (row_count, batch words): the inbox, the outbox and the records.
         link_masks: uint64, shape (lane groups, packed sites, X then Z words).
     """
-    for instruction in instructions:
+    for index, instruction in enumerate(instructions):
+        upcoming = instructions[min(index + _PREFETCH_DISTANCE, len(instructions) - 1)]
+        if upcoming.opcode >= opcodes.RECEIVE:
+            _prefetch_row(ports, upcoming.argument * ports.shape[1] + tile * TILE_WORDS)
         opcode, argument = instruction.opcode, instruction.argument
         target, source = instruction.target * TILE_WORDS, instruction.source * TILE_WORDS
         if opcode == opcodes.XOR:
-            for word in range(0, TILE_WORDS, VECTOR_LANES):
-                other = load(rows, argument * TILE_WORDS + word)
-                store(rows, target + word, load(rows, source + word) ^ other)
+            store(rows, target, load(rows, source) ^ load(rows, argument * TILE_WORDS))
         elif opcode <= opcodes.PACKED_NOISE:
             if target != source:
-                _copy_row(rows, source, rows, target)
+                store(rows, target, load(rows, source))
             if opcode == opcodes.LOCAL_NOISE:
-                _apply_events(
-                    rows, target, instruction.table, local_offsets, local_events, argument
-                )
+                _apply_events(rows, instruction, local_offsets, local_events)
             elif opcode == opcodes.SPARSE_NOISE:
-                _apply_events(rows, target, instruction.table, link_offsets, link_events, argument)
+                _apply_events(rows, instruction, link_offsets, link_events)
             else:
-                first_word = instruction.table * _GROUP_WORDS
-                for group in range(TILE_SHOTS // LANE_COUNT):
-                    for word in range(_GROUP_WORDS):
-                        flips = link_masks[group, np.uint64(argument), first_word + word]
-                        rows[np.uint64(target + group * _GROUP_WORDS + word)] ^= flips
+                _apply_masks(rows, instruction, link_masks)
         elif opcode == opcodes.ZERO:
-            for word in range(0, TILE_WORDS, VECTOR_LANES):
-                store(rows, target + word, 0)
+            store(rows, target, 0)
         elif opcode == opcodes.RANDOM:
             key = derive_key(batch_key, FRAME_STREAMS + argument)
-            for word in range(0, TILE_WORDS, VECTOR_LANES):
-                indices = get_lane_indices(np.uint64) + (tile * TILE_WORDS + word)
-                store(rows, target + word, draw_bits(key, indices))
+            store(rows, target, draw_bits(key, get_lane_indices(np.uint64) + tile * TILE_WORDS))
         elif opcode == opcodes.RECEIVE:
-            _copy_row(ports, argument * ports.shape[1] + tile * TILE_WORDS, rows, target)
+            store(rows, target, load(ports, argument * ports.shape[1] + tile * TILE_WORDS))
         else:
-            _copy_row(rows, source, ports, argument * ports.shape[1] + tile * TILE_WORDS)
+            store(ports, argument * ports.shape[1] + tile * TILE_WORDS, load(rows, source))

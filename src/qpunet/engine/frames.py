@@ -7,7 +7,13 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.engine.frame_format import INSTRUCTION, MESSAGE, NOISE_SITE, OUTCOME_COUNT, SIZES
+from qpunet.engine.frame_format import (
+    INSTRUCTION,
+    MESSAGE,
+    NOISE_SITE,
+    OUTCOME_COUNT,
+    SIZES,
+)
 from qpunet.engine.frame_kernels import execute_instructions, sample_local_noise
 from qpunet.engine.links import read_tiles
 from qpunet.engine.simd import allocate_aligned
@@ -92,7 +98,7 @@ class FrameRun:
                 allocate_aligned(sizes["rows"] * TILE_WORDS, np.uint64),
                 self._ports,
                 *program.sample_noise(batch_key, tile),
-                masks.view(np.uint64),
+                masks,
                 offsets,
                 events,
             )

@@ -2,7 +2,7 @@
 
 The buffer for one QPU holds, for each tile in turn and with each part padded to 8 bytes:
 
-- its packed sites: uint16, shape (lane groups in a tile, site_count, 2 * MASK_WORDS);
+- its packed sites: uint64, shape (lane groups in a tile, site_count, 2 * MASK_WORDS);
 - where each sparse site's events start: int32, shape (site_count + 1,), from 0;
 - the events: uint16, `pauli << TILE_BITS | shot in tile`. An event that occurs twice cancels.
 """
@@ -16,7 +16,13 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.engine.timeline import create_workspace, simulate_lane_group
-from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS, Timeline, Totals, create_totals
+from qpunet.engine.timeline_format import (
+    LANE_COUNT,
+    MASK_WORDS,
+    Timeline,
+    Totals,
+    create_totals,
+)
 from qpunet.errors import QpunetError
 from qpunet.jit import kernel
 from qpunet.spec.batches import LinkStatistics
@@ -47,7 +53,7 @@ def read_tiles(buffers: Sequence[Array], packed_count: int, sparse_count: int) -
         position = 0
         while position < len(buffer):
             masks = np.ndarray(
-                (GROUPS_PER_TILE, packed_count, 2 * MASK_WORDS), np.uint16, buffer, position
+                (GROUPS_PER_TILE, packed_count, 2 * MASK_WORDS), np.uint64, buffer, position
             )
             position += masks.nbytes
             offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
@@ -144,7 +150,7 @@ class LinkProgram:
         tiles, stop = [], first_shot + shot_count
         for tile_start in range(first_shot, stop, TILE_SHOTS):
             shape = (GROUPS_PER_TILE, self._packed_offsets[-1], 2 * MASK_WORDS)
-            masks = np.empty(shape, np.uint16)
+            masks = np.empty(shape, np.uint64)
             totals.scalars[columns.EVENT_COUNT] = 0
             for group, start in enumerate(range(tile_start, tile_start + TILE_SHOTS, LANE_COUNT)):
                 if start < stop:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.simd import broadcast, get_lane
+from qpunet.engine.simd import broadcast_short, get_lane
 from qpunet.engine.streams import compute_decay, derive_key, to_exponential, to_uniform
 from qpunet.engine.timeline_format import ATTEMPTS, EBITS, EXPIRED, MAX_TICKS
 from qpunet.jit import inline_kernel, int64_kernel
@@ -59,9 +59,9 @@ def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
 def draw_sample(route: Route) -> tuple[float, float]:
     """Return the stream's next exponential sample and uniform sample."""
     state = route.state[0]
-    bits = broadcast(derive_key(state.key, state.draw_count))
+    bits = broadcast_short(derive_key(state.key, state.draw_count))
     state.draw_count += 1
-    return float(get_lane(to_exponential(bits), 0)), float(get_lane(to_uniform(bits), 0))
+    return float(get_lane(to_exponential(bits >> 32), 0)), float(get_lane(to_uniform(bits), 0))
 
 
 @inline_kernel

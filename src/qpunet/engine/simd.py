@@ -1,9 +1,12 @@
 """Fixed-width vectors for Numba kernels.
 
 Numba widens 32-bit arithmetic, and LLVM gives up on loops with many possibly aliased arrays, so the
-hot loops state their vectors explicitly. A vector has `VECTOR_LANES` lanes on every processor; LLVM
+hot loops state their vectors explicitly. A vector has the same lanes on every processor, and LLVM
 splits it into the registers that exist. Each operation is an exactly specified integer or IEEE 754
 operation, so results do not depend on the processor.
+
+The usual width is several registers, whose independent chains hide the latency of long polynomials.
+Short vectors serve code that needs only a few values.
 
 Operators work lane by lane. A scalar operand is converted to the vector's element type.
 """
@@ -16,11 +19,18 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+from numba.extending import (
+    intrinsic,
+    lower_builtin,
+    models,
+    register_model,
+    type_callable,
+)
 
 from qpunet.arrays import Array
 
-VECTOR_LANES = 16
+VECTOR_LANES = 64
+SHORT_LANES = 16
 
 Vector = Any
 """A value of `VectorType` inside a kernel."""
@@ -37,17 +47,17 @@ def allocate_aligned(size: int, dtype: type) -> Array:
 
 
 class VectorType(types.Type):  # type: ignore[misc]
-    """The Numba type of `VECTOR_LANES` values of type `element`."""
+    """The Numba type of `lane_count` values of type `element`."""
 
-    def __init__(self, element: Any) -> None:
-        self.element = element
-        super().__init__(name=f"Vector({element})")
+    def __init__(self, element: Any, lane_count: int) -> None:
+        self.element, self.lane_count = element, lane_count
+        super().__init__(name=f"Vector({element}, {lane_count})")
 
 
 class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, vector: VectorType) -> None:
         element = manager.lookup(vector.element).get_value_type()
-        super().__init__(manager, vector, ir.VectorType(element, VECTOR_LANES))
+        super().__init__(manager, vector, ir.VectorType(element, vector.lane_count))
 
 
 register_model(VectorType)(_VectorModel)
@@ -58,7 +68,7 @@ def _find_vector(*operands: Any) -> VectorType | None:
 
 
 def _shuffle(builder: Any, value: Any, lanes: list[int]) -> Any:
-    return builder.shuffle_vector(value, value, ir.VectorType(_INDEX, VECTOR_LANES)(lanes))
+    return builder.shuffle_vector(value, value, ir.VectorType(_INDEX, len(lanes))(lanes))
 
 
 def _to_vector(context: Any, builder: Any, value: Any, source: Any, vector: VectorType) -> Any:
@@ -66,7 +76,7 @@ def _to_vector(context: Any, builder: Any, value: Any, source: Any, vector: Vect
         return value
     scalar = context.cast(builder, value, source, vector.element)
     single = builder.insert_element(context.get_value_type(vector)(None), scalar, _INDEX(0))
-    return _shuffle(builder, single, [0] * VECTOR_LANES)
+    return _shuffle(builder, single, [0] * vector.lane_count)
 
 
 def _register_binary(
@@ -78,7 +88,7 @@ def _register_binary(
         vector = _find_vector(left, right)
         if vector is None or (isinstance(right, VectorType) and right != vector):
             return None
-        return VectorType(types.boolean) if is_comparison else vector
+        return VectorType(types.boolean, vector.lane_count) if is_comparison else vector
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         vector = _find_vector(*signature.args)
@@ -137,47 +147,61 @@ _register_binary([min], _emit_extremum("<"))
 _register_binary([max], _emit_extremum(">"))
 
 
-def _get_pointer(context: Any, builder: Any, array_type: Any, array: Any, offset: Any) -> Any:
-    data = context.make_array(array_type)(context, builder, array).data
-    vector = context.get_value_type(VectorType(array_type.dtype))
-    return builder.bitcast(builder.gep(data, [offset]), vector.as_pointer())
+def _get_pointer(context: Any, builder: Any, array_type: Any, values: Any, pointee: Any) -> Any:
+    data = context.make_array(array_type)(context, builder, values[0]).data
+    return builder.bitcast(builder.gep(data, [values[1]]), pointee.as_pointer())
 
 
-def _define_load(_context: Any, array: Any, offset: Any) -> Any:
-    """Load the elements of a C-contiguous array from a flat offset."""
-    vector = VectorType(array.dtype)
+def _create_constructors(lane_count: int) -> tuple[Any, Any, Any]:
+    """Return the intrinsics that make vectors of one width."""
 
-    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        pointer = _get_pointer(context, builder, array, *values)
-        return builder.load(pointer, align=1, typ=context.get_value_type(vector))
+    def load(_context: Any, array: Any, offset: Any) -> Any:
+        """Load the elements of a C-contiguous array from a flat offset."""
+        vector = VectorType(array.dtype, lane_count)
 
-    return vector(array, types.intp), emit
+        def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+            pointee = context.get_value_type(vector)
+            return builder.load(_get_pointer(context, builder, array, values, pointee), align=1)
+
+        return vector(array, types.intp), emit
+
+    def broadcast(_context: Any, value: Any) -> Any:
+        """Repeat a scalar in every lane."""
+        vector = VectorType(value, lane_count)
+        return vector(value), lambda context, builder, _signature, values: _to_vector(
+            context, builder, values[0], value, vector
+        )
+
+    def get_lane_indices(_context: Any, element: Any) -> Any:
+        """Return 0, 1, 2, ... with a NumPy integer type as the element type."""
+        vector, indices = VectorType(element.dtype, lane_count), list(range(lane_count))
+        return vector(element), lambda context, *_: context.get_value_type(vector)(indices)
+
+    return intrinsic(load), intrinsic(broadcast), intrinsic(get_lane_indices)
 
 
 def _define_store(_context: Any, array: Any, offset: Any, value: Any) -> Any:
-    """Store a vector, or a repeated scalar, into a C-contiguous array at a flat offset."""
+    """Store a vector, or `VECTOR_LANES` times a scalar, at a flat offset of a C-order array."""
+    vector = _find_vector(value) or VectorType(array.dtype, VECTOR_LANES)
+    assert vector.element == array.dtype
 
     def emit(context: Any, builder: Any, _signature: Any, values: Any) -> None:
-        vector = _to_vector(context, builder, values[2], value, VectorType(array.dtype))
-        builder.store(vector, _get_pointer(context, builder, array, *values[:2]), align=1)
+        stored = _to_vector(context, builder, values[2], value, vector)
+        builder.store(stored, _get_pointer(context, builder, array, values, stored.type), align=1)
 
     return types.none(array, types.intp, value), emit
 
 
-def _define_broadcast(_context: Any, value: Any) -> Any:
-    """Repeat a scalar in every lane."""
-    vector = VectorType(value)
-    return vector(value), lambda context, builder, _signature, values: _to_vector(
-        context, builder, values[0], value, vector
-    )
+def _define_prefetch(_context: Any, array: Any, offset: Any) -> Any:
+    """Start to load the cache line at a flat offset, which may be out of bounds."""
 
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> None:
+        pointer = _get_pointer(context, builder, array, values, ir.IntType(8))
+        signature = ir.FunctionType(ir.VoidType(), [pointer.type, _INDEX, _INDEX, _INDEX])
+        function = cgutils.get_or_insert_function(builder.module, signature, "llvm.prefetch.p0")
+        builder.call(function, [pointer, _INDEX(0), _INDEX(3), _INDEX(1)])
 
-def _define_lane_indices(_context: Any, element: Any) -> Any:
-    """Return 0, 1, 2, ... with a NumPy integer type as the element type."""
-    vector = VectorType(element.dtype)
-    return vector(element), lambda context, *_: context.get_value_type(vector)(
-        list(range(VECTOR_LANES))
-    )
+    return types.none(array, types.intp), emit
 
 
 def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
@@ -188,11 +212,11 @@ def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
 
 
 def _define_convert(_context: Any, value: Any, element: Any) -> Any:
-    """Truncate uint64 lanes to 32 bits, or convert between int32 and float32 (towards zero)."""
-    vector = VectorType(element.dtype)
-    instruction = {types.uint64: "trunc", types.int32: "sitofp", types.float32: "fptosi"}[
-        value.element
-    ]
+    """Truncate integer lanes to int32, or convert between int32 and float32 (towards zero)."""
+    vector = VectorType(element.dtype, value.lane_count)
+    instruction = "fptosi" if value.element == types.float32 else "trunc"
+    if element.dtype == types.float32:
+        instruction = "sitofp"
     return vector(value, element), lambda context, builder, _signature, values: getattr(
         builder, instruction
     )(values[0], context.get_value_type(vector))
@@ -200,7 +224,7 @@ def _define_convert(_context: Any, value: Any, element: Any) -> Any:
 
 def _define_reinterpret(_context: Any, value: Any, element: Any) -> Any:
     """View the bits of each lane as another NumPy type of the same width."""
-    vector = VectorType(element.dtype)
+    vector = VectorType(element.dtype, value.lane_count)
     return vector(value, element), lambda context, builder, _signature, values: builder.bitcast(
         values[0], context.get_value_type(vector)
     )
@@ -224,7 +248,7 @@ def _define_select(_context: Any, mask: Any, if_true: Any, if_false: Any) -> Any
 def _define_pack_mask(_context: Any, mask: Any) -> Any:
     """Return a comparison's result as a uint64 with bit i for lane i."""
     return types.uint64(mask), lambda _context, builder, _signature, values: builder.zext(
-        builder.bitcast(values[0], ir.IntType(VECTOR_LANES)), ir.IntType(64)
+        builder.bitcast(values[0], ir.IntType(mask.lane_count)), ir.IntType(64)
     )
 
 
@@ -233,11 +257,10 @@ def _define_reduction(combine: Callable[[Any, Any, Any, Any], Any]) -> Any:
 
     def define(_context: Any, value: Any) -> Any:
         def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-            vector = values[0]
-            distance = VECTOR_LANES
-            while distance := distance // 2:
-                partner = _shuffle(builder, vector, [i ^ distance for i in range(VECTOR_LANES)])
-                vector = combine(builder, value.element, vector, partner)
+            vector, half = values[0], value.lane_count
+            while half := half // 2:
+                low, high = (_shuffle(builder, vector, [*range(i, i + half)]) for i in (0, half))
+                vector = combine(builder, value.element, low, high)
             return builder.extract_element(vector, _INDEX(0))
 
         return value.element(value), emit
@@ -252,10 +275,10 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
     )
 
 
-load = intrinsic(_define_load)
+load, broadcast, get_lane_indices = _create_constructors(VECTOR_LANES)
+load_short, broadcast_short, get_short_lane_indices = _create_constructors(SHORT_LANES)
 store = intrinsic(_define_store)
-broadcast = intrinsic(_define_broadcast)
-get_lane_indices = intrinsic(_define_lane_indices)
+prefetch = intrinsic(_define_prefetch)
 get_lane = intrinsic(_define_get_lane)
 convert = intrinsic(_define_convert)
 reinterpret = intrinsic(_define_reinterpret)

@@ -11,7 +11,14 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
-from qpunet.engine.simd import Vector, broadcast, convert, get_lane, reinterpret, select
+from qpunet.engine.simd import (
+    Vector,
+    broadcast_short,
+    convert,
+    get_lane,
+    reinterpret,
+    select,
+)
 from qpunet.jit import inline_kernel, leaf_kernel
 
 ENGINE_VERSION = 1
@@ -66,7 +73,7 @@ def derive_key(key: Any, stream: int) -> Any:
 
 @inline_kernel
 def to_uniform(bits: Vector) -> Vector:
-    """Map the low halves of uint64 lanes to float32 in (0, 1), with resolution 2^-31 near 0."""
+    """Map the low 31 bits of each lane to float32 in (0, 1), with resolution 2^-31 near 0."""
     uniform = (convert(convert(bits, np.int32) & 0x7FFFFFFF, np.float32) + 0.5) * 2.0**-31
     return min(uniform, 1 - 2.0**-24)
 
@@ -91,8 +98,8 @@ def _compute_negative_log(value: Vector, complement: Vector) -> Vector:
 
 @inline_kernel
 def to_exponential(bits: Vector) -> Vector:
-    """Map the high halves of uint64 lanes to float32 exponential samples with mean 1, below 23."""
-    integer = convert(bits >> 33, np.int32)
+    """Map the low 31 bits of each lane to a float32 exponential sample with mean 1, below 23."""
+    integer = convert(bits, np.int32) & 0x7FFFFFFF
     value = (convert(integer, np.float32) + 0.5) * 2.0**-31
     complement = (convert(0x7FFFFFFF - integer, np.float32) + 0.5) * 2.0**-31
     return _compute_negative_log(value, complement)
@@ -111,8 +118,8 @@ def compute_decay(exponent: Any) -> Any:
 @leaf_kernel
 def _fill_geometric_scales(probabilities: Array, scales: Array) -> None:
     for index, probability in enumerate(probabilities):
-        failure = broadcast(np.float32(1 - probability))
-        rate = get_lane(_compute_negative_log(failure, broadcast(np.float32(probability))), 0)
+        failure = broadcast_short(np.float32(1 - probability))
+        rate = get_lane(_compute_negative_log(failure, broadcast_short(np.float32(probability))), 0)
         scales[index] = 0.0 if probability >= 1 else 1 / max(rate, 1e-30)
 
 

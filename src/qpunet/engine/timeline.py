@@ -8,12 +8,18 @@ from qpunet.arrays import Array, Row
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.decoherence import (
     PoissonProcess,
-    compute_error_probabilities,
     draw_gaps,
     measure_interval,
     sample_packed_group,
     sample_sparse_group,
-    write_error_masks,
+)
+from qpunet.engine.heralding import (
+    HERALD,
+    NEED,
+    START,
+    consume_pairs,
+    herald_pairs,
+    sum_pairs,
 )
 from qpunet.engine.repeaters import (
     SHOT_STATE,
@@ -33,19 +39,25 @@ from qpunet.engine.simd import (
     get_lane_indices,
     load,
     max_lanes,
-    pack_mask,
+    prefetch,
     select,
     store,
     sum_lanes,
 )
-from qpunet.engine.streams import IDLE_STREAMS, PAIR_STREAMS, derive_key, draw_bits, to_exponential
-from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS, NEVER, Timeline, Totals
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.engine.streams import (
+    IDLE_STREAMS,
+    PAIR_STREAMS,
+    derive_key,
+)
+from qpunet.engine.timeline_format import (
+    LANE_COUNT,
+    MASK_WORDS,
+    NEVER,
+    Timeline,
+    Totals,
+)
+from qpunet.jit import inline_kernel, int64_kernel, leaf_kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
-
-# Scratch registers of the current request, which follow the zero register.
-_START, _NEED, _HERALD = LANE_COUNT, 2 * LANE_COUNT, 3 * LANE_COUNT
-RESERVED_REGISTER_COUNT = 4
 
 
 class Workspace(NamedTuple):
@@ -91,45 +103,28 @@ def _wait_for_slots(registers: Array, request: Row, claims: Array) -> None:
         start = _load_later_time(
             registers, request.trigger_addresses, request.trigger_offsets, lane
         )
-        store(registers, _NEED + lane, need)
-        store(registers, _START + lane, start)
+        store(registers, NEED + lane, need)
+        store(registers, START + lane, start)
     for claim in claims:
         address = claim.address + claim.rank * LANE_COUNT
         for lane in range(0, LANE_COUNT, VECTOR_LANES):
-            start = max(load(registers, _START + lane), load(registers, address + lane))
-            store(registers, _START + lane, start)
+            start = max(load(registers, START + lane), load(registers, address + lane))
+            store(registers, START + lane, start)
 
 
-@inline_kernel
-def _keep_earlier(registers: Array, address: int, skip: int, value: Vector) -> Vector:
-    """Store the earlier of `value` and the entry `skip` registers on, and return the later."""
-    entry = load(registers, address + skip * LANE_COUNT)
-    store(registers, address, min(value, entry))
-    return max(value, entry)
-
-
-@inline_kernel
+@int64_kernel
 def _insert_into_pool(registers: Array, pool: Row, time: tuple[int, int], skip: int) -> None:
     """Insert the time (address, offset) in sorted position, in place of the first entry if `skip`
     is 1 and of the last if it is 0."""
     first = pool.address
     last = first + (pool.size - 1) * LANE_COUNT
-    # Four vectors at a time share the cost of the loop over the pool.
-    for lane in range(0, LANE_COUNT, 4 * VECTOR_LANES):
-        source = time[0] + lane
-        first_value = load(registers, source) + time[1]
-        second_value = load(registers, source + VECTOR_LANES) + time[1]
-        third_value = load(registers, source + 2 * VECTOR_LANES) + time[1]
-        fourth_value = load(registers, source + 3 * VECTOR_LANES) + time[1]
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        value = load(registers, time[0] + lane) + time[1]
         for address in range(first + lane, last + lane, LANE_COUNT):
-            first_value = _keep_earlier(registers, address, skip, first_value)
-            second_value = _keep_earlier(registers, address + VECTOR_LANES, skip, second_value)
-            third_value = _keep_earlier(registers, address + 2 * VECTOR_LANES, skip, third_value)
-            fourth_value = _keep_earlier(registers, address + 3 * VECTOR_LANES, skip, fourth_value)
-        store(registers, last + lane, first_value)
-        store(registers, last + lane + VECTOR_LANES, second_value)
-        store(registers, last + lane + 2 * VECTOR_LANES, third_value)
-        store(registers, last + lane + 3 * VECTOR_LANES, fourth_value)
+            entry = load(registers, address + skip * LANE_COUNT)
+            store(registers, address, min(value, entry))
+            value = max(value, entry)
+        store(registers, last + lane, value)
 
 
 @inline_kernel
@@ -148,19 +143,7 @@ def _finish_request(registers: Array, request: Row, claims: Array) -> None:
         if claim.hold_time < 0:
             _insert_into_pool(registers, claim, (0, NEVER), 1)
         else:
-            _insert_into_pool(registers, claim, (int(consume_address), int(claim.hold_time)), 1)
-
-
-@inline_kernel
-def _draw_attempts(bits: Vector, scale: float, ticks: float) -> tuple[Vector, Vector]:
-    """Return the geometric number of attempts as float32, and their duration as int32."""
-    attempts = convert(convert(to_exponential(bits) * scale, np.int32) + 1, np.float32)
-    return attempts, convert(attempts * ticks + 0.5, np.int32)
-
-
-@inline_kernel
-def _round_sum(total: Vector, scale: float) -> int:
-    return int(sum_lanes(total) * scale + 0.5)
+            _insert_into_pool(registers, claim, (consume_address, claim.hold_time), 1)
 
 
 @inline_kernel
@@ -172,67 +155,23 @@ def _serve_direct_request(
     masks: Array,
     totals: Totals,
 ) -> None:
-    """Herald, expire, age and consume a one-hop pair without purification, in every lane."""
-    index, hop_index = indices
-    key, shot_count = stream
-    request, hop, parameters = (
-        timeline.requests[index],
-        timeline.hops[hop_index],
-        timeline.parameters[0],
-    )
-    scale, ticks, cutoff = hop.attempt_scale, hop.attempt_ticks, hop.cutoff
-    depolarization, site, consume_address = (
-        hop.depolarization,
-        request.site,
-        request.consume_address,
-    )
-    relaxation_rate = parameters.relaxation_rates[1] * np.float32(2)
-    dephasing_rate = parameters.dephasing_rates[1] * np.float32(2)
-    zero = broadcast(np.float32(0))
-    attempt_total = expired_total = age_total = slot_total = x_total = z_total = zero
-    max_infidelity, max_age = zero, broadcast(np.int32(0))
-    for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        start, need = load(registers, _START + lane), load(registers, _NEED + lane)
-        is_counted = get_lane_indices(np.int32) < shot_count - lane
-        draw_indices = get_lane_indices(np.uint64) + lane
-        bits = draw_bits(key, draw_indices)
-        attempts, elapsed = _draw_attempts(bits, scale, ticks)
-        herald = start + elapsed
-        while pack_mask(cutoff < need - herald):
-            is_expired = cutoff < need - herald
-            draw_indices += LANE_COUNT
-            more_attempts, elapsed = _draw_attempts(draw_bits(key, draw_indices), scale, ticks)
-            herald += select(is_expired, max(elapsed + cutoff, 1), 0)
-            attempts += select(is_expired, more_attempts, 0)
-            expired_total += select(is_expired & is_counted, zero + 1, 0)
-        consume = max(herald, need)
-        store(registers, consume_address + lane, consume)
-        store(registers, _HERALD + lane, herald)
-        age = select(is_counted, consume - herald, 0)
-        probabilities = compute_error_probabilities(
-            convert(age, np.float32), relaxation_rate, dephasing_rate, depolarization
-        )
-        write_error_masks(masks, site, lane, bits, probabilities)
-
-        x_total += select(is_counted, probabilities[0], 0)
-        z_total += select(is_counted, probabilities[1], 0)
-        attempt_total += select(is_counted, attempts, 0)
-        slot_total += select(is_counted, convert(consume - start, np.float32), 0)
-        age_total += convert(age, np.float32)
-        max_age = max(max_age, age)
-        max_infidelity = max(max_infidelity, probabilities[0] * 2 + probabilities[1])
-
-    x_errors = _round_sum(x_total, INFIDELITY_SCALE)
-    totals.requests[index, columns.X_ERRORS] += x_errors
-    totals.requests[index, columns.Y_ERRORS] += x_errors
-    totals.requests[index, columns.Z_ERRORS] += _round_sum(z_total, INFIDELITY_SCALE)
-    totals.requests[index, columns.AGE] += _round_sum(age_total, 1.0)
-    totals.requests[index, columns.SLOT_TIME] += _round_sum(slot_total, 1.0)
+    """Deliver a one-hop pair without purification in every lane, and add it to the totals."""
+    (index, hop_index), (key, shot_count) = indices, stream
+    request, hop = timeline.requests[index], timeline.hops[hop_index]
+    expired_count = herald_pairs(registers, hop, key, shot_count)
+    consume_pairs(registers, request, hop, timeline.parameters[0], masks)
+    attempts, slot_time, age, max_age, x, z, max_infidelity = sum_pairs(registers, shot_count)
+    row = totals.requests[index]
+    row[columns.X_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
+    row[columns.Y_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
+    row[columns.Z_ERRORS] += int(z * INFIDELITY_SCALE + 0.5)
+    row[columns.AGE] += int(age)
+    row[columns.SLOT_TIME] += int(slot_time)
     totals.hops[hop_index, columns.EBITS] += shot_count
-    totals.hops[hop_index, columns.ATTEMPTS] += _round_sum(attempt_total, 1.0)
-    totals.hops[hop_index, columns.EXPIRED] += _round_sum(expired_total, 1.0)
-    _update_maximum(totals, columns.MAX_AGE, max_lanes(max_age))
-    _update_maximum(totals, columns.MAX_INFIDELITY, max_lanes(max_infidelity) * INFIDELITY_SCALE)
+    totals.hops[hop_index, columns.ATTEMPTS] += int(attempts)
+    totals.hops[hop_index, columns.EXPIRED] += expired_count
+    _update_maximum(totals, columns.MAX_AGE, max_age)
+    _update_maximum(totals, columns.MAX_INFIDELITY, max_infidelity * INFIDELITY_SCALE)
 
 
 @inline_kernel
@@ -256,18 +195,18 @@ def _serve_repeated_request(
         site_masks[word] = 0
     for lane in range(LANE_COUNT):
         state.key, state.draw_count, state.weight = derive_key(key, lane), 0, lane < shot_count
-        start = registers[_START + lane]
-        consume, age, pair = deliver_pair(route, int(start), int(registers[_NEED + lane]))
+        start = registers[START + lane]
+        consume, age, pair = deliver_pair(route, int(start), int(registers[NEED + lane]))
         if is_abandoned(route, consume):
             _update_maximum(sums, columns.MAX_DURATION, consume)
             return False
         registers[request.consume_address + lane] = consume
-        registers[_HERALD + lane] = consume - age
+        registers[HERALD + lane] = consume - age
         x, z, y = compute_pauli_probabilities(pair)
         uniform = draw_sample(route)[1]
         word, shift = divmod(lane, VECTOR_LANES)
-        site_masks[word] |= (uniform < x + y) << shift
-        site_masks[MASK_WORDS + word] |= (x <= uniform < x + y + z) << shift
+        site_masks[word] |= np.uint64(uniform < x + y) << np.uint64(shift)
+        site_masks[MASK_WORDS + word] |= np.uint64(x <= uniform < x + y + z) << np.uint64(shift)
         if state.weight:
             row[columns.X_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
             row[columns.Z_ERRORS] += int(z * INFIDELITY_SCALE + 0.5)
@@ -287,9 +226,9 @@ def _release_slot(registers: Array, release: Row, shot_count: int, totals: Total
         hold_time = select(is_counted, measure_interval(registers, release, lane), 0)
         total += convert(hold_time, np.float32)
         maximum = max(maximum, hold_time)
-    totals.hold_times[release.qpu] += _round_sum(total, 1.0)
+    totals.hold_times[release.qpu] += int(sum_lanes(total))
     _update_maximum(totals, columns.MAX_HOLD, max_lanes(maximum))
-    time = (int(release.stop_address), int(release.offset))
+    time = (release.stop_address, release.offset)
     _insert_into_pool(registers, release, time, 0)
 
 
@@ -325,7 +264,7 @@ def simulate_lane_group(
 ) -> None:
     """Simulate `shots` = (batch key, first shot, shots that count in `totals`).
 
-    Packed sites go to `masks`, uint16 of shape (site_count, 2 * MASK_WORDS), and sparse events are
+    Packed sites go to `masks`, uint64 of shape (site_count, 2 * MASK_WORDS), and sparse events are
     appended to the workspace's. An abandoned request sets `ABANDONED` to its index plus 1.
     """
     batch_key, first_shot, shot_count = shots
@@ -343,6 +282,16 @@ def simulate_lane_group(
     for index, request in enumerate(timeline.requests):
         claims = timeline.claims[claim_start : request.claim_stop]
         stream = (derive_key(pair_key, index), shot_count)
+        # The tables are far larger than the cache, and too many for the hardware prefetcher.
+        prefetch(timeline.requests, index + 4)
+        prefetch(timeline.claims, claim_start + 8)
+        prefetch(timeline.hops, hop_start + 4)
+        prefetch(timeline.idle_groups, idle_start + 16)
+        prefetch(timeline.idle_groups, idle_start + 20)
+        prefetch(timeline.idle_sites, site_start + 64)
+        prefetch(totals.requests, (index + 4) * columns.REQUEST_COLUMN_COUNT)
+        prefetch(totals.hops, (hop_start + 4) * columns.HOP_COLUMN_COUNT)
+        prefetch(masks, request.site * 2 * MASK_WORDS)
         _wait_for_slots(registers, request, claims)
         if request.hop_stop == hop_start + 1 and parameters.purification_rounds == 0:
             _serve_direct_request(timeline, registers, (index, hop_start), stream, masks, totals)
@@ -361,7 +310,7 @@ def simulate_lane_group(
                 totals.scalars[columns.ABANDONED] = index + 1
                 return
         _finish_request(registers, request, claims)
-        _trace_times(totals.trace[index], registers, (_START, _HERALD, request.consume_address), 0)
+        _trace_times(totals.trace[index], registers, (START, HERALD, request.consume_address), 0)
         for release_index in range(release_start, request.release_stop):
             release, row = timeline.releases[release_index], len(timeline.requests) + release_index
             addresses = (release.start_address, release.start_address, release.stop_address)

@@ -22,8 +22,8 @@ NEVER = np.iinfo(np.int32).max
 """The time at which an occupied slot is free, until its release is known."""
 MAX_TICKS = 1 << 30
 
-MASK_WORDS = LANE_COUNT // 16
-"""A packed site is `MASK_WORDS` uint16 of X bits and as many of Z bits, for each lane group."""
+MASK_WORDS = LANE_COUNT // 64
+"""A packed site is `MASK_WORDS` uint64 of X bits and as many of Z bits, for each lane group."""
 
 REQUEST = np.dtype(
     [
