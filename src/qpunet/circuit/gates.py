@@ -54,7 +54,7 @@ def anticommute(p: int, q: int) -> bool:
     return p != 0 and q != 0 and p != q
 
 
-def find_single_qubit_code(tableau: Any) -> int:
+def _find_single_qubit_code(tableau: Any) -> int:
     """Return the code of the single-qubit gate whose `stim.Tableau` is `tableau`."""
     return [GATE_DATA[name].tableau for name in SINGLE_QUBIT_NAMES].index(tableau)
 
@@ -68,14 +68,13 @@ def _factor_tableau(tableau: Any) -> list[tuple[int, int, int, int]] | None:
             return None
         x_image, z_image = (image.sign * stim.PauliString([image[qubit]]) for image in images)
         factor = stim.Tableau.from_conjugated_generators(xs=[x_image], zs=[z_image])
-        if code := find_single_qubit_code(factor):
+        if code := _find_single_qubit_code(factor):
             factors.append((GATE1, code, qubit, -1))
     return factors
 
 
-@functools.cache
-def decompose_two_qubit_gate(name: str) -> list[tuple[int, int, int, int]]:
-    """Return (kind, code, a, b) of the operations that equal Stim's gate `name` on qubits 0 and 1.
+def decompose_two_qubit_tableau(tableau: Any) -> list[tuple[int, int, int, int]]:
+    """Return (kind, code, a, b) of the operations on qubits 0 and 1 that equal a `stim.Tableau`.
 
     The result is exact up to a global phase. It has the fewest `GATE2` operations, and then the
     fewest `GATE1` operations, which come last.
@@ -83,7 +82,7 @@ def decompose_two_qubit_gate(name: str) -> list[tuple[int, int, int, int]]:
     for gate_count in itertools.count():
         candidates = []
         for codes in itertools.product(CONTROLLED_PAULI_NAMES, repeat=gate_count):
-            remainder = GATE_DATA[name].tableau
+            remainder = tableau
             for code in codes:  # A controlled Pauli is its own inverse.
                 remainder = GATE_DATA[CONTROLLED_PAULI_NAMES[code]].tableau.then(remainder)
             if (factors := _factor_tableau(remainder)) is not None:
@@ -91,3 +90,9 @@ def decompose_two_qubit_gate(name: str) -> list[tuple[int, int, int, int]]:
         if candidates:
             break
     return min(candidates, key=len)
+
+
+@functools.cache
+def decompose_two_qubit_gate(name: str) -> list[tuple[int, int, int, int]]:
+    """Return `decompose_two_qubit_tableau` of Stim's gate `name`."""
+    return decompose_two_qubit_tableau(GATE_DATA[name].tableau)

@@ -93,7 +93,8 @@ class _Translator:
         used = np.flatnonzero(np.bincount(indices))
         results = np.zeros(len(self.scanned.arguments), np.int32)
         results[used] = [convert(self.scanned.arguments[index]) for index in used.tolist()]
-        return results.take(indices)
+        mapped: Array = results[indices]
+        return mapped
 
     def _intern_channel(self, name: str, arguments: tuple[float, ...]) -> int:
         row = channels.build_channel_row(name, arguments)

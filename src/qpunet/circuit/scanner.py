@@ -105,6 +105,11 @@ def _split_chunks(text: str) -> Iterator[str]:
     yield text[start:]
 
 
+def split_lines(text: str) -> list[tuple[str, str, str, str]]:
+    """Return each line's block delimiters, name, arguments and targets, in lower case."""
+    return _LINE.findall(text.lower())
+
+
 def _is_printable_ascii(source: str) -> bool:
     """Stim skips some control characters and stops at others, so they never reach it."""
     return source.isascii() and source.replace("\n", "").replace("\t", "").isprintable()
@@ -169,7 +174,7 @@ class _Scanner:
         self.target_count = 0
 
     def scan_chunk(self, chunk: str) -> None:
-        delimiters, names, arguments, targets = zip(*_LINE.findall(chunk.lower()), strict=True)
+        delimiters, names, arguments, targets = zip(*split_lines(chunk), strict=True)
         self._check_syntax(names, arguments, targets)
         gates = np.array([_GATE_INDICES.get(name, -1) for name in names])
         rows = np.flatnonzero(gates >= 0)

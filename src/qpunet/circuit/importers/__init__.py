@@ -1,0 +1,1 @@
+"""OpenQASM text and Stim, Qiskit and Cirq objects, converted to Stim text."""

@@ -1,0 +1,68 @@
+"""The importers' entry points. Qiskit and Cirq are loaded only when a circuit needs them."""
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import stim
+
+from qpunet.circuit import limits
+from qpunet.errors import InvalidInputError
+
+_INSTRUCTION_HEADER = re.compile(r"\w+(\[[^\]]*\])?(\([^)]*\))?")
+
+
+def _format_stim_lines(circuit: Any, depth: int) -> Iterator[str]:
+    """`str(circuit)` would round every argument to six digits."""
+    if depth > limits.MAX_REPEAT_DEPTH:
+        raise InvalidInputError(
+            f"REPEAT blocks nest deeper than the limit of {limits.MAX_REPEAT_DEPTH}"
+        )
+    for item in circuit:
+        if isinstance(item, stim.CircuitRepeatBlock):
+            yield f"REPEAT {item.repeat_count} {{"
+            yield from _format_stim_lines(item.body_copy(), depth + 1)
+            yield "}"
+        else:
+            arguments = ", ".join(repr(value).removesuffix(".0") for value in item.gate_args_copy())
+            targets = _INSTRUCTION_HEADER.sub("", str(item), count=1)
+            yield item.name + (f"({arguments})" if arguments else "") + targets
+
+
+def convert_circuit_object(circuit: object) -> str:
+    """Return the Stim text of a Stim, Qiskit or Cirq circuit, with full-precision probabilities.
+
+    Raises:
+        InvalidInputError: `circuit` has another type, or an operation is not Clifford.
+    """
+    classes = {(base.__module__.split(".")[0], base.__name__) for base in type(circuit).__mro__}
+    if isinstance(circuit, stim.Circuit):
+        return "\n".join(_format_stim_lines(circuit, 0)) + "\n"
+    if ("qiskit", "QuantumCircuit") in classes:
+        from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
+
+        return convert_qiskit_circuit(circuit)
+    if ("cirq", "AbstractCircuit") in classes:
+        from qpunet.circuit.importers.cirq_circuits import convert_cirq_circuit
+
+        return convert_cirq_circuit(circuit)
+    raise InvalidInputError(
+        f"circuit has type {type(circuit).__name__}, expected a path, a stim.Circuit, "
+        "a qiskit.QuantumCircuit or a cirq.Circuit"
+    )
+
+
+def convert_qasm(text: str) -> str:
+    """Return the Stim text of an OpenQASM 2 or 3 program.
+
+    Raises:
+        InvalidInputError: `text` is malformed or not Clifford, or the `qiskit` extra is missing.
+    """
+    try:
+        from qpunet.circuit.importers.qiskit_circuits import convert_qasm_text
+
+        return convert_qasm_text(text.removeprefix("\ufeff"))
+    except ImportError as error:
+        raise InvalidInputError(
+            f"reading OpenQASM needs the extra qpunet[qiskit], which is not installed: {error}"
+        ) from error

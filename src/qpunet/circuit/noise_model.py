@@ -1,0 +1,86 @@
+"""The noise model of Stim's generated circuits, applied to any noiseless circuit."""
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import stim
+
+from qpunet.circuit.gates import GATE_DATA
+from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text, split_lines
+from qpunet.errors import InvalidInputError
+
+_COMBINER = re.compile(r"\s*\*\s*")
+_QUBIT = re.compile(r"[0-9]+")
+
+
+def _check_noiseless(scanned: ScannedText) -> None:
+    for index, (gate, arguments, _) in enumerate(scanned.instructions.tolist()):
+        data = GATE_DATA[GATE_NAMES[gate]]
+        if (data.is_noisy_gate or data.produces_measurements) and any(scanned.arguments[arguments]):
+            raise scanned.build_error(index, "circuit.noise is set, but the circuit has noise")
+
+
+def _split_layers(gate: Any, targets: str) -> Iterator[tuple[list[str], list[int]]]:
+    """Yield runs of gate applications in which no qubit repeats, each with its noisy qubits."""
+    groups = _COMBINER.sub("*", targets).split()
+    if gate.is_two_qubit_gate:
+        groups = list(map(" ".join, zip(groups[::2], groups[1::2], strict=True)))
+    layer: list[str] = []
+    layer_qubits: dict[int, None] = {}
+    for group in groups:
+        is_feedback = "[" in group
+        qubits = dict.fromkeys([] if is_feedback else map(int, _QUBIT.findall(group)))
+        if is_feedback or not layer_qubits.keys().isdisjoint(qubits):
+            yield layer, list(layer_qubits)
+            layer, layer_qubits = [], {}
+        layer.append(group)
+        layer_qubits |= qubits
+    yield layer, list(layer_qubits)
+
+
+def _add_instruction_noise(gate: Any, targets: str, probability: float) -> Iterator[str]:
+    """Yield the lines of a gate, measurement or reset with its noise."""
+    if gate.produces_measurements and not gate.is_single_qubit_gate:
+        yield f"{gate.name}({probability!r}){targets}"
+        return
+    if gate.is_unitary:
+        channel = "DEPOLARIZE2" if gate.is_two_qubit_gate else "DEPOLARIZE1"
+    else:
+        channel = "Z_ERROR" if gate.name.endswith("X") else "X_ERROR"
+    for layer, qubits in _split_layers(gate, targets):
+        noise = f"{channel}({probability!r}) {' '.join(map(str, qubits))}"
+        if qubits and gate.produces_measurements:
+            yield noise
+        if layer:
+            yield f"{gate.name} {' '.join(layer)}"
+        if qubits and (gate.is_unitary or gate.is_reset):
+            yield noise
+
+
+def add_standard_noise(text: str, probability: float) -> str:
+    """Return noiseless Stim `text` with noise of strength `probability`. Blocks stay folded.
+
+    Each unitary gate is followed by depolarization, each single-qubit measurement is preceded by a
+    flip, and each reset is followed by one. The result of a product measurement is flipped.
+
+    Raises:
+        InvalidInputError: `text` is malformed or has noise, or `probability` is not from 0 to 1.
+    """
+    if not 0 <= probability <= 1:
+        raise InvalidInputError(f"circuit.noise = {probability!r}: expected a value from 0 to 1")
+    scanned = scan_text(text)
+    _check_noiseless(scanned)
+    lines = []
+    for delimiters, name, arguments, targets in split_lines(scanned.text):
+        if delimiters:
+            lines.append(delimiters.replace("repeat", "REPEAT"))
+        if not name:
+            continue
+        gate = stim.gate_data(name)
+        is_measurement = gate.produces_measurements and not gate.name.startswith(("MPAD", "HERALD"))
+        if gate.is_unitary or gate.is_reset or is_measurement:
+            lines += _add_instruction_noise(gate, targets, float(probability))
+        else:
+            lines.append(gate.name + arguments + targets)
+    return "\n".join(lines) + "\n"
