@@ -24,7 +24,8 @@ column, where present, is nonzero for shots to discard."""
 BPOSD_OPTIONS = {
     "bp_method": "minimum_sum",
     "ms_scaling_factor": 0.625,
-    "max_iter": 30,
+    "schedule": "serial",
+    "max_iter": 10,
     "osd_method": "OSD_CS",
 }
 BPOSD_ORDER = 7

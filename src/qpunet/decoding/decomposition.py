@@ -1,7 +1,8 @@
 """Splits faults that flip more than two detectors into edges that other faults already have.
 
 As in Stim, an exact cover by existing edges comes first. Failing that, one new edge may take up
-what a greedy cover leaves.
+what a greedy cover leaves. Unlike in Stim, that rest needs a detector: an observable flip on its
+own is no edge, and a matcher would drop it.
 """
 
 from collections.abc import Iterator
@@ -25,12 +26,8 @@ class HyperedgeError(RefusalError):
     """An error model that is no graph."""
 
 
-def split_hyperedges(model: ErrorModel, *, allow_ambiguous: bool) -> ErrorModel:
+def split_hyperedges(model: ErrorModel) -> ErrorModel:
     """Return the model in which each hyperedge adds its probability to the edges that cover it.
-
-    Args:
-        allow_ambiguous: accept a hyperedge whose detectors existing edges explain, but only with
-            other observables. Matching then mispredicts that single fault.
 
     Raises:
         HyperedgeError: a fault does not split.
@@ -43,7 +40,7 @@ def split_hyperedges(model: ErrorModel, *, allow_ambiguous: bool) -> ErrorModel:
     probabilities = model.probabilities.tolist()
     remnants = []
     for hyperedge in hyperedges.tolist():
-        cover, remnant = _find_cover(edges, *_split_targets(model, hyperedge), allow_ambiguous)
+        cover, remnant = _find_cover(edges, *_split_targets(model, hyperedge))
         for edge in cover:
             probabilities[edge] += probabilities[hyperedge] * (1 - 2 * probabilities[edge])
         if remnant:
@@ -57,14 +54,14 @@ def split_hyperedges(model: ErrorModel, *, allow_ambiguous: bool) -> ErrorModel:
 
 
 def _find_cover(
-    edges: _Edges, detectors: tuple[int, ...], observables: _Targets, allow_ambiguous: bool
+    edges: _Edges, detectors: tuple[int, ...], observables: _Targets
 ) -> tuple[list[int], list[int]]:
     """Return existing edges, and the targets of the new edge that completes them, if any."""
     cover = _find_exact_cover(edges, detectors, observables, iter(range(_MAX_SEARCH_STEPS)))
     if cover is not None:
         return cover, []
     cover, remainder, observables = _cover_greedily(edges, detectors, observables)
-    if len(remainder) > 2 or (observables and not remainder and not allow_ambiguous):
+    if len(remainder) > 2 or (observables and not remainder):
         raise HyperedgeError(
             f"one fault flips {len(detectors)} detectors ({_format_detectors(detectors)}) "
             "and does not split into faults that flip at most 2"

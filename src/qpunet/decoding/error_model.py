@@ -135,19 +135,20 @@ def _count_detectors(
 def _find_first_parts(counts: Array, cases: Array, case_count: int) -> None:
     """Find, for each case, the case that flips the smallest proper subset of its detectors."""
     for case in range(1, case_count):
-        best = case
-        if counts[case] > 1:
-            for part in range(1, case_count):
-                is_subset = counts[part] + counts[case ^ part] == counts[case]
-                if is_subset and 0 < counts[part] < counts[best]:
-                    best = part
-        cases[case]["first_part"] = best
-        cases[case]["probability"] = 0
+        cases[case]["first_part"] = case
+    for first in range(1, case_count):
+        for second in range(first + 1, case_count):
+            if counts[first] + counts[second] == counts[first ^ second]:
+                part = first if counts[first] <= counts[second] else second
+                if 0 < counts[part] < counts[cases[first ^ second]["first_part"]]:
+                    cases[first ^ second]["first_part"] = part
 
 
 @int64_kernel
 def _distribute_cases(cases: Array, probabilities: Array, row: int, is_independent: bool) -> None:
     """Add the probability of each case to each of its parts."""
+    for case in range(1, probabilities.shape[1]):
+        cases[case]["probability"] = 0
     for case in range(1, probabilities.shape[1]):
         remainder = case
         while remainder:

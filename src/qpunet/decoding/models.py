@@ -25,9 +25,6 @@ from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.configuration import DECODER_NAMES, PLUGIN_PREFIX
 
-AUTO_MATCHING_DECODER = "pymatching"
-"""What `auto` chooses for a model that matching can represent."""
-
 
 def build_decoder_model(
     decoder_name: str, circuit: Circuit, export_text: Callable[[], str] | None = None
@@ -82,12 +79,12 @@ def _build_native_arrays(decoder_name: str, circuit: Circuit) -> tuple[str, dict
     is_auto = decoder_name == "auto"
     model = build_error_model(circuit, should_decompose=True)
     try:
-        model, flips = remove_likely_faults(split_hyperedges(model, allow_ambiguous=not is_auto))
+        model, flips = remove_likely_faults(split_hyperedges(model))
     except HyperedgeError as error:
         if is_auto:
             return _build_native_arrays("bposd", circuit)
         raise _create_refusal(decoder_name, error) from error
-    decoder_name = AUTO_MATCHING_DECODER if is_auto else decoder_name
+    decoder_name = "matching" if is_auto else decoder_name
     arrays = {"target_flips": flips, **build_matching_graph(model)}
     if decoder_name == "matching" and (node_count := len(arrays["node_detectors"])):
         edges = [arrays.pop(key) for key in ("edge_nodes", "edge_weights", "edge_observables")]

@@ -1,4 +1,4 @@
-"""Kernels on packed rows: uint64 arrays in which bit s of `rows[r, w]` is value r of shot 64 w + s."""
+"""Kernels on packed rows: bit s of the uint64 `rows[r, w]` is value r of shot 64 w + s."""
 
 import numpy as np
 
@@ -145,7 +145,7 @@ def _transpose_rows(rows: Array, packed: Array) -> None:
 
 @leaf_kernel
 def apply_flips(rows: Array, flips: Array) -> None:
-    """Invert row r of each shot whose bit r is set in `flips`: uint64, shape (shot_count, words)."""
+    """Invert row r of each shot that has bit r set in `flips` (uint64, one row per shot)."""
     for index in range(len(rows)):
         column, shift = index >> 6, np.uint64(index & 63)
         for word in range(rows.shape[1]):

@@ -1,8 +1,8 @@
 """Finds every parity of measurement results that is deterministic in the noiseless circuit.
 
 Noiseless shots differ from the reference sample by a sum of gauges: Pauli frames that stabilize the
-state where they enter. The walk keeps each gauge as one bit column of `frames`, whose rows `2 q` and
-`2 q + 1` are the X and Z components on qubit q. A column is free while it flips no record so far.
+state where they enter. The walk keeps each gauge as one bit column of `frames`, whose rows 2 q and
+2 q + 1 are the X and Z components on qubit q. A column is free while it flips no record so far.
 
 A measurement that a free column flips is random. That column becomes tied to the record, and is
 added to the other columns that flip it, so each tied column flips exactly one random record. Any

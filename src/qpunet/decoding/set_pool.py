@@ -19,8 +19,7 @@ MAX_ELEMENT_COUNT = 1 << 28
 
 _SETS_PER_STEP = 32
 """An upper bound on the sets that a kernel adds between two `has_room` checks."""
-_ID_MASK = (1 << 32) - 1
-_HASH_MASK = (1 << 31) - 1
+_BUCKET_BITS = 5
 _END_OF_SET = (1 << 31) - 1
 _HASH_MULTIPLIER = 0x5851F42D4C957F2D
 
@@ -31,7 +30,7 @@ class SetPool(NamedTuple):
     Attributes:
         offsets: int32, shape (set capacity + 1,).
         elements: int32.
-        slots: int64, an open-addressing table of `hash << 32 | id`, twice the set capacity long.
+        slots: int32, an open-addressing table of ids, four times the set capacity long.
         counts: int64, shape (2,): the number of sets, and the size of the largest.
     """
 
@@ -47,7 +46,7 @@ def create_pool(set_capacity: int, max_set_size: int) -> SetPool:
     return SetPool(
         np.zeros(set_capacity + 1, np.int32),
         np.empty(min(4 * set_capacity, MAX_ELEMENT_COUNT), np.int32),
-        np.zeros(2 * set_capacity, np.int64),
+        np.zeros(4 * set_capacity, np.int32),
         np.array([1, max_set_size], np.int64),
     )
 
@@ -69,9 +68,9 @@ def run_with_pool(pool: SetPool, step_count: int, resume: Callable[[SetPool, int
 def grow_pool(pool: SetPool) -> SetPool:
     """Return `pool` with its arrays doubled until there is room for another step."""
     if pool.counts[0] + _SETS_PER_STEP >= len(pool.offsets):
-        slots = np.zeros(2 * len(pool.slots), np.int64)
-        _rehash(pool.slots, slots)
-        pool = pool._replace(offsets=extend_array(pool.offsets, len(slots) // 2 + 1), slots=slots)
+        offsets = extend_array(pool.offsets, 2 * len(pool.offsets) - 1)
+        pool = pool._replace(offsets=offsets, slots=np.zeros(2 * len(pool.slots), np.int32))
+        _fill_slots(pool)
     while not has_room(pool):
         if len(pool.elements) >= MAX_ELEMENT_COUNT:
             raise RefusalError(
@@ -100,45 +99,52 @@ def has_room(pool: SetPool) -> bool:
     return bool(set_end < len(pool.offsets) and element_end <= len(pool.elements))
 
 
+@int64_kernel
+def _find_slot(pool: SetPool, start: int, end: int) -> int:
+    """Return the slot of the nonempty set `elements[start:end]`, or the free slot for it.
+
+    The first probe is in a bucket of the smallest element. Detectors are numbered in time order, so
+    a walk through the circuit stays in cache. Later probes depend on the whole set.
+    """
+    state = 1
+    for index in range(start, end):
+        state = (state + pool.elements[index]) * _HASH_MULTIPLIER
+    state = (state ^ state >> 29) * _HASH_MULTIPLIER
+    slot: int = (pool.elements[start] << _BUCKET_BITS) + (state >> (64 - _BUCKET_BITS))
+    while True:
+        slot &= len(pool.slots) - 1
+        set_id = pool.slots[slot]
+        if set_id == EMPTY_SET:
+            return slot
+        shift, index = pool.offsets[set_id] - start, start
+        if pool.offsets[set_id + 1] == end + shift:
+            while index < end and pool.elements[index] == pool.elements[index + shift]:
+                index += 1
+            if index == end:
+                return slot
+        slot += state >> 24 | 1
+
+
 @leaf_kernel
-def _rehash(old_slots: Array, slots: Array) -> None:
-    mask = len(slots) - 1
-    for entry in old_slots:
-        if entry:
-            slot = (entry >> 32) & mask
-            while slots[slot]:
-                slot = (slot + 1) & mask
-            slots[slot] = entry
+def _fill_slots(pool: SetPool) -> None:
+    for set_id in range(1, pool.counts[0]):
+        pool.slots[_find_slot(pool, pool.offsets[set_id], pool.offsets[set_id + 1])] = set_id
 
 
 @int64_kernel
 def _intern_tail(pool: SetPool, end: int) -> int:
     """Return the id of the set that was written behind the last one, up to index `end`."""
-    set_count: int = pool.counts[0]
+    set_count = pool.counts[0]
     start = pool.offsets[set_count]
     if start == end:
         return EMPTY_SET
-    state = 1
-    for index in range(start, end):
-        state = (state + pool.elements[index]) * _HASH_MULTIPLIER
-    digest = ((state ^ state >> 29) * _HASH_MULTIPLIER >> 33) & _HASH_MASK
-    mask = len(pool.slots) - 1
-    slot = digest & mask
-    while pool.slots[slot]:
-        set_id: int = pool.slots[slot] & _ID_MASK
-        shift = pool.offsets[set_id] - start
-        if pool.slots[slot] >> 32 == digest and pool.offsets[set_id + 1] == end + shift:
-            index = start
-            while index < end and pool.elements[index] == pool.elements[index + shift]:
-                index += 1
-            if index == end:
-                return set_id
-        slot = (slot + 1) & mask
-    pool.slots[slot] = digest << 32 | set_count
-    pool.offsets[set_count + 1] = end
-    pool.counts[0] = set_count + 1
-    pool.counts[1] = max(pool.counts[1], end - start)
-    return set_count
+    slot = _find_slot(pool, start, end)
+    if pool.slots[slot] == EMPTY_SET:
+        pool.slots[slot] = set_count
+        pool.offsets[set_count + 1] = end
+        pool.counts[0] = set_count + 1
+        pool.counts[1] = max(pool.counts[1], end - start)
+    return int(pool.slots[slot])
 
 
 @int64_kernel

@@ -1,0 +1,102 @@
+"""Tallies of shots that Stim samples, so that decoding is tested without the engine."""
+
+from typing import NamedTuple
+
+import numpy as np
+import stim
+
+from qpunet.arrays import pack_arrays, unpack_arrays
+from qpunet.circuit.parser import parse_circuit
+from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.readout import build_readout
+from qpunet.decoding.tally import Tallier
+
+QPU_COUNT = 3
+
+HYPEREDGE_CIRCUIT = """
+X_ERROR(0.1) 0
+CX 0 1 0 2
+M 0 1 2
+DETECTOR rec[-1]
+DETECTOR rec[-2]
+DETECTOR rec[-3]
+OBSERVABLE_INCLUDE(0) rec[-1]
+"""
+
+
+def generate_memory(generator="surface_code:rotated_memory_x", distance=3, rounds=3, noise=0.005):
+    return str(
+        stim.Circuit.generated(
+            generator,
+            distance=distance,
+            rounds=rounds,
+            after_clifford_depolarization=noise,
+            before_round_data_depolarization=noise,
+            before_measure_flip_probability=noise,
+            after_reset_flip_probability=noise,
+        )
+    )
+
+
+def generate_repetition_codes(probabilities):
+    """Return one distance-3 repetition code, with its own observable, for each bit-flip rate."""
+    lines = []
+    for index, probability in enumerate(probabilities):
+        qubits = f"{3 * index} {3 * index + 1} {3 * index + 2}"
+        lines += [
+            f"X_ERROR({probability}) {qubits}\nM {qubits}",
+            "DETECTOR rec[-1] rec[-2]\nDETECTOR rec[-2] rec[-3]",
+            f"OBSERVABLE_INCLUDE({index}) rec[-1]",
+        ]
+    return "\n".join(lines)
+
+
+class Shots(NamedTuple):
+    """Record r is in row `record_count - 1 - r` of `records`, and on QPU `r % QPU_COUNT`."""
+
+    records: np.ndarray
+    measurements: np.ndarray
+    detectors: np.ndarray
+    observables: np.ndarray
+
+
+def sample_shots(text, shot_count, seed=0):
+    circuit = stim.Circuit(text)
+    measurements = circuit.compile_sampler(seed=seed).sample(shot_count)
+    detectors, observables = circuit.compile_m2d_converter().convert(
+        measurements=measurements, separate_observables=True
+    )
+    flips = np.pad((measurements ^ circuit.reference_sample()).T, ((0, 0), (0, -shot_count % 64)))
+    records = np.packbits(flips[::-1], axis=1, bitorder="little").copy().view(np.uint64)
+    return Shots(records, measurements, detectors, observables)
+
+
+def store_and_load(arrays):
+    return unpack_arrays(bytearray(pack_arrays(arrays)))
+
+
+def create_readout(text, postselected_detectors=()):
+    circuit = parse_circuit(text)
+    records = np.arange(circuit.record_count)
+    readout = build_readout(
+        circuit,
+        records[::-1],
+        records % QPU_COUNT,
+        QPU_COUNT,
+        postselected_detectors,
+        stim.Circuit(text).reference_sample,
+    )
+    return store_and_load(readout)
+
+
+def create_model(text, decoder_name):
+    return store_and_load(build_decoder_model(decoder_name, parse_circuit(text), lambda: text))
+
+
+def create_tallier(text, decoder_name, postselected_detectors=()):
+    return Tallier(create_readout(text, postselected_detectors), create_model(text, decoder_name))
+
+
+def tally_shots(text, decoder_name, shots, postselected_detectors=()):
+    tallier = create_tallier(text, decoder_name, postselected_detectors)
+    return tallier.tally(shots.records, len(shots.measurements))
