@@ -32,7 +32,7 @@ class Assignment(NamedTuple):
 def _count_equal(keys: Array) -> Array:
     """Return how often each element's value occurs in `keys`."""
     _, inverse, counts = np.unique(keys, return_inverse=True, return_counts=True)
-    return counts[inverse]
+    return counts.take(inverse)
 
 
 def get_partner_values(pin_values: Array) -> Array:
@@ -42,7 +42,7 @@ def get_partner_values(pin_values: Array) -> Array:
 
 def select_pins(scores: Array) -> Array:
     """Return each gate's pin with the higher score, or its first pin if the scores are equal."""
-    return np.arange(0, len(scores), 2) + (scores[1::2] > scores[::2])
+    return np.arange(0, len(scores), 2) + scores.reshape(-1, 2).argmax(axis=1)
 
 
 def _combine_keys(runs: Array, qpus: Array) -> Array:

@@ -1,8 +1,8 @@
 """The part of a circuit that routing depends on: each qubit's sequence of two-qubit gates.
 
-A *pin* is one operand of one gate: gate g has pins 2g and 2g + 1, so `pin ^ 1` is the other operand.
-A *segment* is a maximal run of a qubit's pins that one cat copy can serve. A *lifetime* is a maximal
-run of a qubit's pins without a reset between them.
+A *pin* is one operand of one gate: gate g has pins 2g and 2g + 1, so `pin ^ 1` is its partner.
+A *segment* is a maximal run of a qubit's pins that one cat copy can serve. A *lifetime* is a
+maximal run of a qubit's pins without a reset between them.
 """
 
 from typing import NamedTuple
@@ -39,7 +39,8 @@ class Interactions(NamedTuple):
         first_pins: int32 per qubit, or `NO_PIN`.
         next_pins: int32 per pin: the qubit's next pin, or `NO_PIN`.
         relations: int8 per pin: what it shares with the next pin. `SAME_GROUP` is one native gate.
-        reset_positions: int32 per pin: the last `RESET` before the next pin, or the operation count.
+        reset_positions: int32 per pin: the last `RESET` before the next pin, or the
+            operation count.
         release_positions: int32 per pin that ends a lifetime: the position from which the qubit has
             no operation until `reset_positions`. The operation count for other pins.
     """

@@ -20,7 +20,7 @@ from qpunet.compiler.planning.slots import (
     Slots,
     apply_action,
 )
-from qpunet.compiler.routing_actions import CLOSE_COPY, PLACE, RELEASE, STORE, TELEPORT
+from qpunet.compiler.routing_actions import CLOSE_COPY, PLACE, PROMOTE_COPY, RELEASE, STORE, TELEPORT
 from qpunet.jit import int64_kernel
 
 MAX_CHAIN_LENGTH = 6
@@ -95,10 +95,15 @@ def relocate_at_reset(slots: Slots, lookahead: Lookahead, network: Network, qubi
 
 @int64_kernel
 def teleport_root(slots: Slots, qubit: int, qpu: int) -> None:
-    """Move the root of `qubit` into a communication slot of `qpu`."""
-    if slots.contents[qpu, qubit]:
-        apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
-    apply_action(slots, TELEPORT, qubit, qpu, 0)
+    """Move the root of `qubit` to `qpu`: into its copy there, or else a communication slot."""
+    apply_action(slots, PROMOTE_COPY if slots.contents[qpu, qubit] else TELEPORT, qubit, qpu, 0)
+
+
+@int64_kernel
+def store_root(slots: Slots, qubit: int) -> None:
+    """Move the root of `qubit` to a free data slot, unless it is in a data slot."""
+    if slots.contents[slots.locations[qubit], qubit] & HELD:
+        apply_action(slots, STORE, qubit, slots.locations[qubit], 0)
 
 
 @int64_kernel
@@ -159,7 +164,8 @@ def _build_chain(
     while network.spare_slots[slots.locations[qubit], qpu] >= 0:
         lookahead.chain[length, 0], lookahead.chain[length, 1] = qubit, qpu
         length += 1
-        if qpu == source or ensure_data_slot(slots, lookahead, qpu):
+        has_slot = qpu == source or slots.contents[qpu, qubit] == COPY
+        if has_slot or ensure_data_slot(slots, lookahead, qpu):
             return length
         qubit = _find_leaving_qubit(slots, lookahead, network, length, source)
         if qubit != NO_QUBIT:
@@ -216,9 +222,10 @@ def move_root(
     if length == 0:
         return False
     held = -1
-    if not slots.free_counts[chain[length - 1, 1]]:
+    last_qubit, last_qpu = chain[length - 1, 0], chain[length - 1, 1]
+    if not slots.free_counts[last_qpu] and slots.contents[last_qpu, last_qubit] != COPY:
         # The chain is a cycle, so one root waits in a communication slot while the others move.
-        if reserve_comm_slot(slots, network, target, source):
+        if slots.contents[target, qubit] or reserve_comm_slot(slots, network, target, source):
             held = 0
         elif length == 2 and reserve_comm_slot(slots, network, source, target):
             held = 1
@@ -229,9 +236,9 @@ def move_root(
     for index in range(length - 1, -1, -1):
         if index != held:
             teleport_root(slots, chain[index, 0], chain[index, 1])
-            apply_action(slots, STORE, chain[index, 0], chain[index, 1], 0)
+            store_root(slots, chain[index, 0])
     if held >= 0:
-        apply_action(slots, STORE, chain[held, 0], chain[held, 1], 0)
+        store_root(slots, chain[held, 0])
     return True
 
 

@@ -94,7 +94,8 @@ def choose_plan(
             pair_count = int(np.isin(routing.actions["kind"], (OPEN_COPY, TELEPORT)).sum())
             row = {"partition": name, "remote_gate": remote_gate, "packing": packing}
             candidates.append((pair_count, routing, row | {"pair_count": pair_count}))
-    candidates.sort(key=lambda candidate: candidate[0])
+    is_accuracy = options.objective == "accuracy"
+    candidates.sort(key=lambda item: (is_accuracy and item[2]["packing"] == "full", item[0]))
     for _, routing, _ in candidates:
         evaluation = evaluate_routing(sort_products(circuit, routing.placement), routing, hardware)
         violation = check_budget(evaluation, configuration.budget)

@@ -197,6 +197,17 @@ def _make_local(
 
 
 @int64_kernel
+def _end_segment(slots: Slots, lookahead: Lookahead, network: Network, qubit: int) -> None:
+    """Close the copies of `qubit`, except one that can become its root for the next gate."""
+    target = lookahead.next_qpus[qubit]
+    if target != NO_QPU and slots.contents[target, qubit] & COPY:
+        move_root(slots, lookahead, network, qubit, False)
+    for qpu in range(len(slots.free_counts)):
+        if slots.contents[qpu, qubit] & COPY:
+            apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
+
+
+@int64_kernel
 def _route_gates(
     interactions: Interactions,
     assignment: Assignment,
@@ -229,11 +240,9 @@ def _route_gates(
         slots.counters[POSITION] = position + 1
         for pin in range(2 * gate, 2 * gate + 2):
             qubit, relation = interactions.qubits[pin], interactions.relations[pin]
-            if relation < policy.sharing and slots.copy_counts[qubit]:
-                for qpu in range(len(slots.free_counts)):
-                    if slots.contents[qpu, qubit] & COPY:
-                        apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
             next_pin = NO_PIN if relation == UNRELATED else interactions.next_pins[pin]
             _set_next_pin(lookahead, assignment, qubit, next_pin)
+            if relation < policy.sharing and slots.copy_counts[qubit]:
+                _end_segment(slots, lookahead, network, qubit)
             lookahead.release_positions[qubit] = interactions.release_positions[pin]
     return _NO_GATE
