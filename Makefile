@@ -19,7 +19,7 @@ run: install
 	$(BIN)/qpunet run $(SWEEP) --output $(OUTPUT)
 
 test: .venv/.all-extras install
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) $(PYTEST_ARGUMENTS)
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup $(PYTEST_ARGUMENTS)
 
 check: .venv/.all-extras
 	$(BIN)/ruff check
@@ -32,6 +32,7 @@ format: .venv/.all-extras
 	$(BIN)/ruff format
 
 install: .venv/.installed
+	$(BIN)/python -m compileall -q src
 	$(BIN)/qpunet setup
 
 clean:
@@ -42,7 +43,7 @@ clean:
 	touch $@
 
 .venv/.all-extras: .venv/.installed
-	$(UV) sync --locked --inexact --python $(PYTHON) --all-extras
+	$(UV) sync --locked --inexact --compile-bytecode --python $(PYTHON) --all-extras
 	touch $@
 
 # Debian packages pip and venv apart from Python, and either one is enough.

@@ -23,7 +23,7 @@ def build_plan(**changes):
 
 
 def build_results(sweep, outcomes):
-    """Return results of `sweep`. An outcome is a refusal's reason, or arguments of `build_result`."""
+    """Each outcome is the reason of a refusal, or the last arguments of `build_result`."""
     configurations = [
         build_configuration_result(index, configuration, "refused", outcome)
         if isinstance(outcome, str)

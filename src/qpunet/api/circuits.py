@@ -5,23 +5,35 @@ from pathlib import Path
 
 from qpunet.circuit import limits
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.circuit.noise_model import add_standard_noise
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.text_files import read_text_file
+from qpunet.spec.validation import format_value
+
+_QASM_SUFFIXES = (".qasm", ".qasm2", ".qasm3")
+
+
+def _convert_circuit(source: object, file_text: str | None) -> str:
+    if file_text is None:
+        return convert_circuit_object(source)
+    return convert_qasm(file_text) if str(source).lower().endswith(_QASM_SUFFIXES) else file_text
 
 
 def load_circuit(source: object, noise: float | None) -> str:
     """Return the Stim text of a file or a circuit object, with standard `noise` if it is given."""
-    if not isinstance(source, Path) or noise is not None:
-        raise InvalidInputError(
-            f"circuit = {source!r}: expected the path of a Stim file, without noise"
-        )
-    text = read_text_file(source, limits.MAX_TEXT_SIZE)
+    file_text = read_text_file(source, limits.MAX_TEXT_SIZE) if isinstance(source, Path) else None
     try:
+        text = _convert_circuit(source, file_text)
         validate_circuit_text(text)
+        if noise is not None:
+            text = add_standard_noise(text, noise)
+            validate_circuit_text(text)
     except InvalidInputError as error:
-        raise InvalidInputError(f"{source}: {error}") from None
+        location = f"circuit = {format_value(source)}" if file_text is None else source
+        raise InvalidInputError(f"{location}: {error}") from None
     return text
 
 

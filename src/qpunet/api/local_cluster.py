@@ -10,6 +10,7 @@ from typing import Self
 
 from qpunet.client import Client
 from qpunet.cluster import launcher
+from qpunet.cluster.client_file import CLIENT_FILE_NAME
 
 
 class LocalCluster:
@@ -24,9 +25,11 @@ class LocalCluster:
         hosts: the number of agents.
         qpu_nodes: the number of QPU processes. By default, two per core and at most 64.
         qpus_per_node: simulated QPUs in one process. By default one, if there are enough nodes.
+        cores: the cores to size the cluster for. By default, all.
 
     Attributes:
         client: a client with an administrator's token.
+        client_file: the path for `QPUNET_CONFIG`.
     """
 
     def __init__(
@@ -36,13 +39,15 @@ class LocalCluster:
         hosts: int = 3,
         qpu_nodes: int | None = None,
         qpus_per_node: int | None = None,
+        cores: int | None = None,
     ) -> None:
-        size = launcher.ClusterSize(hosts, qpu_nodes, qpus_per_node)
+        size = launcher.ClusterSize(hosts, qpu_nodes, qpus_per_node, cores)
         with contextlib.ExitStack() as cleanup:
             if data_directory is None:
                 data_directory = tempfile.mkdtemp(prefix="qpunet-")
                 cleanup.callback(shutil.rmtree, data_directory, ignore_errors=True)
             self.data_directory = Path(data_directory).absolute()
+            self.client_file = self.data_directory / CLIENT_FILE_NAME
             if not launcher.is_local_cluster_running(self.data_directory):
                 cleanup.callback(launcher.stop_local_cluster, self.data_directory)
             settings = launcher.start_local_cluster(self.data_directory, size)

@@ -15,10 +15,9 @@ from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.views import summarize_sweep
 from qpunet.spec.configuration import StoredCircuit
-from qpunet.spec.submission import Submission
+from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.validation import format_value
 
-MAX_SUBMISSION_BYTES = 256 << 20
 MAX_QUEUED_PER_USER = 50_000
 _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20

@@ -22,7 +22,7 @@ from qpunet.spec.configuration import (
     hash_circuit_text,
 )
 from qpunet.spec.partition_files import PARTITION_SUFFIXES, read_partition_file
-from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission
+from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.sweep_keys import (
     CONFIGURATION_KEYS,
     Settings,
@@ -117,6 +117,7 @@ class _ConfigurationBuilder:
         self._load_circuit = load_circuit
         self._read_partition = functools.cache(read_partition_file)
         self._digests: dict[tuple[object, float | None], str] = {}
+        self._names: dict[object, str] = {}
         self._list_entry_count = 0
 
     def build_configuration(self, settings: Settings) -> Configuration:
@@ -141,6 +142,12 @@ class _ConfigurationBuilder:
                 f"the configurations' lists exceed the limit of {MAX_LIST_ENTRY_COUNT:,} entries"
             )
 
+    def _check_total_size(self) -> None:
+        if sum(map(len, self.circuit_texts.values())) > MAX_SUBMISSION_BYTES:
+            raise InvalidInputError(
+                f"the sweep's circuits exceed the limit of {MAX_SUBMISSION_BYTES:,} bytes in all"
+            )
+
     def _resolve_path(self, path: str) -> Path:
         if not path.isprintable():
             raise InvalidInputError(
@@ -157,14 +164,16 @@ class _ConfigurationBuilder:
             raise InvalidInputError(f"circuit.{min(generator_values)} needs circuit.generator")
         labels = _CircuitLabels.model_validate({"circuit.name": name, "circuit.noise": noise})
         source = self._resolve_path(path) if isinstance(path, str) else path
-        cache_key = (source if isinstance(path, str) else id(source), labels.noise)
-        if cache_key not in self._digests:
+        identity = source if isinstance(path, str) else id(source)
+        if (identity, labels.noise) not in self._digests:
             text = self._load_circuit(source, labels.noise)
-            self._digests[cache_key] = hash_circuit_text(text)
-            self.circuit_texts[self._digests[cache_key]] = text
-        digest = self._digests[cache_key]
-        default_name = (
-            path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{digest[:8]}"
+            self._digests[identity, labels.noise] = digest = hash_circuit_text(text)
+            self.circuit_texts[digest] = text
+            self._check_total_size()
+        digest = self._digests[identity, labels.noise]
+        default_name = self._names.setdefault(
+            identity,
+            path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{len(self._names)}",
         )
         return StoredCircuit(digest=digest, name=labels.name or default_name, noise=labels.noise)
 

@@ -8,6 +8,7 @@ from qpunet.spec.configuration import Configuration, StoredCircuit, hash_circuit
 from qpunet.spec.validation import FrozenModel, Label
 
 MAX_CONFIGURATION_COUNT = 10_000
+MAX_SUBMISSION_BYTES = 256 << 20
 
 
 class Submission(FrozenModel):

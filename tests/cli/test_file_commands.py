@@ -1,0 +1,80 @@
+import subprocess
+import sys
+
+import pytest
+import stim
+
+from tests.support.commands import read_json_output, run_qpunet
+
+SWEEP = """
+circuit = { generator = "surface_code:rotated_memory_z", distance = 3, noise = 0.001 }
+network.qpu_count = 2
+"""
+BUDGETS = '[sweep]\n"budget.max_ebits" = [1000, 0, 2000]'
+
+
+@pytest.fixture
+def write_sweep(tmp_path):
+    def write(text):
+        (tmp_path / "sweep.toml").write_text(text)
+        return tmp_path / "sweep.toml"
+
+    return write
+
+
+def test_help_imports_no_heavy_library():
+    command = [sys.executable, "-X", "importtime", "-m", "qpunet", "--help"]
+    process = subprocess.run(command, capture_output=True, text=True, check=True)
+    modules = {line.rpartition("|")[2].strip() for line in process.stderr.splitlines()}
+    assert "typer" in modules
+    assert not modules & {"numpy", "pydantic", "httpx", "rich.console", "stim"}
+
+
+def test_plan_gives_each_budget_verdict(write_sweep):
+    plans = read_json_output("plan", write_sweep(SWEEP + BUDGETS), "--workers", 2, expected_code=3)
+    accepted, refused, _ = plans["configurations"]
+    assert [plan["index"] for plan in plans["configurations"]] == [0, 1, 2]
+    assert refused["state"] == "refused" and "max_ebits" in refused["reason"]
+    assert accepted["committed_shots"] == 0 < accepted["ebits_per_shot"]
+    assert accepted["mean_duration_s"] >= accepted["plan"]["predicted"]["duration_lower_bound_s"]
+
+
+def test_plan_explains_itself_and_its_distance_is_stims(write_sweep):
+    path = write_sweep(SWEEP)
+    exported = stim.Circuit(run_qpunet("export", path, "--index", 0).stdout)
+    model = exported.detector_error_model(approximate_disjoint_errors=True)
+    text = run_qpunet("plan", path, "--distance").stdout
+    assert f"3 before the cut, {len(model.shortest_graphlike_error())} after" in text
+    for topic in ("pairs by style", "lower bound", "Bottleneck", "Busiest links", "Alternatives"):
+        assert topic in text
+
+
+def test_written_partition_is_used_unchanged(write_sweep, tmp_path):
+    path = write_sweep(SWEEP + 'plan.partition = "random"')
+    first = read_json_output("plan", path, "--write-partition", tmp_path / "cut.csv")
+    second = read_json_output("plan", write_sweep(SWEEP + 'plan.partition = "cut.csv"'))
+    partitions = [plans["configurations"][0]["plan"]["partition"] for plans in (first, second)]
+    assert partitions[0] == partitions[1]
+    assert set(partitions[0]) == {None, 0, 1}
+
+
+def test_export_of_a_refused_configuration_gives_the_reason(write_sweep):
+    process = run_qpunet("export", write_sweep(SWEEP + BUDGETS), "--index", 1, expected_code=3)
+    assert process.stdout == "" and "max_ebits" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "text", "message"),
+    [
+        (["plan"], SWEEP + "shot = 5", "did you mean 'shots'"),
+        (["submit"], SWEEP, "QPUNET_CONFIG"),
+        (["export", "--index", 1], SWEEP, "index = 1"),
+        (["plan", "--write-partition", "cut.csv"], SWEEP + BUDGETS, "needs --index"),
+        (["plan"], 'circuit = "t.stim"\nnetwork.qpu_count = 2', "t.stim: line 2"),
+        (["plan"], SWEEP + "plan.partition = [0, 1]", "partition"),
+    ],
+)
+def test_invalid_input_exits_with_2(write_sweep, tmp_path, arguments, text, message):
+    (tmp_path / "t.stim").write_text("H 0\nT 0\n")
+    process = run_qpunet(*arguments, write_sweep(text), expected_code=2)
+    assert process.stdout == "" and message in process.stderr

@@ -1,0 +1,51 @@
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from qpunet import Client
+from tests.support.cluster import is_alive
+from tests.support.commands import read_json_output
+
+SWEEP = """
+circuit = { generator = "surface_code:rotated_memory_z", distance = 3, noise = 0.001 }
+shots = 2_000_000
+batch_size = 4096
+network.qpu_count = 2
+"""
+
+
+def start_command(*arguments):
+    """Start the command as the foreground job of its own session, as a shell would."""
+    return subprocess.Popen(
+        [sys.executable, "-m", "qpunet", *map(str, arguments)],
+        stderr=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
+    (tmp_path / "sweep.toml").write_text(SWEEP)
+    command = ["run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--qpu-nodes", 3]
+    with start_command(*command) as process:
+        sweep_id = next(line for line in process.stderr if "Running sweep" in line).split()[-1]
+        with Client(tmp_path / "out" / "cluster" / "client.toml") as client:
+            next(entry for entry in client.watch_progress(sweep_id) if entry["committed_shots"])
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        os.killpg(process.pid, signal_number)
+        assert "the same command resumes it" in process.stderr.read()
+    assert process.returncode == 130
+    assert len(descendants) > 9
+    assert [*filter(is_alive, descendants)] == []
+
+    results = read_json_output(*command)
+    assert results == json.loads((tmp_path / "out" / "results.json").read_text())
+    assert results["sweep_id"] == sweep_id
+    assert results["configurations"][0]["committed_shots"] == 2_000_000
