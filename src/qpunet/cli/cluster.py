@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 import qpunet
+from qpunet.cli import cluster_admin
 from qpunet.cli.cluster_options import (
     ClientFileOption,
     CoresOption,
@@ -32,6 +33,7 @@ _ROLES = ("agent", "etcd", "qpu", "link", "decoder")
 _STATUS_RETRY_TIMEOUT_S = 10
 
 app = typer.Typer(no_args_is_help=True, help="Start, stop, inspect and repair a cluster.")
+app.add_typer(cluster_admin.app)
 
 _AddressOption = Annotated[
     str,

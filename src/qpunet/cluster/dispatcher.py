@@ -78,8 +78,8 @@ def update_queue(queue: WorkQueue, state: LedgerState, keys: Iterable[Configurat
 def _update_progress(work: Work, status: ConfigurationStatus, state: LedgerState) -> None:
     if not work.batch_size and (plan := state.get_plan(work.key)):
         size = msgspec.json.decode(plan.summary_json, type=_PlanSize)
-        work.predicted_shot_seconds = _SECONDS_PER_EVENT * (1 + sum(msgspec.structs.astuple(size)))
-        work.batch_size = plan.batch_size
+        event_count = 1 + sum(msgspec.structs.astuple(size))
+        work.set_plan(plan.batch_size, _SECONDS_PER_EVENT * event_count)
     error_count = state.get_totals(work.key).tally.errors if status.max_errors else 0
     work.batch_limit = get_batch_limit(status, error_count)
     work.set_committed(status.prefix_length, status.later_batches)
@@ -109,7 +109,7 @@ class Dispatcher:
                     continue
                 started_at = time.monotonic()
                 self._scheduler.expire_hosts(started_at)
-                for name in set(self._scheduler.list_hosts_to_wake()) - self._waking:
+                for name in set(self._scheduler.list_hosts_to_wake(started_at)) - self._waking:
                     self._waking.add(name)
                     calls.create_task(self._wake_host(name))
                 await asyncio.sleep((time.monotonic() - started_at) / _WAKE_DUTY_CYCLE)

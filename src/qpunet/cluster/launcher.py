@@ -20,6 +20,7 @@ from msgspec.structs import asdict, replace
 from qpunet.cluster import provisioning
 from qpunet.cluster.client_file import ClientSettings
 from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.control.identity import JOIN_FILE_NAME, delete_host, list_identities
 from qpunet.cluster.machine import (
     LOADING_KERNELS,
     DataDirectory,
@@ -31,9 +32,9 @@ from qpunet.ledger.files import write_durably
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
-"""Counts from the last time that a host was loading kernels."""
-
 _KERNEL_TIMEOUT_S = 1800
+_RECOVERY_TIMEOUT_S = 8
+_NO_ANSWER = "it does not answer"
 
 
 @dataclass(frozen=True)
@@ -130,6 +131,25 @@ def stop_local_cluster(data_directory: Path) -> None:
         os.waitpid(pid, 0)
 
 
+def delete_last_host(data_directory: Path) -> None:
+    """Stop the directory's last host, which has left the cluster, and delete its files."""
+    with _lock_directory(data_directory) as directory:
+        settings = directory.read_settings()
+        host = list_identities(directory.path)[-1]
+        if settings and len(settings.ports) > 1:
+            settings = replace(settings, ports=dict(list(settings.ports.items())[:-1]))
+            directory.write_settings(settings)
+            client = provisioning.build_client_settings(directory, settings)
+            write_durably(directory.client_file, client.format_toml().encode())
+            if watchdog_pid := directory.get_watchdog_pid():
+                os.kill(watchdog_pid, signal.SIGHUP)
+        else:
+            stop_local_cluster(data_directory)
+            for path in (directory.settings_file, directory.path / JOIN_FILE_NAME):
+                path.unlink(missing_ok=True)
+        delete_host(host)
+
+
 def is_local_cluster_running(data_directory: Path) -> bool:
     """Return whether the watchdog of `data_directory` is running."""
     return DataDirectory(data_directory).get_watchdog_pid() is not None
@@ -146,7 +166,7 @@ def _lock_directory(path: Path) -> Iterator[DataDirectory]:
     try:
         directory.path.mkdir(0o700, parents=True, exist_ok=True)
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
-        lock = (directory.path / "launcher.lock").open("w")
+        lock = open(os.open(directory.path / "launcher.lock", os.O_CREAT, 0o600))  # noqa: SIM115
     except OSError as error:
         raise QpunetError(f"cannot use the data directory {path}: {error}") from error
     with lock:
@@ -231,11 +251,18 @@ def _get_unready_reason(
             connection.request("GET", "/health")
             health = json.loads(connection.getresponse().read())
     except (OSError, ValueError, http.client.HTTPException) as error:
-        return f"it does not answer on port {port}: {error}"
+        return f"{_NO_ANSWER} on port {port}: {error}"
     match health:
         case {"machine": settings.machine_id, "reason": str() | None as reason}:
             return reason
     return f"another program answers on port {port}"
+
+
+def _get_unready_reasons(
+    settings: MachineSettings, context: ssl.SSLContext | None
+) -> dict[str, str]:
+    reasons = {name: _get_unready_reason(settings, name, context) for name in settings.ports}
+    return {name: reason for name, reason in reasons.items() if reason}
 
 
 def _wait_until_ready(
@@ -243,17 +270,30 @@ def _wait_until_ready(
 ) -> None:
     certificate = client.ca_certificate
     context = ssl.create_default_context(cadata=certificate) if certificate else None
-    started_at = progressed_at = time.monotonic()
-    for name in settings.ports:
-        while reason := _get_unready_reason(settings, name, context):
-            _raise_agent_errors(directory, settings)
-            now = time.monotonic()
-            if reason == LOADING_KERNELS and now < started_at + _KERNEL_TIMEOUT_S:
-                progressed_at = now
-            if now > progressed_at + _READY_TIMEOUT_S:
-                log_file = directory.get_log_file(name)
-                raise _NotReadyError(f"{name} is not ready: {reason}; see {log_file}")
-            time.sleep(_POLL_INTERVAL_S + (now - started_at) / 200)
+    started_at = time.monotonic()
+    last_timeout = deadline = 0.0
+    while reasons := _get_unready_reasons(settings, context):
+        _raise_agent_errors(directory, settings)
+        now = time.monotonic()
+        timeout, name = _choose_timeout(reasons, settings.is_standalone)
+        if timeout != last_timeout:
+            last_timeout, deadline = timeout, now + timeout
+        if now > deadline:
+            log_file = directory.get_log_file(name)
+            raise _NotReadyError(f"{name} is not ready: {reasons[name]}; see {log_file}")
+        time.sleep(_POLL_INTERVAL_S * len(settings.ports) + (now - started_at) / 200)
+
+
+def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float, str]:
+    """Return for how long hosts may stay unready for `reasons`, and the host to report then."""
+    others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
+    if not others:
+        return _KERNEL_TIMEOUT_S, next(iter(reasons))
+    if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
+        for name, reason in others.items():
+            if "cluster recover" in reason:
+                return _RECOVERY_TIMEOUT_S, name
+    return _READY_TIMEOUT_S, next(iter(others))
 
 
 def _raise_agent_errors(directory: DataDirectory, settings: MachineSettings) -> None:
@@ -262,4 +302,5 @@ def _raise_agent_errors(directory: DataDirectory, settings: MachineSettings) -> 
     for name in settings.ports:
         if (error_file := directory.get_error_file(name)).exists():
             log_file = directory.get_log_file(name)
-            raise QpunetError(f"{name} failed to start: {error_file.read_text()}; see {log_file}")
+            cause = error_file.read_text() or "its agent exited"
+            raise QpunetError(f"{name} failed to start: {cause}; see {log_file}")

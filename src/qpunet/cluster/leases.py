@@ -38,7 +38,7 @@ class HostReport(msgspec.Struct, frozen=True):
         core_count: of the whole machine.
         sent_at_ns: the host's monotonic clock, which orders its reports.
         batch_load: the running batches as a fraction of the host's capacity; inf accepts none.
-        free_compile_slots: negative while express slots are in use; None accepts no compilation.
+        free_compile_slots: negative while express compilations run; None accepts no compilation.
         leases: every lease that is running or waits for its commit.
         prepared: for each unfinished configuration whose programs the host has, the number of its
             batches that add up to a `batch_load` of 1.

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import ipaddress
 import socket
 from dataclasses import dataclass
 from pathlib import Path
@@ -48,11 +47,8 @@ class MachineSettings(msgspec.Struct, frozen=True):
 
     @property
     def uses_tls(self) -> bool:
-        """Whether the HTTP API is reachable from other machines, and so uses HTTPS."""
-        try:
-            return not ipaddress.ip_address(self.address).is_loopback
-        except ValueError:
-            return self.address != "localhost"
+        """Whether the HTTP API uses HTTPS. Only a standalone cluster, on loopback, does not."""
+        return not self.is_standalone
 
     def get_endpoint(self, host_name: str) -> str:
         """Return the base URL of a host's HTTP API."""
@@ -75,6 +71,11 @@ class DataDirectory:
     def client_file(self) -> Path:
         """The administrator's client file."""
         return self.path / CLIENT_FILE_NAME
+
+    @property
+    def settings_file(self) -> Path:
+        """The stored `MachineSettings`."""
+        return self.path / "machine.json"
 
     @property
     def token_file(self) -> Path:
@@ -106,7 +107,7 @@ class DataDirectory:
 
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""
-        path = self.path / "machine.json"
+        path = self.settings_file
         try:
             settings = msgspec.json.decode(path.read_bytes(), type=MachineSettings)
         except FileNotFoundError:
@@ -119,9 +120,7 @@ class DataDirectory:
 
     def write_settings(self, settings: MachineSettings) -> None:
         """Store `settings`."""
-        write_durably(
-            self.path / "machine.json", msgspec.json.format(msgspec.json.encode(settings))
-        )
+        write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)))
 
     def get_watchdog_pid(self) -> int | None:
         """Return the process ID of the running watchdog, or None if there is none."""

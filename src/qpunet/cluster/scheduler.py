@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from qpunet.cluster.leases import (
     HOST_TIMEOUT_S,
@@ -18,8 +19,8 @@ from qpunet.cluster.leases import (
 from qpunet.cluster.work_queue import SweepQueue, UserQueue, Work, WorkQueue
 from qpunet.ledger.model import ConfigurationKey
 
-EXPRESS_COMPILE_SLOTS = 2
-"""A host's extra compile slots, for sweeps that are new or cheap and have nothing else active."""
+_EXPRESS_INTERVAL_S = 0.5
+"""The shortest time between two compilations that a host starts beyond its slots."""
 
 _EXPRESS_SECONDS = 2.0
 """The CPU time up to which a compilation or a batch counts as cheap."""
@@ -31,6 +32,9 @@ _LEASE_SECONDS = 1.0
 _MAX_LEASE_BATCH_COUNT = 64
 _MAX_CREDIT_WALL_SECONDS = 10.0
 """For how long a user who has fallen behind may have the whole cluster."""
+
+_MAX_WORKS_PER_CORE = 2
+"""Bounds compiling ahead for a sweep whose compilations take longer than its batches."""
 
 _MAX_ACTIVE_SWEEPS = 8
 """The sweeps of one user that are compiled merely to share the user's CPU time."""
@@ -45,10 +49,26 @@ class _Host:
     prepared: dict[ConfigurationKey, Work] = field(default_factory=dict)
     batch_load: float = 0.0
     free_compile_slots: int | None = None
+    next_express_time: float = -math.inf
 
     @property
     def machine(self) -> str:
         return self.report.machine
+
+
+class _Survey(NamedTuple):
+    """A machine's prospects.
+
+    Attributes:
+        supply_s: how long the batches that it holds or compiles for keep its cores busy.
+        virtual_time: of the user who gets its next batch; inf if it has none.
+        work_counts: by sweep, the configurations that it can run now or compiles.
+    """
+
+    core_count: int
+    supply_s: float
+    virtual_time: float
+    work_counts: Counter[SweepQueue]
 
 
 class Scheduler:
@@ -66,9 +86,12 @@ class Scheduler:
         host = self._hosts.get(report.host) or self._add_host(report)
         if report.sent_at_ns < host.report.sent_at_ns:
             return []
+        is_resized = report.core_count != host.report.core_count
         host.report, host.reported_at = report, now
+        if is_resized:
+            self._index_machines()
         self._adopt_report(host, report)
-        return [*self._grant_batches(host), *self._grant_compilations(host)]
+        return [*self._grant_batches(host), *self._grant_compilations(host, now)]
 
     def expire_hosts(self, now: float) -> bool:
         """Take back the leases of hosts that have stopped reporting. Return whether any had."""
@@ -80,12 +103,14 @@ class Scheduler:
             self._index_machines()
         return bool(expired)
 
-    def list_hosts_to_wake(self) -> list[str]:
+    def list_hosts_to_wake(self, now: float) -> list[str]:
         """Return the hosts that would get a lease if they reported now."""
         return [
             name
             for name, host in self._hosts.items()
-            if self._choose_batch_work(host) or self._choose_compile_work(host)
+            if self._choose_batch_work(host)
+            or self._choose_compile_work(host)
+            or self._choose_express_work(host, now)
         ]
 
     def get_status(self) -> SchedulerStatus:
@@ -163,8 +188,18 @@ class Scheduler:
         candidates = [work for work in runnable if host.batch_load < 1 or _is_express_batch(work)]
         if not candidates:
             return None
-        work = min(candidates, key=lambda work: (self.queue.get_priority(work.sweep), work.key))
+        work = self._choose_next_work(candidates)
         return work, host.report.prepared.get(work.key, runnable[work])
+
+    def _choose_next_work(self, works: list[Work]) -> Work:
+        """Take each user's most due sweep, then the batch with the lowest virtual finish time.
+
+        A short batch thus passes the long ones of users who are equally due.
+        """
+        get_priority = self.queue.get_priority
+        works = sorted(works, key=lambda work: (get_priority(work.sweep), work.key), reverse=True)
+        first_works = {work.sweep.user: work for work in works}.values()
+        return min(first_works, key=lambda work: get_priority(work.sweep)[0] + work.batch_seconds)
 
     def _grant_batches(self, host: _Host) -> Iterator[Lease]:
         while choice := self._choose_batch_work(host):
@@ -182,57 +217,80 @@ class Scheduler:
         by_remainder = work.count_pending_batches() // (4 * core_count)
         return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT))
 
-    def _grant_compilations(self, host: _Host) -> Iterator[Lease]:
-        while host.free_compile_slots is not None and (work := self._choose_compile_work(host)):
-            host.free_compile_slots -= 1
+    def _grant_compilations(self, host: _Host, now: float) -> Iterator[Lease]:
+        while host.free_compile_slots is not None:
+            if work := self._choose_compile_work(host):
+                host.free_compile_slots -= 1
+            elif work := self._choose_express_work(host, now):
+                host.next_express_time = now + _EXPRESS_INTERVAL_S
+            else:
+                return
             yield self._add_lease(host, work, Lease(work.key))
 
-    def _choose_compile_work(self, host: _Host) -> Work | None:
-        if host.free_compile_slots is None or host.free_compile_slots <= -EXPRESS_COMPILE_SLOTS:
+    def _choose_express_work(self, host: _Host, now: float) -> Work | None:
+        """Start a new or cheap sweep without a slot: its cost is unknown until it has compiled."""
+        if host.free_compile_slots is None or now < host.next_express_time:
             return None
-        machine = host.machine
-        supply_seconds = self._estimate_machine_supply(machine) / self._get_core_count(machine)
+        sweeps = filter(_is_express_compilation, self.queue.sweeps.values())
+        sweep = min(sweeps, key=self.queue.get_priority, default=None)
+        return sweep and next(iter(sweep.waiting.values()))
+
+    def _choose_compile_work(self, host: _Host) -> Work | None:
+        if (host.free_compile_slots or 0) <= 0:
+            return None
+        machine = self._survey_machine(host.machine)
         for sweep in sorted(self.queue.sweeps.values(), key=self.queue.get_priority):
-            if host.free_compile_slots <= 0:
-                is_needed = _is_express_compilation(sweep)
-            else:
-                is_needed = supply_seconds < _get_horizon(sweep) or self._is_short(sweep, machine)
-            if is_needed and (work := self._find_compile_candidate(sweep, machine)):
+            if machine.work_counts[sweep] > _MAX_WORKS_PER_CORE * machine.core_count:
+                continue
+            is_needed = machine.supply_s < _get_horizon(sweep) or self._is_due(sweep, machine)
+            if is_needed and (work := self._find_compile_candidate(sweep, host.machine)):
                 return work
         return None
 
-    def _estimate_machine_supply(self, machine: str) -> float:
-        """Return the CPU time of the batches that the machine can run now or is compiling for."""
-        works = {*self._list_runnable(machine)}
-        for host in self._machines[machine]:
-            works.update(work for lease, (work, _) in host.leases.items() if not lease.batches)
-        return sum(
-            work.estimate_pending_seconds() / len(work.holders.keys() | work.compilers.keys())
-            for work in works
+    def _survey_machine(self, machine: str) -> _Survey:
+        runnable = self._list_runnable(machine).keys()
+        compiling = {
+            work
+            for host in self._machines[machine]
+            for lease, (work, _) in host.leases.items()
+            if not lease.batches
+        }
+        supply = sum(
+            work.estimate_pending_seconds() / len(work.machines) for work in runnable | compiling
+        )
+        core_count = self._get_core_count(machine)
+        virtual_times = (self.queue.get_priority(work.sweep)[0] for work in runnable)
+        return _Survey(
+            core_count,
+            supply / core_count,
+            min(virtual_times, default=math.inf),
+            Counter(work.sweep for work in runnable | compiling),
         )
 
-    def _is_short(self, sweep: SweepQueue, machine: str) -> bool:
-        """Whether the sweep needs another compilation to use its share of the cores."""
-        if not sweep.active:
-            return _count_active_sweeps(sweep.user) < _MAX_ACTIVE_SWEEPS
-        share = self._core_count / len(self.queue.users) / _count_active_sweeps(sweep.user)
-        supply, compile_count, machines = 0.0, 0, set[str]()
-        for work in sweep.active.values():
-            compile_count += len(work.compilers)
-            machines.update(work.compilers)
-            if seconds := work.estimate_pending_seconds():
-                supply += seconds
-                machines.update(work.holders)
-        if supply < share * _get_horizon(sweep):
-            return compile_count < share
-        return machine not in machines and sum(map(self._get_core_count, machines)) < share
+    def _is_due(self, sweep: SweepQueue, machine: _Survey) -> bool:
+        """Whether the sweep needs another compilation to get its share of a busy cluster."""
+        active_sweep_count = _count_active_sweeps(sweep.user)
+        if sweep.active and sweep.compile_seconds is None:
+            return False
+        if not sweep.active and active_sweep_count >= _MAX_ACTIVE_SWEEPS:
+            return False
+        share = self._core_count / len(self.queue.users)
+        lead = share * _get_horizon(sweep)
+        lag = machine.virtual_time - self.queue.get_priority(sweep)[0]
+        supply = sum(work.estimate_pending_seconds() for work in sweep.active.values())
+        if supply * active_sweep_count < lead:
+            return lag + lead > 0
+        if sweep in machine.work_counts or lag < lead:
+            return False
+        compile_count = sum(len(work.compilers) for work in sweep.active.values())
+        return compile_count * machine.core_count < share
 
     def _find_compile_candidate(self, sweep: SweepQueue, machine: str) -> Work | None:
         """Prefer a configuration that no machine has: a second copy is duplicate work."""
         if sweep.waiting:
             return next(iter(sweep.waiting.values()))
         for work in sweep.active.values():
-            machines = work.holders.keys() | work.compilers.keys()
+            machines = work.machines
             if machine not in machines and work.count_pending_batches() > len(machines):
                 core_count = sum(map(self._get_core_count, machines))
                 if work.estimate_pending_seconds() > core_count * _LEASE_SECONDS:
@@ -255,6 +313,5 @@ def _is_express_compilation(sweep: SweepQueue) -> bool:
 
 
 def _is_express_batch(work: Work) -> bool:
-    sweep = work.sweep
-    is_cheap = sweep.shot_seconds is None or work.batch_seconds < _EXPRESS_SECONDS
-    return is_cheap and not any(other.leased for other in sweep.active.values())
+    is_cheap = work.batch_seconds < _EXPRESS_SECONDS
+    return is_cheap and not any(other.leased for other in work.sweep.active.values())

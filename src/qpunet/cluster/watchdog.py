@@ -1,7 +1,7 @@
 """The parent of a machine's agents. It restarts them, and ends every descendant when it stops.
 
 Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY [OWNER_PID]`. It stops on SIGTERM or
-SIGINT, or when the process `OWNER_PID` exits. SIGHUP starts the hosts that were added to the
+SIGINT, or when the process `OWNER_PID` exits. SIGHUP starts and stops hosts to match the
 settings. If it is killed, the kernel kills the agents, and their children in turn.
 """
 
@@ -39,6 +39,7 @@ class Watchdog:
     def __init__(self, directory: DataDirectory) -> None:
         self._directory = directory
         self._agents: dict[str, subprocess.Popen[bytes]] = {}
+        self._host_names: set[str] = set()
         self._start_times: dict[str, float] = {}
         """When to start each host whose agent is not running."""
 
@@ -71,9 +72,11 @@ class Watchdog:
 
     def _read_hosts(self) -> None:
         settings = self._directory.read_settings()
-        for name in settings.ports if settings else ():
-            if name not in self._agents:
-                self._start_times[name] = 0.0
+        self._host_names = set(settings.ports if settings else ())
+        for name in self._host_names - self._agents.keys():
+            self._start_times[name] = 0.0
+        for name in self._agents.keys() - self._host_names:
+            self._agents[name].kill()
 
     def _reap_children(self) -> None:
         """Collect agents that have exited, and the orphans that this process has adopted."""
@@ -86,10 +89,15 @@ class Watchdog:
                 exit_code = self._agents.pop(name).wait()
                 _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
                 self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
+                with contextlib.suppress(OSError):
+                    if exit_code > 0:
+                        self._directory.get_error_file(name).touch()
 
     def _start_due_agents(self) -> None:
         for name in [n for n, due in self._start_times.items() if due <= time.monotonic()]:
             del self._start_times[name]
+            if name not in self._host_names:
+                continue
             command = [sys.executable, "-P", "-m", "qpunet.server.main"]
             with self._directory.get_log_file(name).open("ab") as log:
                 self._agents[name] = subprocess.Popen(

@@ -43,6 +43,7 @@ class SweepQueue:
     active: dict[int, "Work"] = field(default_factory=dict)
     compile_seconds: float | None = None
     shot_seconds: float | None = None
+    predicted_shot_seconds: float = 0.0
 
 
 @dataclass(eq=False)
@@ -72,6 +73,11 @@ class Work:
     """Every lower batch index is committed or leased."""
 
     @property
+    def machines(self) -> set[str]:
+        """The machines that hold or compile the programs."""
+        return self.holders.keys() | self.compilers.keys()
+
+    @property
     def shot_seconds(self) -> float:
         """The estimated CPU time of a shot; 0 if nothing is known."""
         return self.measured_shot_seconds or self.predicted_shot_seconds
@@ -97,7 +103,7 @@ class Work:
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of the batches that can be leased, now or once there is a plan."""
         if not self.batch_size:
-            return self.shot_count * (self.sweep.shot_seconds or 0.0)
+            return self.shot_count * (self.sweep.shot_seconds or self.sweep.predicted_shot_seconds)
         return self.count_pending_batches() * self.batch_seconds
 
     def get_pending_batches(self, max_count: int) -> tuple[int, ...]:
@@ -105,6 +111,11 @@ class Work:
         self.count_pending_batches()
         indices = range(self._cursor, min(self._cursor + max_count, self.batch_limit))
         return tuple(batch for batch in indices if not self._is_taken(batch))
+
+    def set_plan(self, batch_size: int, predicted_shot_seconds: float) -> None:
+        """Record the committed plan. The prediction serves until a batch is measured."""
+        self.batch_size = batch_size
+        self.predicted_shot_seconds = self.sweep.predicted_shot_seconds = predicted_shot_seconds
 
     def set_committed(self, prefix_length: int, later_batches: Iterable[int]) -> None:
         """Record that the batches below `prefix_length`, and `later_batches`, are in the ledger."""

@@ -16,6 +16,7 @@ import uvloop
 from qpunet.cluster.agent import Agent
 from qpunet.cluster.logs import configure_logging
 from qpunet.cluster.machine import DataDirectory, get_address_family
+from qpunet.ledger.files import write_durably
 from qpunet.processes import exit_with_parent
 from qpunet.server.app import create_app
 
@@ -76,7 +77,7 @@ def main() -> None:
         error: Exception = errors
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
-        directory.get_error_file(name).write_text(f"{type(error).__name__}: {error}")
+        write_durably(directory.get_error_file(name), f"{type(error).__name__}: {error}".encode())
         sys.exit(1)
 
 
