@@ -10,16 +10,16 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import decode_text
 from qpunet.decoding.matching import Matcher
-from qpunet.decoding.packed_rows import pack_defects
+from qpunet.decoding.packed_rows import convert_to_bytes, list_defects
 from qpunet.decoding.plugins import find_plugin
 from qpunet.decoding.set_table import SetTable
-from qpunet.decoding.syndrome_cache import SyndromeCache
+from qpunet.decoding.syndrome_cache import MAX_NODE_COUNT, SyndromeCache
 from qpunet.errors import QpunetError
 
-Predict = Callable[[Array, Array], Array]
-"""Maps `defect_offsets` (int64, shape (shot_count + 1,)) and `defects` (int32, ascending within a
-shot) to observable flips (uint64, shape (shot_count, ceil(observable_count / 64))). A further
-column, where present, is nonzero for shots to discard."""
+Predict = Callable[[Array], Array]
+"""Maps syndromes (uint64, shape (shot_count, ceil(node_count / 64))) to observable flips (uint64,
+shape (shot_count, ceil(observable_count / 64))). A further column, where present, is nonzero for
+shots to discard."""
 
 BPOSD_OPTIONS = {
     "bp_method": "minimum_sum",
@@ -41,7 +41,9 @@ def load_decoder(model: ArrayBundle, observable_count: int) -> Predict | None:
     if not node_count:
         return None
     predict = _LOADERS[name](model, observable_count)
-    return SyndromeCache(predict, node_count, _count_words(observable_count)).predict
+    if node_count > MAX_NODE_COUNT:
+        return predict
+    return SyndromeCache(predict, _count_words(node_count), _count_words(observable_count)).predict
 
 
 def _count_words(bit_count: int) -> int:
@@ -62,13 +64,13 @@ def _load_error_model(model: ArrayBundle) -> Any:
 
 def _load_matcher(model: ArrayBundle, _observable_count: int) -> Predict:
     matcher = Matcher(model)
-    return lambda defect_offsets, defects: matcher.decode(defect_offsets, defects)[0]
+    return lambda syndromes: matcher.decode(*list_defects(syndromes))[0]
 
 
 def _wrap_pymatching(matching: Any, observable_count: int, *, is_correlated: bool) -> Predict:
-    def predict(defect_offsets: Array, defects: Array) -> Array:
+    def predict(syndromes: Array) -> Array:
         flips = matching.decode_batch(
-            pack_defects(defect_offsets, defects, matching.num_detectors),
+            convert_to_bytes(syndromes, matching.num_detectors),
             bit_packed_shots=True,
             bit_packed_predictions=True,
             enable_correlations=is_correlated,
@@ -120,9 +122,10 @@ def _load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
     )
     observables = model["column_observables"]
 
-    def predict(defect_offsets: Array, defects: Array) -> Array:
-        flips = np.empty((len(defect_offsets) - 1, observables.shape[1]), np.uint64)
-        for shot, packed in enumerate(pack_defects(defect_offsets, defects, node_count)):
+    def predict(syndromes: Array) -> Array:
+        flips = np.zeros((len(syndromes), observables.shape[1]), np.uint64)
+        for shot in np.flatnonzero(syndromes.any(axis=1)):
+            packed = syndromes[shot].view(np.uint8)
             faults = decoder.decode(np.unpackbits(packed, count=node_count, bitorder="little"))
             flips[shot] = np.bitwise_xor.reduce(observables[faults != 0])
         return flips
@@ -134,8 +137,8 @@ def _load_plugin(name: str, model: ArrayBundle, observable_count: int) -> Predic
     decode = _compile_plugin(find_plugin(name).load()(), _load_error_model(model))
     byte_count = -(-observable_count // 8)
 
-    def predict(defect_offsets: Array, defects: Array) -> Array:
-        events = pack_defects(defect_offsets, defects, len(model["node_detectors"]))
+    def predict(syndromes: Array) -> Array:
+        events = convert_to_bytes(syndromes, len(model["node_detectors"]))
         output = np.asarray(decode(events))
         # As in sinter, one more byte marks the shots to discard.
         shapes = [(len(events), byte_count), (len(events), byte_count + 1)]

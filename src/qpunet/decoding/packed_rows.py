@@ -1,13 +1,18 @@
-"""Kernels on packed rows: bit s of the uint64 `rows[r, w]` is value r of shot 64 w + s."""
+"""Kernels on packed rows: bit s of the uint64 `rows[r, w]` is value r of shot 64 w + s.
+
+Syndromes are their transpose: bit n of the uint64 `syndromes[shot, w]` is node 64 w + n. Viewed as
+bytes, that is Stim's b8 layout with padding. Unsigned indices spare Numba a test for negative ones.
+"""
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import count_trailing_zeros
+from qpunet.engine.simd import VECTOR_LANES, count_trailing_zeros, load, store
 from qpunet.jit import inline_kernel, leaf_kernel
 
 _ONE = np.uint64(1)
+_DEFECTS_PER_STEP = 8
 
 
 def create_shot_mask(shot_count: int) -> Array:
@@ -21,6 +26,11 @@ def evaluate_parities(
     records: Array, parities: SetTable, first_word: int, word_count: int
 ) -> Array:
     """Return one packed row for each set of record rows, over `word_count` words."""
+    if first_word + word_count > records.shape[1] or not records.flags.c_contiguous:
+        raise ValueError(
+            f"records has shape {records.shape} and strides {records.strides}, "
+            f"expected C order and at least {first_word + word_count} words a row"
+        )
     rows = np.empty((parities.set_count, word_count), np.uint64)
     _xor_rows(records, parities.offsets, parities.elements, first_word, rows)
     return rows
@@ -28,14 +38,20 @@ def evaluate_parities(
 
 @leaf_kernel
 def _xor_rows(records: Array, offsets: Array, members: Array, first_word: int, rows: Array) -> None:
+    stride, word_count = records.shape[1], rows.shape[1]
     for index in range(len(rows)):
-        row = rows[index]
-        for word in range(len(row)):
-            row[word] = 0
-        for member in range(offsets[index], offsets[index + 1]):
-            record = records[members[member], first_word:]
-            for word in range(len(row)):
-                row[word] ^= record[word]
+        start, end = np.uint64(offsets[index]), np.uint64(offsets[index + 1])
+        vector_end = word_count - word_count % VECTOR_LANES if start < end else 0
+        for word in range(0, vector_end, VECTOR_LANES):
+            vector = load(records, members[start] * stride + first_word + word)
+            for member in range(start + _ONE, end):
+                vector ^= load(records, members[member] * stride + first_word + word)
+            store(rows, index * word_count + word, vector)
+        for word in range(vector_end, word_count):
+            bits = np.uint64(0)
+            for member in range(start, end):
+                bits ^= records[np.uint64(members[member]), np.uint64(first_word + word)]
+            rows[index, np.uint64(word)] = bits
 
 
 def count_rows(rows: Array, mask: Array) -> Array:
@@ -69,78 +85,77 @@ def count_any(rows: Array, mask: Array) -> int:
     return int(np.bitwise_count(np.bitwise_or.reduce(rows) & mask).sum())
 
 
-def list_defects(rows: Array, node_rows: Array, mask: Array, capacity: int) -> tuple[Array, Array]:
-    """Return, for each shot, the ascending indices into `node_rows` of the rows that are set.
+def transpose_rows(rows: Array, indices: Array, mask: Array) -> Array:
+    """Return the syndromes of the rows with the int32 `indices`, 64 for each word of `mask`.
 
-    Shots outside `mask` get no defect. `capacity` is at least the number of defects.
-
-    Returns:
-        defect_offsets (int64, shape (64 * word_count + 1,)) and defects (int32).
+    Shots outside `mask` are all zero.
     """
-    defect_offsets = np.empty(64 * len(mask) + 1, np.int64)
-    defects = np.empty(capacity, np.int32)
-    # An odd multiple of a cache line keeps the 64 lists out of each other's cache sets.
-    lists = np.empty((64, (len(node_rows) // 16 + 1 | 1) * 16), np.int32)
-    _list_defects(rows, node_rows, mask, lists, np.zeros(64, np.int64), defect_offsets, defects)
-    return defect_offsets, defects[: defect_offsets[-1]]
+    syndromes = np.empty((64 * len(mask), -(-len(indices) // 64)), np.uint64)
+    _transpose_rows(rows, indices, mask, np.empty(64, np.uint64), syndromes)
+    return syndromes
+
+
+@inline_kernel
+def _swap_quadrants(block: Array, width: int) -> None:
+    """Swap the off-diagonal quadrants of each square of side `2 * width` in a 64 x 64 bit block."""
+    shift = np.uint64(width)
+    low_columns = ~np.uint64(0) // ((_ONE << shift) + _ONE)
+    for first_row in range(0, 64, 2 * width):
+        for row in range(first_row, first_row + width):
+            difference = (block[row] >> shift ^ block[row + width]) & low_columns
+            block[row] ^= difference << shift
+            block[row + width] ^= difference
 
 
 @leaf_kernel
-def _list_defects(
-    rows: Array,
-    node_rows: Array,
-    mask: Array,
-    lists: Array,
-    counts: Array,
-    defect_offsets: Array,
-    defects: Array,
-) -> None:
-    end = defect_offsets[0] = 0
-    for word in range(len(mask)):
-        for node in range(len(node_rows)):
-            bits = rows[node_rows[node], word] & mask[word]
-            while bits:
-                shot = count_trailing_zeros(bits)
-                bits &= bits - _ONE
-                lists[shot, counts[shot]] = node
-                counts[shot] += 1
-        for shot in range(64):
-            for index in range(counts[shot]):
-                defects[end + index] = lists[shot, index]
-            end += counts[shot]
-            counts[shot] = 0
-            defect_offsets[64 * word + shot + 1] = end
+def _transpose_rows(rows: Array, indices: Array, mask: Array, block: Array, out: Array) -> None:
+    for column in range(out.shape[1]):
+        for word in range(len(mask)):
+            for row in range(64):
+                block[row] = 0
+            for row in range(min(64, len(indices) - 64 * column)):
+                block[row] = rows[np.uint64(indices[64 * column + row]), word] & mask[word]
+            # Constant widths let LLVM unroll and vectorize each stage.
+            _swap_quadrants(block, 32)
+            _swap_quadrants(block, 16)
+            _swap_quadrants(block, 8)
+            _swap_quadrants(block, 4)
+            _swap_quadrants(block, 2)
+            _swap_quadrants(block, 1)
+            for shot in range(64):
+                out[64 * word + shot, column] = block[shot]
 
 
-def pack_defects(defect_offsets: Array, defects: Array, node_count: int) -> Array:
-    """Return defect lists in Stim's b8 layout: uint8, shape (shot_count, ceil(node_count / 8))."""
-    packed = np.zeros((len(defect_offsets) - 1, -(-node_count // 8)), np.uint8)
-    _pack_defects(defect_offsets, defects, packed)
-    return packed
+def convert_to_bytes(syndromes: Array, bit_count: int) -> Array:
+    """Return `syndromes` in Stim's b8 layout: uint8, shape (shot_count, ceil(bit_count / 8))."""
+    return np.ascontiguousarray(syndromes.view(np.uint8)[:, : -(-bit_count // 8)])
 
 
-@leaf_kernel
-def _pack_defects(defect_offsets: Array, defects: Array, packed: Array) -> None:
-    for shot in range(len(packed)):
-        for index in range(defect_offsets[shot], defect_offsets[shot + 1]):
-            packed[shot, defects[index] >> 3] |= 1 << (defects[index] & 7)
-
-
-def transpose_rows(rows: Array, shot_count: int) -> Array:
-    """Return packed rows in Stim's b8 layout: uint8, shape (shot_count, ceil(row_count / 8))."""
-    packed = np.zeros((64 * rows.shape[1], -(-len(rows) // 8)), np.uint8)
-    _transpose_rows(rows, packed)
-    return packed[:shot_count]
+def list_defects(syndromes: Array) -> tuple[Array, Array]:
+    """Return `shot_count + 1` offsets (int64), and each shot's set nodes (int32, ascending)."""
+    offsets = np.zeros(len(syndromes) + 1, np.int64)
+    counts = count_rows(syndromes, np.full(syndromes.shape[1], ~np.uint64(0)))
+    np.cumsum(counts, out=offsets[1:])
+    defects = np.empty(offsets[-1] + _DEFECTS_PER_STEP, np.int32)
+    _list_defects(syndromes, defects)
+    return offsets, defects[: offsets[-1]]
 
 
 @leaf_kernel
-def _transpose_rows(rows: Array, packed: Array) -> None:
-    for word in range(rows.shape[1]):
-        for index in range(len(rows)):
-            bits = rows[index, word]
-            while bits:
-                packed[64 * word + count_trailing_zeros(bits), index >> 3] |= 1 << (index & 7)
-                bits &= bits - _ONE
+def _list_defects(syndromes: Array, defects: Array) -> None:
+    """Write whole steps, which keeps branches predictable. The next word overwrites the surplus."""
+    end = np.uint64(0)
+    for shot in range(len(syndromes)):
+        for word in range(syndromes.shape[1]):
+            bits, index = syndromes[shot, word], end
+            end += np.uint64(_count_set_bits(bits))
+            while True:
+                for _ in range(_DEFECTS_PER_STEP):
+                    defects[index] = 64 * word + count_trailing_zeros(bits)
+                    bits &= bits - _ONE
+                    index += _ONE
+                if index >= end:
+                    break
 
 
 @leaf_kernel

@@ -17,7 +17,12 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import check_version, create_bundle
-from qpunet.decoding.packed_rows import evaluate_parities, transpose_rows
+from qpunet.decoding.packed_rows import (
+    convert_to_bytes,
+    create_shot_mask,
+    evaluate_parities,
+    transpose_rows,
+)
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError
 
@@ -119,8 +124,12 @@ def extract_samples(
     """
     if kind not in SAMPLE_KINDS:
         raise InvalidInputError(f"kind is {kind!r}, expected one of {SAMPLE_KINDS}")
-    rows = evaluate_parities(records, get_parities(readout, kind), 0, records.shape[1])
-    samples = transpose_rows(rows, shot_count)
+    mask = create_shot_mask(shot_count)
+    rows = evaluate_parities(
+        np.ascontiguousarray(records), get_parities(readout, kind), 0, len(mask)
+    )
+    shots = transpose_rows(rows, np.arange(len(rows), dtype=np.int32), mask)[:shot_count]
+    samples = convert_to_bytes(shots, len(rows))
     if kind == "measurements":
         reference = readout["reference_sample"] if reference_sample is None else reference_sample
         samples ^= np.packbits(reference, bitorder="little")

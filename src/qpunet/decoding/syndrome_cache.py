@@ -1,4 +1,4 @@
-"""Remembers the predictions for short syndromes, which small circuits repeat millions of times."""
+"""Remembers the predictions for the syndromes that small circuits repeat millions of times."""
 
 from collections.abc import Callable
 
@@ -7,84 +7,67 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.jit import inline_kernel, leaf_kernel
 
+MAX_NODE_COUNT = 256
+"""Larger graphs rarely repeat a syndrome."""
+
 _SLOT_BITS = 16
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_NO_KEY = np.uint64((1 << 64) - 1)
 
 
 class SyndromeCache:
     """A direct-mapped cache in front of a decoder that is a pure function of the syndrome.
 
-    A key is the syndrome itself, with `key_width` bits a defect, so a hit is exact. Syndromes that
-    do not fit in 63 bits are not cached. A row of the table holds a key and its prediction. The
-    empty syndrome has key 0 and prediction 0, and a slot of its own, so it never misses.
+    A row of the table holds a whole syndrome and then its prediction, so a hit is exact. An unused
+    row says that the empty syndrome predicts no flip.
     """
 
     def __init__(
-        self, predict: Callable[[Array, Array], Array], node_count: int, word_count: int
+        self, predict: Callable[[Array], Array], syndrome_words: int, prediction_words: int
     ) -> None:
         self._predict = predict
-        self._key_width = node_count.bit_length()
-        self._table = np.zeros(((1 << _SLOT_BITS) + 1, 1 + word_count), np.uint64)
+        self._table = np.zeros((1 << _SLOT_BITS, syndrome_words + prediction_words), np.uint64)
 
-    def predict(self, defect_offsets: Array, defects: Array) -> Array:
-        """Implement `decoders.Predict`. Overwrites both arguments."""
-        shot_count = len(defect_offsets) - 1
-        flips = np.empty((shot_count, self._table.shape[1] - 1), np.uint64)
-        misses = np.empty((shot_count, 2), np.uint64)
-        miss_count = _look_up(self._table, self._key_width, defect_offsets, defects, flips, misses)
-        if miss_count:
-            defect_offsets = defect_offsets[: miss_count + 1]
-            decoded = self._predict(defect_offsets, defects[: defect_offsets[-1]])
-            _store(self._table, misses, decoded, flips)
+    def predict(self, syndromes: Array) -> Array:
+        """Implement `decoders.Predict`."""
+        flips = np.empty((len(syndromes), self._table.shape[1] - syndromes.shape[1]), np.uint64)
+        misses = np.empty(len(syndromes), np.int64)
+        misses = misses[: _look_up(self._table, syndromes, flips, misses)]
+        if len(misses):
+            decoded = self._predict(syndromes.take(misses, axis=0))
+            _store(self._table, syndromes, misses, decoded, flips)
         return flips
 
 
 @inline_kernel
-def _get_slot(key: np.uint64) -> int:
-    return int(np.int64(key * _HASH_MULTIPLIER >> np.uint64(64 - _SLOT_BITS))) + int(key != 0)
+def _get_slot(syndromes: Array, shot: int) -> np.uint64:
+    state = np.uint64(0)
+    for word in range(syndromes.shape[1]):
+        state ^= syndromes[shot, word]
+        state = (state ^ state >> np.uint64(32)) * _HASH_MULTIPLIER
+    return state >> np.uint64(64 - _SLOT_BITS)
 
 
 @leaf_kernel
-def _look_up(
-    table: Array, key_width: int, defect_offsets: Array, defects: Array, flips: Array, misses: Array
-) -> int:
-    """Fill `flips` for the hits, and move the misses to the front of the defect lists.
-
-    Returns the number of misses. Each has a row (shot, key) in `misses`.
-    """
-    max_defect_count = 63 // key_width
-    miss_count = end = 0
-    for shot in range(len(flips)):
-        start, end = end, defect_offsets[shot + 1]
-        key = _NO_KEY
-        if end - start <= max_defect_count:
-            key = np.uint64(0)
-            for index in range(start, end):
-                key = key << np.uint64(key_width) | np.uint64(defects[index] + 1)
-        slot = _get_slot(key)
-        if table[slot, 0] == key:
-            for word in range(flips.shape[1]):
-                flips[shot, word] = table[slot, 1 + word]
-            continue
-        destination = defect_offsets[miss_count]
-        if destination != start:
-            for index in range(end - start):
-                defects[destination + index] = defects[start + index]
-        misses[miss_count, 0], misses[miss_count, 1] = shot, key
-        miss_count += 1
-        defect_offsets[miss_count] = destination + end - start
+def _look_up(table: Array, syndromes: Array, flips: Array, misses: Array) -> int:
+    """Fill `flips` for the hits, list the other shots in `misses`, and return their number."""
+    key_words, miss_count = syndromes.shape[1], 0
+    for shot in range(len(syndromes)):
+        slot, difference = _get_slot(syndromes, shot), np.uint64(0)
+        for word in range(key_words):
+            difference |= table[slot, word] ^ syndromes[shot, word]
+        for word in range(flips.shape[1]):
+            flips[shot, word] = table[slot, key_words + word]
+        misses[miss_count] = shot
+        miss_count += int(difference != 0)
     return miss_count
 
 
 @leaf_kernel
-def _store(table: Array, misses: Array, decoded: Array, flips: Array) -> None:
-    for index in range(len(decoded)):
-        shot, key = misses[index, 0], misses[index, 1]
+def _store(table: Array, syndromes: Array, misses: Array, decoded: Array, flips: Array) -> None:
+    key_words = syndromes.shape[1]
+    for index, shot in enumerate(misses):
+        slot = _get_slot(syndromes, shot)
+        for word in range(key_words):
+            table[slot, word] = syndromes[shot, word]
         for word in range(flips.shape[1]):
-            flips[shot, word] = decoded[index, word]
-        if key != _NO_KEY:
-            slot = _get_slot(key)
-            table[slot, 0] = key
-            for word in range(flips.shape[1]):
-                table[slot, 1 + word] = decoded[index, word]
+            table[slot, key_words + word] = flips[shot, word] = decoded[index, word]

@@ -10,13 +10,14 @@ from qpunet.decoding.bundles import check_version, create_bundle, encode_text
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.readout import get_parities
+from qpunet.engine.simd import VECTOR_LANES
 from qpunet.spec.batches import Tally
 
 MAX_OUTCOME_BITS = 16
 """Circuits without observables count whole outcomes up to this many measurements."""
 
 _CHUNK_BYTES = 1 << 19
-_MIN_CHUNK_WORDS, _MAX_CHUNK_WORDS = 8, 512
+_MAX_CHUNK_WORDS = 512
 
 
 class Tallier:
@@ -40,7 +41,9 @@ class Tallier:
         self._inverted_observables = np.flatnonzero(observable_flips)
         self._predict = load_decoder(model, self._observables.set_count)
         chunk_words = _CHUNK_BYTES // (8 * max(self._detectors.set_count, 1))
-        self._chunk_shots = 64 * min(max(chunk_words, _MIN_CHUNK_WORDS), _MAX_CHUNK_WORDS)
+        self._chunk_shots = 64 * min(
+            max(chunk_words - chunk_words % VECTOR_LANES, VECTOR_LANES), _MAX_CHUNK_WORDS
+        )
 
     def tally(self, records: Array, shot_count: int) -> Tally:
         """Count the first `shot_count` shots of `records`.
@@ -48,8 +51,6 @@ class Tallier:
         Args:
             records: uint64, shape (row_count, word_count): flips against the reference sample.
         """
-        if shot_count > 64 * records.shape[1]:
-            raise ValueError(f"shot_count is {shot_count}, but records has shape {records.shape}")
         records = np.ascontiguousarray(records)
         tallies = (
             self._tally_chunk(records, start // 64, min(self._chunk_shots, shot_count - start))
@@ -71,7 +72,7 @@ class Tallier:
         if self._observables.set_count:
             mistakes = evaluate(self._observables)
             mistakes[self._inverted_observables] ^= ~np.uint64(0)
-            self._apply_predictions(events, int(qpu_events.sum()), shot_count, kept, mistakes)
+            self._apply_predictions(events, shot_count, kept, mistakes)
             counts = Tally(
                 errors=packed_rows.count_any(mistakes, kept),
                 observable_errors=packed_rows.count_rows(mistakes, kept).tolist(),
@@ -89,15 +90,14 @@ class Tallier:
         ).merge(counts)
 
     def _apply_predictions(
-        self, events: Array, event_count: int, shot_count: int, kept: Array, observables: Array
+        self, events: Array, shot_count: int, kept: Array, observables: Array
     ) -> None:
         """Add the decoder's flips to `observables`, and clear the shots it discards in `kept`."""
         if self._predict is None:
             return
         events[self._inverted_detectors] ^= ~np.uint64(0)
-        capacity = event_count + shot_count * len(self._inverted_detectors)
-        offsets, defects = packed_rows.list_defects(events, self._node_detectors, kept, capacity)
-        flips = self._predict(offsets[: shot_count + 1], defects)
+        syndromes = packed_rows.transpose_rows(events, self._node_detectors, kept)
+        flips = self._predict(syndromes[:shot_count])
         packed_rows.apply_flips(observables, flips)
         if 64 * (flips.shape[1] - 1) >= len(observables):
             discards = np.packbits(flips[:, -1] != 0, bitorder="little")
@@ -109,16 +109,12 @@ class Tallier:
         if len(results) > MAX_OUTCOME_BITS:
             measurement_counts = packed_rows.count_rows(results, kept).tolist()
             return Tally(measurement_counts=measurement_counts, impossible_shots=impossible_shots)
-        outcomes = np.zeros(64 * len(kept), np.uint16)
-        for index, row in enumerate(results):
-            outcomes |= _unpack_row(row).astype(np.uint16) << index
-        values, counts = np.unique(outcomes[_unpack_row(kept) != 0], return_counts=True)
-        outcome_counts = dict(zip(values.tolist(), counts.tolist(), strict=True))
+        shots = packed_rows.transpose_rows(results, np.arange(len(results), dtype=np.int32), kept)
+        counts = np.bincount(shots.sum(axis=1, dtype=np.int64))
+        counts[0] -= len(shots) - int(np.bitwise_count(kept).sum())  # Masked shots read as zero.
+        values = np.flatnonzero(counts)
+        outcome_counts = dict(zip(values.tolist(), counts[values].tolist(), strict=True))
         return Tally(outcome_counts=outcome_counts, impossible_shots=impossible_shots)
-
-
-def _unpack_row(row: Array) -> Array:
-    return np.unpackbits(row.view(np.uint8), bitorder="little")
 
 
 def load_kernels() -> None:
@@ -141,4 +137,3 @@ def load_kernels() -> None:
         **build_matching_tables(1, np.array([[0, -1]], np.int32), offsets[1:], record),
     )
     Tallier(readout, model).tally(record, 1)
-    packed_rows.pack_defects(offsets.astype(np.int64), index, 1)
