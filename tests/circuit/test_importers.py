@@ -99,7 +99,10 @@ def test_qasm_measurements_and_feedback(program, expected):
         (QASM3_HEADER + "h q[0]\nh q[1];", "invalid OpenQASM 3: .*7"),
         (QASM2_HEADER + 'include "pyproject.toml";', "unable to find"),
         (QASM2_HEADER + "qreg r[1000000000];", "the limit is"),
-        (QASM3_HEADER + "for int i in [0:1000000000] { x q[0]; }", "the limit for"),
+        (
+            QASM3_HEADER + "for int i in [0:1000000000] { x q[0]; }",
+            "imported operations; the limit",
+        ),
     ],
     ids=lambda value: value[-25:],
 )

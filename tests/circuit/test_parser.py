@@ -130,6 +130,10 @@ def test_size_limits():
         validate_circuit_text("H " + " ".join(map(str, range(limits.MAX_QUBIT_COUNT + 1))))
     with pytest.raises(InvalidInputError, match="lines; the limit"):
         validate_circuit_text("\n" * (limits.MAX_LINE_COUNT + 1))
+    with pytest.raises(InvalidInputError, match="characters a line; the limit"):
+        validate_circuit_text("H 0\nH" + " 0" * (limits.MAX_LINE_LENGTH // 2))
+    with pytest.raises(InvalidInputError, match="or more instructions and targets; the limit"):
+        validate_circuit_text(f"H{' 0' * 1000}\n" * (limits.MAX_EXPANDED_SIZE // 1000 + 1))
     with pytest.raises(InvalidInputError, match="characters; the limit"):
         validate_circuit_text("#" * (limits.MAX_TEXT_SIZE + 1))
 

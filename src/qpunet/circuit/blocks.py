@@ -27,6 +27,7 @@ def check_expanded_size(scanned: ScannedText) -> None:
                 f"the limit is {limits.MAX_EXPANDED_SIZE:,}"
             )
             raise build_line_error(scanned.text, start.line, problem)
+    limits.check_limit(size, limits.MAX_EXPANDED_SIZE, "instructions and targets")
 
 
 def sum_preceding_counts(scanned: ScannedText, counts: Array) -> Array:

@@ -1,9 +1,13 @@
 """Limits on an input circuit. All are checked before `REPEAT` blocks are expanded."""
 
+from qpunet.errors import InvalidInputError
+
 MAX_TEXT_SIZE = 256 << 20
 """Characters of circuit text."""
 
 MAX_LINE_COUNT = 16_000_000
+
+MAX_LINE_LENGTH = 32 << 20
 
 MAX_REPEAT_DEPTH = 32
 
@@ -14,10 +18,16 @@ MAX_OBSERVABLE_COUNT = 50_000
 
 MAX_EXPANDED_SIZE = 32_000_000
 """Executed instructions, targets and `REPEAT` iterations in total. A noisy surface code with
-2,000,000 two-qubit gates has about 12,500,000."""
+2,000,000 two-qubit gates has about 13,000,000."""
 
 MAX_IMPORTED_OPERATION_COUNT = 5_000_000
 """Operations of an OpenQASM, Qiskit or Cirq circuit, after gate definitions and loops."""
 
 MAX_IMPORTED_BIT_COUNT = 1_000_000
 """Qubits and classical bits that an OpenQASM program declares."""
+
+
+def check_limit(count: int, limit: int, unit: str) -> None:
+    """Raise `InvalidInputError` if a circuit's `count` of `unit` exceeds `limit`."""
+    if count > limit:
+        raise InvalidInputError(f"the circuit has {count:,} {unit}; the limit is {limit:,}")

@@ -7,7 +7,8 @@ from typing import Any
 import stim
 
 from qpunet.circuit.gates import GATE_DATA
-from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text, split_lines
+from qpunet.circuit.parser import validate_circuit_text
+from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text, split_columns
 from qpunet.errors import InvalidInputError
 
 _COMBINER = re.compile(r"\s*\*\s*")
@@ -69,10 +70,11 @@ def add_standard_noise(text: str, probability: float) -> str:
     """
     if not 0 <= probability <= 1:
         raise InvalidInputError(f"circuit.noise = {probability!r}: expected a value from 0 to 1")
+    validate_circuit_text(text)  # Errors must quote the lines of `text`, not of the result.
     scanned = scan_text(text)
     _check_noiseless(scanned)
     lines = []
-    for delimiters, name, arguments, targets in split_lines(scanned.text):
+    for delimiters, name, arguments, targets in zip(*split_columns(scanned.text), strict=True):
         if delimiters:
             lines.append(delimiters.replace("repeat", "REPEAT"))
         if not name:

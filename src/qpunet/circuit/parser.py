@@ -15,7 +15,6 @@ from qpunet.circuit.primitives import (
     translate_instructions,
 )
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
-from qpunet.errors import InvalidInputError
 
 _WRITES_MEASUREMENT = np.isin(np.arange(256), (model.MEASURE, model.HERALD, model.PAD))
 _READS_RECORD = np.isin(np.arange(256), (model.FEEDBACK, DETECTOR_RECORD, OBSERVABLE_RECORD))
@@ -65,10 +64,7 @@ def _compact_qubits(operations: Array) -> Array:
     is_used = np.zeros(max(first.max(initial=0), second.max(initial=0)) + 1, np.bool_)
     is_used[first] = is_used[second] = True
     labels = np.flatnonzero(is_used).astype(np.int32)
-    if len(labels) > limits.MAX_QUBIT_COUNT:
-        raise InvalidInputError(
-            f"the circuit uses {len(labels):,} qubits; the limit is {limits.MAX_QUBIT_COUNT:,}"
-        )
+    limits.check_limit(len(labels), limits.MAX_QUBIT_COUNT, "qubits")
     indices = np.zeros(len(is_used), np.int32)
     indices[labels] = np.arange(len(labels))
     operations["a"][has_a], operations["b"][has_b] = indices[first], indices[second]

@@ -47,10 +47,12 @@ _TAG = r"(?:\[[^\]\n]*+\])?+"
 _DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
     rf"^((?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*+)[ \t]*+"
-    rf"(?:([a-z][a-z0-9_]*+){_TAG}(?!\[)(\([^)\n]*+\))?+)?+([^#\n]*+).*+",
+    rf"([a-z][a-z0-9_]*+(?={_TAG}(?!\[))|)(?:(?<=\w){_TAG})?+((?:\([^)\n]*+\))?+)([^#\n]*+).*+",
     re.MULTILINE,
 )
 """Block delimiters, name, parenthesized arguments and targets. It matches every line."""
+_NOT_TARGETS = tuple(map(re.compile, (r"#.*", r"\([^)\n]*", r"\[(?!-)[^\]\n]*")))
+"""Comments, arguments and tags. Patterns that start with one fixed character search fastest."""
 _NON_CLIFFORD_NAME = re.compile(
     r"(c*t|sqrt_t|c+s|csx|c+h|cc+[xyz]|ccnot|cswap|toffoli|fredkin|c*r_?[xyz]{1,2}|c*u[123]?"
     r"|c*p|c*phase|sqrt_i?swap)(_dag|dg)?"
@@ -105,9 +107,13 @@ def _split_chunks(text: str) -> Iterator[str]:
     yield text[start:]
 
 
-def split_lines(text: str) -> list[tuple[str, str, str, str]]:
-    """Return each line's block delimiters, name, arguments and targets, in lower case."""
-    return _LINE.findall(text.lower())
+def split_columns(text: str) -> list[list[str]]:
+    """Return the block delimiters, names, arguments and targets of all lines, in lower case.
+
+    `findall` would build a tuple per line, which keeps the garbage collector busy.
+    """
+    parts = _LINE.split(text.lower())
+    return [parts[column :: _LINE.groups + 1] for column in range(1, _LINE.groups + 1)]
 
 
 def _is_printable_ascii(source: str) -> bool:
@@ -134,20 +140,25 @@ def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | Non
         nearest = difflib.get_close_matches(name[:40], _GATE_INDICES, n=1)
         suggestion = f"; did you mean {nearest[0].upper()}?" if nearest else ""
         return f"{name[:40].upper()} is not a Stim instruction{suggestion}"
-    if not name and targets.strip(" \t"):
+    if not name and (arguments + targets).strip(" \t"):
         return "expected the name of a Stim instruction, with at most one [tag]"
     if not _is_printable_ascii(arguments + targets):
         return "a character outside printable ASCII is valid only in a comment or a tag"
     return _find_stim_error(name + arguments + targets)
 
 
+def _mark_number_starts(data: Array) -> Array:
+    """Return whether each byte of `data` after the first starts a run of digits."""
+    is_digit = data - np.uint8(ord("0")) < 10
+    is_start: Array = is_digit[1:] & ~is_digit[:-1]
+    return is_start
+
+
 def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
     """Return the `TARGET` array of valid, lower-case target lists, one per instruction."""
-    text = ("  " + "\n".join(lines)).encode()
-    data = np.frombuffer(text, np.uint8)
-    digits = text.translate(_KEEP_DIGITS)
-    is_digit = np.frombuffer(digits, np.uint8) != ord(" ")
-    starts = np.flatnonzero(is_digit[1:] & ~is_digit[:-1]) + 1
+    text = (" " + "\n".join(lines)).encode()
+    data, digits = np.frombuffer(text, np.uint8), text.translate(_KEEP_DIGITS)
+    starts = np.flatnonzero(_mark_number_starts(data)) + 1
     targets = np.zeros(len(starts), TARGET)
     if len(starts):
         line_ends = np.flatnonzero(data == ord("\n"))
@@ -171,10 +182,9 @@ class _Scanner:
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
-        self.target_count = 0
 
     def scan_chunk(self, chunk: str) -> None:
-        delimiters, names, arguments, targets = zip(*split_lines(chunk), strict=True)
+        delimiters, names, arguments, targets = split_columns(chunk)
         self._check_syntax(names, arguments, targets)
         gates = np.array([_GATE_INDICES.get(name, -1) for name in names])
         rows = np.flatnonzero(gates >= 0)
@@ -196,20 +206,15 @@ class _Scanner:
         self.targets.append(_scan_targets(target_lists, self.instruction_count))
         self.next_line += len(names)
         self.instruction_count += len(rows)
-        self.target_count += len(self.targets[-1])
-        if self.instruction_count + self.target_count > limits.MAX_EXPANDED_SIZE:
-            problem = f"more than {limits.MAX_EXPANDED_SIZE:,} instructions and targets"
-            raise build_line_error(self.text, self.next_line - 1, problem)
 
     def _check_syntax(
         self, names: Sequence[str], arguments: Sequence[str], targets: Sequence[str]
     ) -> None:
         """Let Stim parse the whole chunk, and single lines only to locate an error."""
-        lines = list(zip(names, arguments, targets, strict=True))
-        source = "\n".join(map("".join, lines))
+        source = "\n".join(map("".join, zip(names, arguments, targets, strict=True)))
         if _is_printable_ascii(source) and _find_stim_error(source) is None:
             return
-        for row, line in enumerate(lines):
+        for row, line in enumerate(zip(names, arguments, targets, strict=True)):
             if problem := _describe_syntax_error(*line):
                 raise build_line_error(self.text, self.next_line + row, problem)
 
@@ -240,21 +245,34 @@ class _Scanner:
         return ScannedText(self.text, instructions, targets, arguments, self.delimiters)
 
 
+def _check_chunk_sizes(text: str) -> None:
+    """Refuse long lines and too many targets before the scan, which is many times slower."""
+    if len(text) <= min(limits.MAX_LINE_LENGTH, limits.MAX_EXPANDED_SIZE):
+        return
+    target_count = 0
+    for chunk in _split_chunks(text):
+        limits.check_limit(
+            len(chunk) - chunk.rfind("\n") - 1, limits.MAX_LINE_LENGTH, "characters a line"
+        )
+        for pattern in _NOT_TARGETS:
+            chunk = pattern.sub("", chunk)
+        data = np.frombuffer(chunk.encode(errors="replace"), np.uint8)
+        target_count += int(np.count_nonzero(_mark_number_starts(data)))
+        limits.check_limit(
+            target_count, limits.MAX_EXPANDED_SIZE, "or more instructions and targets"
+        )
+
+
 def scan_text(text: str) -> ScannedText:
     """Scan Stim `text` in any letter case, with any line ends and an optional byte-order mark.
 
     Raises:
         InvalidInputError: the syntax is invalid, or the text exceeds a limit.
     """
-    if len(text) > limits.MAX_TEXT_SIZE:
-        raise InvalidInputError(
-            f"the circuit has {len(text):,} characters; the limit is {limits.MAX_TEXT_SIZE:,}"
-        )
+    limits.check_limit(len(text), limits.MAX_TEXT_SIZE, "characters")
     text = text.removeprefix("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
-    if (line_count := text.count("\n")) > limits.MAX_LINE_COUNT:
-        raise InvalidInputError(
-            f"the circuit has {line_count:,} lines; the limit is {limits.MAX_LINE_COUNT:,}"
-        )
+    limits.check_limit(text.count("\n"), limits.MAX_LINE_COUNT, "lines")
+    _check_chunk_sizes(text)
     scanner = _Scanner(text)
     for chunk in _split_chunks(text):
         scanner.scan_chunk(chunk)

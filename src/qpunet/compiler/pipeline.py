@@ -10,6 +10,7 @@ import stim
 import xxhash
 
 from qpunet.arrays import Array, pack_arrays
+from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
@@ -23,6 +24,7 @@ from qpunet.compiler.link_sites import lower_link_program
 from qpunet.compiler.planning.planner import Plan, choose_plan
 from qpunet.compiler.recipe import decode_recipe, encode_recipe
 from qpunet.compiler.summary import summarize_plan
+from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.models import build_decoder_model
 from qpunet.decoding.readout import build_readout
 from qpunet.engine.streams import ENGINE_VERSION, TILE_SHOTS
@@ -50,6 +52,7 @@ class CompiledConfiguration:
     configuration: Configuration
     circuit: Circuit
     plan: Plan
+    qubit_coordinates: list[list[float]] | None = None
     engine_version: int = ENGINE_VERSION
 
     @property
@@ -71,6 +74,7 @@ class CompiledConfiguration:
             "decoder_requested": self.configuration.decoder,
             "batch_size": self.batch_size,
             "alternatives": self.plan.alternatives,
+            "qubit_coordinates": self.qubit_coordinates,
         }
 
     @cached_property
@@ -177,7 +181,9 @@ def compile_configuration(
         plan = Plan(
             routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
         )
-    return CompiledConfiguration(configuration, circuit, plan)
+    verify_plan(plan.evaluation)
+    coordinates = find_qubit_coordinates(circuit_text, circuit.qubit_labels)
+    return CompiledConfiguration(configuration, circuit, plan, coordinates)
 
 
 def plan_configuration(

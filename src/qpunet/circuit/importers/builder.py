@@ -44,11 +44,7 @@ def locate_errors(position: str, operation: object) -> Iterator[None]:
 
 def check_operation_count(count: int) -> None:
     """Raise `InvalidInputError` if an imported circuit may not have `count` operations."""
-    if count > limits.MAX_IMPORTED_OPERATION_COUNT:
-        raise InvalidInputError(
-            f"the circuit expands to at least {count:,} operations; "
-            f"the limit for an imported circuit is {limits.MAX_IMPORTED_OPERATION_COUNT:,}"
-        )
+    limits.check_limit(count, limits.MAX_IMPORTED_OPERATION_COUNT, "or more imported operations")
 
 
 def _find_tableau(matrix: Array, endian: str) -> Any:

@@ -172,11 +172,8 @@ def convert_qasm_text(text: str) -> str:
         InvalidInputError: `text` is malformed, too large or not Clifford.
     """
     code = _COMMENT.sub(" ", text)
-    if (bit_count := sum(map(int, _REGISTER.findall(code)))) > limits.MAX_IMPORTED_BIT_COUNT:
-        raise InvalidInputError(
-            f"the program declares {bit_count:,} qubits and bits; "
-            f"the limit is {limits.MAX_IMPORTED_BIT_COUNT:,}"
-        )
+    bit_count = sum(map(int, _REGISTER.findall(code)))
+    limits.check_limit(bit_count, limits.MAX_IMPORTED_BIT_COUNT, "declared qubits and bits")
     is_version_2 = re.match(r"\s*OPENQASM\s+2", code) or '"qelib1.inc"' in code
     try:
         if is_version_2:

@@ -1,0 +1,313 @@
+"""The engine against formulas that follow from the physical model in docs/physical-model.md."""
+
+import functools
+import math
+
+import numpy as np
+import pytest
+
+from qpunet.spec.batches import INFIDELITY_SCALE
+from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
+from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+
+SHOT_COUNT = 200_000
+ATTEMPT_TIME = 1e-3
+OPERATION_TIMES = ["one_qubit_gate_time", "two_qubit_gate_time", "measurement_time", "reset_time"]
+
+CHOI_CIRCUIT = """
+    H 0 3
+    CX 0 1 3 2
+    CX 1 2
+    OBSERVABLE_INCLUDE(0) X0 X1 X2
+    OBSERVABLE_INCLUDE(1) Z0 Z1
+    OBSERVABLE_INCLUDE(2) X3 X2
+    OBSERVABLE_INCLUDE(3) Z3 Z2 Z1
+"""
+"""Its observables identify the error of CX 1 2 as a Pauli before the gate."""
+CONTROL_Z, CONTROL_X, TARGET_Z, TARGET_X = 1, 2, 4, 8
+
+
+def simulate(text, partition, shot_count=SHOT_COUNT, **sections):
+    """Run with instant operations, no noise and one pair per gate, except as `sections` say."""
+    defaults = {
+        "network": {"qpu_count": max(partition) + 1},
+        "link": {"attempt_time": ATTEMPT_TIME, "cutoff": "inf"},
+        "qpu": dict.fromkeys(OPERATION_TIMES, 0),
+        "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
+    }
+    return simulate_batch(compile_text(text, IDEAL_NETWORK, defaults, sections), shot_count)
+
+
+def simulate_choi_circuit(hop_count=1, **sections):
+    return simulate(CHOI_CIRCUIT, [0, 0, hop_count, hop_count], **sections)
+
+
+def get_errors(batch):
+    return batch.get_samples("observables") @ np.array([CONTROL_Z, CONTROL_X, TARGET_Z, TARGET_X])
+
+
+def get_protocol_errors(batch):
+    """Return bool[shot] for a Z and an X error on the pair, a flipped root, and any other error.
+
+    A plan may copy either operand. Copying the target is the mirror image of copying the control.
+    """
+    copies_control = batch.compiled.plan.routing.actions["qubit"][0] == 1
+    masks = [CONTROL_Z, TARGET_X, CONTROL_X, TARGET_Z]
+    mirrored_masks = [TARGET_X, CONTROL_Z, TARGET_Z, CONTROL_X]
+    return [get_errors(batch) & mask > 0 for mask in (masks if copies_control else mirrored_masks)]
+
+
+def assert_werner_errors(errors, first_error, second_error, fidelity):
+    paulis = [first_error, second_error, first_error | second_error]
+    assert set(np.unique(errors).tolist()) == {0, *paulis}
+    for pauli in paulis:
+        assert_rate(errors == pauli, (1 - fidelity) / 3)
+
+
+def approximate_mean(mean, standard_deviation):
+    return pytest.approx(mean, abs=5.5 * standard_deviation / math.sqrt(SHOT_COUNT))
+
+
+def get_mean_attempt_times(batch):
+    """Return the mean duration in units of the attempt time."""
+    return batch.to_seconds(batch.get_mean("duration")) / ATTEMPT_TIME
+
+
+def compute_mean_maximum(success_probability, count):
+    """Return the mean of the largest of `count` geometric variables."""
+    return (1 - (1 - (1 - success_probability) ** np.arange(10_000)) ** count).sum()
+
+
+@pytest.mark.parametrize("fidelity", [0.999, 0.9, 0.3])
+def test_gate_teleportation_turns_werner_errors_into_control_z_and_target_x(fidelity):
+    batch = simulate_choi_circuit(link={"fidelity": fidelity})
+    assert_werner_errors(get_errors(batch), CONTROL_Z, TARGET_X, fidelity)
+    assert batch.mean_pair_fidelity == pytest.approx(fidelity, abs=1e-6)
+    assert batch.compiled.summary["correction_bits_per_shot"] == 2
+
+
+@pytest.mark.parametrize("fidelity", [0.999, 0.9])
+def test_state_teleportation_depolarizes_the_moved_qubit(fidelity):
+    batch = simulate_choi_circuit(link={"fidelity": fidelity}, plan={"remote_gate": "state"})
+    errors = get_errors(batch)
+    moved = (TARGET_Z, TARGET_X) if (errors & TARGET_Z).any() else (CONTROL_Z, CONTROL_X)
+    assert_werner_errors(errors, *moved, fidelity)
+    assert batch.get_mean("link_ebit_count") == 1
+    assert batch.compiled.summary["correction_bits_per_shot"] == 2
+
+
+def test_protocol_error_acts_on_one_added_gate_and_two_added_measurements():
+    error = 0.06
+    gate_flip = 8 / 15 * error  # 8 of the 15 Paulis anticommute with any given one.
+    gate_or_measurement_flip = gate_flip * (1 - error) + error * (1 - gate_flip)
+    batch = simulate_choi_circuit(qpu={"protocol_error": error})
+    z_errors, x_errors, root_flips, other_errors = get_protocol_errors(batch)
+    assert_rate(z_errors, gate_or_measurement_flip)
+    assert_rate(x_errors, gate_or_measurement_flip)
+    assert_rate(root_flips, gate_flip)
+    assert not other_errors.any()
+
+
+@pytest.mark.parametrize("probability", [1, 0.5, 0.05, 1e-4])
+def test_attempts_and_duration_are_geometric(probability):
+    batch = simulate_choi_circuit(link={"success_probability": probability})
+    attempts = batch.get_mean("link_attempt_count")
+    assert attempts == approximate_mean(1 / probability, math.sqrt(1 - probability) / probability)
+    assert get_mean_attempt_times(batch) == pytest.approx(attempts, rel=1e-4)
+    assert batch.get_mean("link_expired_count") == 0
+
+
+def test_link_override_applies_to_its_link_only():
+    override = {"qpus": [2, 1], "fidelity": 0.7, "success_probability": 0.25}
+    link = {"fidelity": 0.94, "success_probability": 1, "override": [override]}
+    batch = simulate("CX 0 1 2 3\nM 1 3", [0, 1, 1, 2], link=link)
+    flips = batch.get_samples("measurements")
+    assert_rate(flips[:, 0], 0.06 * 2 / 3)
+    assert_rate(flips[:, 1], 0.3 * 2 / 3)
+    assert batch.get_mean("link_attempt_count") == approximate_mean(1 + 4, 4)
+
+
+@pytest.mark.parametrize(
+    ("sections", "expected"),
+    [
+        ({}, compute_mean_maximum(0.1, 4)),
+        ({"network": {"comm_qubits": [4, 1]}}, 40),
+        ({"link": {"max_parallel_attempts": 1}}, 40),
+    ],
+)
+def test_independent_gates_overlap_as_far_as_slots_and_attempt_capacity_allow(sections, expected):
+    link = {"success_probability": 0.1, **sections.get("link", {})}
+    batch = simulate("CX 0 1 2 3 4 5 6 7", [0, 1] * 4, **sections | {"link": link})
+    assert get_mean_attempt_times(batch) == approximate_mean(expected, 20)
+
+
+def test_data_qubit_decoheres_during_its_gates_and_its_measurement():
+    times = {"t1": 0.5, "t2": 0.3, "one_qubit_gate_time": 0.02, "measurement_time": 0.03}
+    text = "RX 0\nRY 1\nR 2\nI 0 1 2 0 1 2\nMX 0\nMY 1\nM 2"
+    flips = simulate(text, [0, 0, 0], qpu=times).get_samples("measurements")
+    for qubit, coherence_time in enumerate([0.3, 0.3, 0.5]):
+        assert_rate(flips[:, qubit], (1 - math.exp(-0.07 / coherence_time)) / 2)
+
+
+@pytest.mark.parametrize("t2", [0.01, 0.1, 1.0])
+def test_qubits_that_share_a_geometric_wait_dephase_together(t2):
+    """With one communication qubit, the second pair's whole generation lies between the gates."""
+    probability, shot_count = 0.05, 1_000_000
+
+    def compute_mean_decay(wait_count):
+        decay = math.exp(-wait_count * ATTEMPT_TIME / t2)
+        return probability * decay / (1 - (1 - probability) * decay)
+
+    batch = simulate(
+        "CX 0 1\nH 0 1\nCX 0 1\nMX 0 1\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-1]",
+        [0, 1],
+        shot_count,
+        network={"comm_qubits": 1},
+        link={"success_probability": probability},
+        qpu={"t2": t2},
+    )
+    flips = batch.get_samples("detectors")
+    flip_probability = (1 - compute_mean_decay(1)) / 2
+    assert_rate(flips[:, 0], flip_probability)
+    assert_rate(flips[:, 1], flip_probability)
+    assert_rate(flips.all(axis=1), (1 - 2 * compute_mean_decay(1) + compute_mean_decay(2)) / 4)
+    for distance in (1, 16, 64, 256, 4096):  # Different shots share no wait.
+        groups = flips[: shot_count - shot_count % (2 * distance)].reshape(-1, 2, distance, 2)
+        assert_rate((groups[:, 0, :, 0] & groups[:, 1, :, 1]).ravel(), flip_probability**2)
+
+
+def simulate_early_pair(**link):
+    """Generate a pair during a 50 ms gate. Returns the batch and the plan's lead in seconds."""
+    batch = simulate_choi_circuit(qpu={"one_qubit_gate_time": 0.05}, link=link)
+    request = batch.compiled.plan.evaluation.pilot.timeline.requests[0]
+    lead = batch.to_seconds(request["begin_offsets"].max() - request["trigger_offsets"].max())
+    assert lead > 2 * ATTEMPT_TIME
+    return batch, lead
+
+
+def test_both_halves_of_an_early_pair_decohere():
+    probability, t1, t2 = 0.05, 0.08, 0.03
+    batch, lead = simulate_early_pair(success_probability=probability, memory_t1=t1, memory_t2=t2)
+    attempts = np.arange(1, 1000)
+    weights = probability * (1 - probability) ** (attempts - 1)
+    ages = np.maximum(lead - attempts * ATTEMPT_TIME, 0)
+    z_errors, x_errors, _, _ = get_protocol_errors(batch)
+    assert_rate(z_errors, weights @ (1 - np.exp(-2 * ages / t2)) / 2)
+    assert_rate(x_errors, weights @ (1 - np.exp(-2 * ages / t1)) / 2)
+    assert batch.to_seconds(batch.get_mean("pair_age")) == approximate_mean(weights @ ages, lead)
+
+
+def test_early_pair_expires_and_is_regenerated():
+    probability, cutoff = 0.05, 6.3e-3
+    batch, lead = simulate_early_pair(success_probability=probability, cutoff=cutoff)
+
+    @functools.cache
+    def count_expiries(remaining_time):
+        return sum(
+            probability * (1 - probability) ** (attempts - 1) * (1 + count_expiries(later_time))
+            for attempts in range(1, 100)
+            if (later_time := round(remaining_time - attempts * ATTEMPT_TIME - cutoff, 9)) > 0
+        )
+
+    expected = count_expiries(lead)
+    assert expected > 0.1
+    assert batch.get_mean("link_expired_count") == approximate_mean(expected, 1)
+    assert batch.get_mean("link_attempt_count") == approximate_mean(
+        (1 + expected) / probability, 2 / probability
+    )
+    assert batch.get_mean("link_ebit_count") == 1
+    assert 0 < batch.to_seconds(batch.statistics.max_pair_age) <= cutoff
+
+
+@pytest.mark.parametrize("hop_count", [1, 2])
+def test_no_consumed_pair_is_below_the_minimum_fidelity(hop_count):
+    batch = simulate_choi_circuit(
+        hop_count,
+        network={"topology": "line"},
+        link={"fidelity": 0.99, "memory_t2": 0.2},
+        qpu={"one_qubit_gate_time": 0.05},
+        budget={"min_pair_fidelity": 0.94},
+    )
+    assert batch.get_mean("link_expired_count") > 0
+    assert batch.statistics.max_infidelity / INFIDELITY_SCALE <= 0.06
+    assert_rate(get_errors(batch) > 0, 1 - batch.mean_pair_fidelity)
+
+
+@pytest.mark.parametrize("hop_count", [2, 3, 5])
+def test_swapping_multiplies_werner_parameters(hop_count):
+    link = {"fidelity": 0.95, "success_probability": 0.1}
+    batch = simulate_choi_circuit(hop_count, network={"topology": "line"}, link=link)
+    fidelity = (1 + 3 * ((4 * 0.95 - 1) / 3) ** hop_count) / 4
+    assert_werner_errors(get_errors(batch), CONTROL_Z, TARGET_X, fidelity)
+    assert batch.mean_pair_fidelity == pytest.approx(fidelity, abs=1e-6)
+    assert batch.get_mean("link_ebit_count") == hop_count
+    expected_time = compute_mean_maximum(0.1, hop_count)
+    assert get_mean_attempt_times(batch) == approximate_mean(expected_time, 15)
+
+
+def test_pair_expires_while_it_waits_for_the_other_hop():
+    probability, cutoff_attempts = 0.2, 3
+    link = {"success_probability": probability, "cutoff": cutoff_attempts * ATTEMPT_TIME}
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
+    # One hop heralds first, the other fails until the cutoff, and both start again.
+    restart = 2 * (1 - probability) / (2 - probability) * (1 - probability) ** cutoff_attempts
+    assert batch.get_mean("link_expired_count") == approximate_mean(
+        restart / (1 - restart), math.sqrt(restart) / (1 - restart)
+    )
+
+
+@pytest.mark.parametrize("fidelity", [0.95, 0.7])
+def test_purification_of_werner_pairs(fidelity):
+    error = (1 - fidelity) / 3
+    success = (fidelity + error) ** 2 + (2 * error) ** 2
+    link = {"fidelity": fidelity, "purification_rounds": 1, "success_probability": 1}
+    batch = simulate_choi_circuit(link=link)
+    purified_fidelity = (fidelity**2 + error**2) / success
+    assert_rate(get_errors(batch) == 0, purified_fidelity)
+    assert batch.mean_pair_fidelity == pytest.approx(purified_fidelity, abs=1e-6)
+    deviation = math.sqrt(1 - success) / success
+    assert batch.get_mean("link_ebit_count") == approximate_mean(2 / success, 2 * deviation)
+    assert get_mean_attempt_times(batch) == approximate_mean(1 / success, deviation)
+
+
+TWO_WERNER_PAIRS = "RX 0 2\nCX 0 1 2 3\nDEPOLARIZE1(0.1) 1 3\n"
+SWAPPING = """
+    CX 1 2
+    DEPOLARIZE2(0.05) 1 2
+    MX(0.05) 1
+    M(0.05) 2
+    CZ rec[-2] 3
+    CX rec[-1] 3
+    MPAD 0 0
+    MPP X0*X3 Z0*Z3
+"""
+PURIFICATION = """
+    SQRT_X 0 2
+    SQRT_X_DAG 1 3
+    CX 0 2 1 3
+    DEPOLARIZE2(0.05) 0 2 1 3
+    M(0.05) 2 3
+    MPP X0*X1 Z0*Z1
+"""
+
+
+@pytest.mark.parametrize(
+    ("protocol", "hop_count", "rounds"),
+    [(SWAPPING, 2, 0), (PURIFICATION, 1, 1)],
+    ids=["swapping", "purification"],
+)
+def test_noisy_link_protocol_matches_its_explicit_circuit(protocol, hop_count, rounds):
+    """Each explicit circuit ends with two bits that must agree, then the pair's XX and ZZ."""
+    samples = sample_measurements(TWO_WERNER_PAIRS + protocol, 2_000_000)
+    errors = samples[samples[:, -4] == samples[:, -3], -2:]
+    batch = simulate_choi_circuit(
+        hop_count,
+        network={"topology": "line"},
+        link={"fidelity": 0.9, "purification_rounds": rounds},
+        qpu={"protocol_error": 0.05},
+    )
+    assert_rate(~errors.any(axis=1), batch.mean_pair_fidelity)
+    # The gate protocol adds the same independent flip to both components.
+    flips = np.random.default_rng(0).random((2, *errors.shape))
+    expected = errors ^ (flips[0] < 0.05) ^ (flips[1] < 0.05 * 8 / 15)
+    assert_same_rates(np.column_stack(get_protocol_errors(batch)[:2]), expected)
