@@ -233,7 +233,7 @@ class Scheduler:
             return None
         sweeps = filter(_is_express_compilation, self.queue.sweeps.values())
         sweep = min(sweeps, key=self.queue.get_priority, default=None)
-        return sweep and next(iter(sweep.waiting.values()))
+        return next(iter(sweep.waiting.values())) if sweep else None
 
     def _choose_compile_work(self, host: _Host) -> Work | None:
         if (host.free_compile_slots or 0) <= 0:

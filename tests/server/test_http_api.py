@@ -1,0 +1,175 @@
+"""The HTTP API of a real cluster: tokens, permissions, limits and consistency."""
+
+import http.client
+import json
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from qpunet.cluster.client_file import POSITION_HEADER
+from qpunet.server.context import REQUEST_BURST, RateLimiter
+from qpunet.spec.submission import MAX_SUBMISSION_BYTES
+from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
+
+
+def encode_submission(idempotency_key=None, **keys):
+    submission = json.loads(create_sweep(**keys).submission.model_dump_json())
+    return submission | {"idempotency_key": idempotency_key}
+
+
+def open_user_session(cluster, host_index=0):
+    name, client = cluster.add_user()
+    return name, cluster.open_session(host_index, client.settings.token)
+
+
+def test_every_route_of_the_api_needs_a_token(shared_cluster):
+    session = shared_cluster.open_session(token="unknown")
+    paths = session.get("/openapi.json").json()["paths"]
+    operations = [(m, path) for path in paths if path.startswith("/v1") for m in paths[path]]
+    assert len(operations) > 10
+    for method, path in operations:
+        url = path.format(sweep_id="0", index=0, batch=0, name="admin")
+        assert session.request(method, url).status_code == 401, path
+        assert session.request(method, url, headers={"Authorization": ""}).status_code == 401
+
+
+def test_a_submission_retried_on_every_host_is_one_sweep(shared_cluster):
+    name, client = shared_cluster.add_user()
+    sessions = [shared_cluster.open_session(i, client.settings.token) for i in range(3)]
+    body = encode_submission("key", shots=1)
+    with ThreadPoolExecutor() as pool:
+        replies = list(pool.map(lambda session: session.post("/v1/sweeps", json=body), sessions))
+    [sweep_id] = {reply.json()["sweep_id"] for reply in replies}
+    assert [summary["sweep_id"] for summary in client.list_sweeps(user=name)] == [sweep_id]
+    conflict = sessions[0].post("/v1/sweeps", json=encode_submission("key", shots=2))
+    assert (conflict.status_code, sweep_id in conflict.json()["detail"]) == (409, True)
+
+
+def test_counts_never_go_backward_across_hosts(shared_cluster):
+    sessions = [shared_cluster.open_session(index) for index in range(3)]
+    sweep_id = shared_cluster.client.submit(create_sweep(shots=200_000, batch_size=1024))
+    shot_counts = [0]
+    while shot_counts[-1] < 200_000:
+        reply = sessions[len(shot_counts) % 3].get(f"/v1/sweeps/{sweep_id}")
+        if reply.status_code != 429:
+            shot_counts.append(reply.json()["configurations"][0]["committed_shots"])
+    assert shot_counts == sorted(shot_counts)
+
+
+def test_a_host_declines_a_position_that_it_cannot_reach(shared_cluster):
+    session = shared_cluster.open_session()
+    epoch, index = map(int, session.get("/v1/sweeps").headers[POSITION_HEADER].split("."))
+    for position, expected_code in [(f"{epoch}.{index}", 200), (f"{epoch + 1}.0", 503), ("x", 422)]:
+        reply = session.get("/v1/sweeps", headers={POSITION_HEADER: position})
+        assert reply.status_code == expected_code
+
+
+def test_everyone_reads_but_only_the_owner_or_an_administrator_cancels(shared_cluster):
+    owner_name, owner = open_user_session(shared_cluster)
+    _, colleague = open_user_session(shared_cluster, host_index=1)
+    for canceller in (owner, shared_cluster.open_session()):
+        body = encode_submission(shots=ENDLESS_SHOTS, batch_size=1 << 16)
+        path = f"/v1/sweeps/{owner.post('/v1/sweeps', json=body).json()['sweep_id']}"
+        refused = colleague.post(f"{path}/cancel")
+        assert (refused.status_code, owner_name in refused.json()["detail"]) == (403, True)
+        assert colleague.get(path).json()["state"] in ("queued", "running")
+        assert canceller.post(f"{path}/cancel").json()["state"] == "cancelled"
+
+
+def test_only_administrators_manage_accounts(shared_cluster):
+    administrator = shared_cluster.open_session()
+    name, user = open_user_session(shared_cluster, host_index=2)
+    assert user.post("/v1/users", json={"name": "other"}).status_code == 403
+    assert user.delete("/v1/users/admin").status_code == 403
+    assert administrator.post("/v1/users", json={"name": name}).status_code == 409
+    assert administrator.delete("/v1/users/admin").status_code == 409
+    for _ in range(2):
+        assert administrator.delete(f"/v1/users/{name}").status_code == 204
+        assert user.get("/v1/sweeps").status_code == 401
+
+
+def test_no_file_of_the_cluster_holds_a_users_token(shared_cluster):
+    token = shared_cluster.add_user()[1].settings.token.encode()
+    root = shared_cluster.directory.path
+    paths = [*root.glob("host-*/ledger/*"), *root.glob("logs/*")]
+    assert not any(token in path.read_bytes() for path in paths if path.is_file())
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_message"),
+    [
+        (b"{", "Invalid JSON"),
+        (b"\xff", "Invalid JSON"),
+        (b"[" * 100_000, "recursion limit"),
+        (json.dumps(encode_submission() | {"nmae": 1}), "unknown key 'nmae'"),
+        (json.dumps(encode_submission()).replace("10001", "-5"), "configurations[0].shots = -5"),
+    ],
+    ids=["truncated", "not_utf8", "nested", "unknown_key", "negative"],
+)
+def test_a_bad_submission_gets_its_cause(shared_cluster, content, expected_message):
+    reply = shared_cluster.open_session().post("/v1/sweeps", content=content)
+    assert reply.status_code == 422
+    assert expected_message in reply.json()["detail"]
+
+
+def test_an_oversized_body_is_refused_before_it_is_sent(shared_cluster):
+    connection = http.client.HTTPConnection(urlsplit(shared_cluster.settings.endpoints[0]).netloc)
+    headers = {
+        "Authorization": f"Bearer {shared_cluster.settings.token}",
+        "Content-Length": str(MAX_SUBMISSION_BYTES + 1),
+    }
+    connection.request("POST", "/v1/sweeps", headers=headers)
+    assert connection.getresponse().status == 413
+    connection.close()
+
+
+def test_an_oversized_chunked_body_is_refused(shared_cluster):
+    reply = shared_cluster.open_session().post("/v1/users", content=iter([b" " * 3000] * 2))
+    assert (reply.status_code, "4,096 bytes" in reply.json()["detail"]) == (413, True)
+
+
+def test_what_does_not_exist_is_named(shared_cluster):
+    sweep_id = shared_cluster.client.run(create_sweep(shots=1))["sweep_id"]
+    for path, expected_message in [
+        ("missing", "no sweep has ID 'missing'"),
+        (f"{sweep_id}/configurations/1", "indices 0 to 0"),
+        (f"{sweep_id}/configurations/0/batches/1/samples?kind=detectors", "is not committed"),
+    ]:
+        reply = shared_cluster.open_session().get(f"/v1/sweeps/{path}")
+        assert (reply.status_code, expected_message in reply.json()["detail"]) == (404, True)
+
+
+def test_the_rate_limit_allows_a_burst_and_then_the_rate():
+    limiter = RateLimiter(rate=4, burst=8)
+    assert [limiter.acquire("ada", now=100) for _ in range(10)] == [0] * 8 + [0.25] * 2
+    assert limiter.acquire("grace", now=100) == 0
+    assert [limiter.acquire("ada", now=100.5) for _ in range(3)] == [0, 0, 0.25]
+
+
+def test_a_flood_is_limited_for_its_user_only(shared_cluster):
+    _, session = open_user_session(shared_cluster)
+    replies = (session.get("/v1/users") for _ in range(100 * REQUEST_BURST))
+    limited = next(reply for reply in replies if reply.status_code == 429)
+    assert limited.headers["Retry-After"] == "1"
+    assert shared_cluster.open_session().get("/v1/users").status_code == 200
+
+
+def test_health_metrics_and_logs(shared_cluster):
+    session = shared_cluster.open_session(token="unknown")
+
+    def read_metrics():
+        families = text_string_to_metric_families(session.get("/metrics").text)
+        return {sample.name: sample.value for family in families for sample in family.samples}
+
+    assert session.get("/health").json()["is_ready"]
+    before = read_metrics()
+    name, client = shared_cluster.add_user()
+    client.run(create_sweep(shots=77))
+    key = "qpunet_committed_shots_total"
+    wait_until(lambda: read_metrics()[key] >= before[key] + 77)
+    assert (before["qpunet_hosts"], before["qpunet_ready"]) == (3, 1)
+    lines = shared_cluster.directory.get_log_file("host-0").read_text().splitlines()
+    [record] = [record for record in map(json.loads, lines) if record.get("user") == name]
+    assert (record["route"], record["status"]) == ("submit_sweep", 201)
