@@ -62,7 +62,9 @@ class _Kernel:
     ) -> None:
         functools.update_wrapper(self, function)
         self._function, self._widens_integers = function, widens_integers
-        self._options = {"error_model": "numpy", "no_cfunc_wrapper": True, **options}
+        # A callee would otherwise inherit `forceinline` from the first kernel that calls it.
+        defaults = {"error_model": "numpy", "no_cfunc_wrapper": True, "forceinline": False}
+        self._options = defaults | options
 
     @functools.cached_property
     def dispatcher(self) -> Any:

@@ -1,6 +1,6 @@
 """Turns a routing into a scheduled, timed and noisy distributed circuit."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -158,12 +158,26 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     protocols = write_protocols(circuit, routing, hardware)
     graph = build_task_graph(protocols, hardware)
-    schedule = schedule_tasks(graph, hardware.qpu_count)
+    schedule = schedule_tasks(graph, protocols, hardware.qpu_count)
     routes = order_routes(protocols, graph.tasks["pair"][schedule.request_tasks], hardware)
     check_links(routes, hardware)
     waiting = find_waiting_sites(protocols, graph, schedule, hardware)
-    is_prefetched = np.full(len(schedule.request_tasks), options.prefetch)
-    problem = TimingProblem(hardware, graph.tasks, schedule, routes, waiting.groups, is_prefetched)
+    problem = TimingProblem(
+        hardware, graph.tasks, schedule, routes, waiting.groups, options.prefetch
+    )
     return Evaluation(
         hardware, routing, protocols, graph, schedule, routes, waiting, run_pilot(problem)
     )
+
+
+def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
+    """Return what `evaluate_routing` gives for other `options`, at the cost of only the pilot."""
+    problem = TimingProblem(
+        evaluation.hardware,
+        evaluation.graph.tasks,
+        evaluation.schedule,
+        evaluation.routes,
+        evaluation.waiting.groups,
+        options.prefetch,
+    )
+    return replace(evaluation, pilot=run_pilot(problem))

@@ -33,7 +33,7 @@ class TimingProblem:
     Attributes:
         tasks: `TASK` rows.
         groups: the waiting sites' `GROUP` rows.
-        is_prefetched: bool, by request: whether generation may start before the request's step.
+        prefetch: whether generation may start before a request's step.
     """
 
     hardware: Hardware
@@ -41,7 +41,7 @@ class TimingProblem:
     schedule: Schedule
     routes: Routes
     groups: Array
-    is_prefetched: Array
+    prefetch: bool
 
     def estimate_pair_times(self) -> Array:
         """Return the rough seconds that each request takes to deliver its pair."""
@@ -100,7 +100,7 @@ def _choose_request_times(problem: TimingProblem, hops: Array, tick: int) -> Arr
     pair_ticks = np.rint(problem.estimate_pair_times() * (PICOSECONDS / tick)).astype(np.int64)
     cutoffs = hops["cutoff"][problem.routes.offsets[:-1] - np.arange(len(times))]
     # An early pair that is far more likely to expire than to be used only wastes attempts.
-    leads = np.where(problem.is_prefetched & (4 * cutoffs.astype(int) >= pair_ticks), pair_ticks, 0)
+    leads = np.where(problem.prefetch & (4 * cutoffs.astype(int) >= pair_ticks), pair_ticks, 0)
     local_triggers = times[:, :, BEGIN].copy()
     local_triggers[..., 1] -= leads[:, None]
     is_local = local_triggers[..., 1] >= 0

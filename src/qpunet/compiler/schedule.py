@@ -16,6 +16,8 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.schedule_stages import assign_stages
 from qpunet.compiler.schedule_tasks import TaskGraph
 from qpunet.jit import kernel, leaf_kernel
 
@@ -58,29 +60,8 @@ class Schedule(NamedTuple):
 
 
 @kernel
-def _assign_stages(tasks: Array, dependencies: Array) -> Array:
-    """Run remote and urgent tasks as early as possible, and other tasks as late as those allow.
-
-    The second half keeps a qubit from being reset long before it is needed.
-    """
-    stages = np.empty(len(tasks), np.int32)
-    for index, task in enumerate(tasks):
-        stages[index] = task.pair >= 0
-    for row in dependencies:
-        stage = stages[row.before] + (0 if row.is_order_only else stages[row.before] & 1)
-        stages[row.after] = max(stages[row.after], stage + ((stage ^ stages[row.after]) & 1))
-    is_postponed = np.zeros(len(tasks), np.bool_)
-    for row in dependencies[::-1]:
-        if tasks[row.before].pair < 0 and not tasks[row.before].is_urgent:
-            latest = stages[row.after] & ~1
-            if not is_postponed[row.before] or latest < stages[row.before]:
-                stages[row.before], is_postponed[row.before] = latest, True
-    return stages
-
-
-@kernel
 def _assign_local_offsets(tasks: Array, dependencies: Array, stages: Array) -> Array:
-    """Return each local task's start within its step, by the same two rules as stages."""
+    """Return each local task's start within its step: early if it is urgent, and otherwise late."""
     starts = np.zeros(len(tasks), np.int64)
     for row in dependencies:
         if stages[row.before] == stages[row.after] and not row.is_order_only:
@@ -189,10 +170,10 @@ def _assign_times(tasks: Array, starts: Array, order: Array, schedule: Schedule)
             request += 1
 
 
-def schedule_tasks(graph: TaskGraph, qpu_count: int) -> Schedule:
+def schedule_tasks(graph: TaskGraph, distributed: DistributedCircuit, qpu_count: int) -> Schedule:
     """Return a deadlock-free schedule of `graph`."""
     tasks = graph.tasks
-    stages = _assign_stages(tasks, graph.dependencies)
+    stages = assign_stages(graph, distributed, qpu_count)
     request_tasks = _order_requests(graph, stages, qpu_count)
     schedule = Schedule(
         stages,

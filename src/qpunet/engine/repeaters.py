@@ -5,8 +5,9 @@ on every purification outcome so far, and is drawn once on delivery. That gives 
 distribution of times and errors as drawing it at the start.
 
 Each hop purifies by recurrence (DEJMPS): a pair of level k + 1 consumes two of level k, and a
-failed round loses both. All intermediate QPUs swap as soon as every hop holds a pair. The cutoff
-applies to each stored pair from the moment that it was heralded, purified or swapped.
+failed round loses both. An intermediate QPU swaps as soon as it holds both of its pairs. Swaps
+overlap in time, so the route pays one swap's duration, after the last. The cutoff applies to each
+stored pair from the moment that it was heralded, purified or swapped.
 """
 
 from typing import NamedTuple
@@ -22,8 +23,9 @@ from qpunet.jit import inline_kernel, int64_kernel
 Eigenvalues = tuple[float, float, float]
 """The factors by which a pair's error shrinks its correlations XX, ZZ and YY."""
 
-STORED_PAIR = np.dtype([("time", "i8"), ("x", "f8"), ("z", "f8"), ("y", "f8")])
-"""A pair and when it was made. `time` is -1 for an empty slot."""
+STORED_PAIR = np.dtype([("time", "i8"), ("x", "f8"), ("z", "f8"), ("y", "f8"), ("stop_hop", "i8")])
+"""A pair and when it was made. `time` is -1 for an empty slot. A swapped pair spans the hops
+below `stop_hop`."""
 
 SHOT_STATE = np.dtype(
     [("key", "u8"), ("draw_count", "i8"), ("max_draw_count", "i8"), ("weight", "i8")]
@@ -155,35 +157,56 @@ def _generate_hop_pair(route: Route, hop: int, time: int) -> None:
 
 
 @int64_kernel
-def _generate_route_pair(route: Route, start: int) -> tuple[int, Eigenvalues]:
-    """Return the time and state of an end-to-end pair whose hops all start at `start`."""
-    hop_count, hop_pairs, parameters = len(route.hops), route.hop_pairs, route.parameters[0]
-    time = start
-    for hop in range(hop_count):
+def _generate_segments(route: Route, first_hop: int, stop_hop: int, start: int) -> None:
+    for hop in range(first_hop, stop_hop):
         _generate_hop_pair(route, hop, start)
-        time = max(time, hop_pairs[hop].time)
-    hop = 0
-    while hop < hop_count and not is_abandoned(route, time):
-        expiry = hop_pairs[hop].time + route.hops[hop].cutoff
-        if expiry < time:
-            _count(route, hop, EXPIRED, 1)
-            _generate_hop_pair(route, hop, max(expiry, hop_pairs[hop].time + 1))
-            time, hop = max(time, hop_pairs[hop].time), 0
-        else:
-            hop += 1
-    x, z, y = _read_pair(route, hop_pairs[0], time)
-    gate, readout = 1 - 16 * parameters.protocol_error / 15, 1 - 2 * parameters.protocol_error
-    for hop in range(1, hop_count):
-        other = _read_pair(route, hop_pairs[hop], time)
-        x *= other[0] * gate * readout
-        z *= other[1] * gate * readout
-        y *= other[2] * gate * readout * readout
-    if hop_count == 1:
-        return time, (x, z, y)
+        route.hop_pairs[hop].stop_hop = hop + 1
+
+
+@int64_kernel
+def _swap_segments(route: Route, hop: int, time: int) -> None:
+    """Join the segment that starts at `hop` with the next one, by a noisy Bell measurement."""
+    parameters, left = route.parameters[0], route.hop_pairs[hop]
+    right = route.hop_pairs[left.stop_hop]
     if parameters.purification_rounds == 0:
-        for hop in range(hop_count):
-            _count(route, hop, EBITS, 1)
-    return time + parameters.swap_time, _age_pair(route, (x, z, y), parameters.swap_time)
+        _count(route, hop, EBITS, left.stop_hop == hop + 1)
+        _count(route, left.stop_hop, EBITS, right.stop_hop == left.stop_hop + 1)
+    gate, readout = 1 - 16 * parameters.protocol_error / 15, 1 - 2 * parameters.protocol_error
+    first, second = _read_pair(route, left, time), _read_pair(route, right, time)
+    scale = gate * readout
+    x, z, y = first[0] * second[0], first[1] * second[1], first[2] * second[2]
+    _write_pair(left, time, (x * scale, z * scale, y * scale * readout))
+    left.stop_hop = right.stop_hop
+
+
+@int64_kernel
+def _generate_route_pair(route: Route, start: int) -> tuple[int, Eigenvalues]:
+    """Return the time and state of an end-to-end pair whose hops all start at `start`.
+
+    The route is a chain of segments, each a pair from hop h to `hop_pairs[h].stop_hop`. The next
+    event is the earliest swap of two neighbours, unless the oldest segment expires before it.
+    """
+    hop_count, segments, cutoff = len(route.hops), route.hop_pairs, route.hops[0].cutoff
+    _generate_segments(route, 0, hop_count, start)
+    time = segments[0].time
+    while segments[0].stop_hop < hop_count and not is_abandoned(route, time):
+        hop = swapped = oldest = 0
+        time = 1 << 62
+        while segments[hop].stop_hop < hop_count:
+            following = segments[hop].stop_hop
+            if max(segments[hop].time, segments[following].time) < time:
+                swapped, time = hop, max(segments[hop].time, segments[following].time)
+            if segments[following].time < segments[oldest].time:
+                oldest = following
+            hop = following
+        if segments[oldest].time + cutoff < time:
+            _count(route, oldest, EXPIRED, 1)
+            expiry = segments[oldest].time + max(cutoff, 1)
+            _generate_segments(route, oldest, segments[oldest].stop_hop, expiry)
+        else:
+            _swap_segments(route, swapped, time)
+    latency = route.parameters[0].swap_time if hop_count > 1 else 0
+    return time + latency, _read_pair(route, segments[0], time + latency)
 
 
 @int64_kernel
