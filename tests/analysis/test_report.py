@@ -59,6 +59,8 @@ def test_report_draws_real_plans(page, tmp_path):
     open_report(page, plans, tmp_path)
     for title in ("Partition and links", "Occupancy over time", "Pair ages", "faults by source"):
         expect(get_chart(page, title).locator(".trace").first).to_be_attached()
+    qubits = get_chart(page, "Partition and links").locator(".trace").first.locator(".point")
+    expect(qubits).to_have_count(17)
     sources = read_traces(page, "Expected faults by source")
     expected_faults = plans.configurations[0]["plan"]["expected_faults"]
     assert sources["pair ageing"]["y"] == [expected_faults["pair_ageing"]]

@@ -13,7 +13,7 @@ from tests.support.commands import read_json_output
 
 SWEEP = """
 circuit = { generator = "surface_code:rotated_memory_z", distance = 3, noise = 0.001 }
-shots = 2_000_000
+shots = 1_000_000
 batch_size = 4096
 network.qpu_count = 2
 """
@@ -33,7 +33,7 @@ def start_command(*arguments):
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
     (tmp_path / "sweep.toml").write_text(SWEEP)
-    command = ["run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--qpu-nodes", 3]
+    command = ["run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--cores", 2]
     with start_command(*command) as process:
         sweep_id = next(line for line in process.stderr if "Running sweep" in line).split()[-1]
         with Client(tmp_path / "out" / "cluster" / "client.toml") as client:
@@ -48,4 +48,4 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
     results = read_json_output(*command)
     assert results == json.loads((tmp_path / "out" / "results.json").read_text())
     assert results["sweep_id"] == sweep_id
-    assert results["configurations"][0]["committed_shots"] == 2_000_000
+    assert results["configurations"][0]["committed_shots"] == 1_000_000

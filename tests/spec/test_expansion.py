@@ -152,6 +152,10 @@ def test_submission_rejects_a_circuit_that_differs_from_its_digest(read_sweep):
         (MINIMAL + "link.override = [{qpus = [0, 1]}, {qpus = [1, 0]}]", "link [1, 0] twice"),
         (MINIMAL + "plan.partition = [0, 2]", "assigns qubit 1 to QPU 2"),
         (MINIMAL + 'plan.partition = "missing.csv"', "missing.csv: No such file"),
+        (
+            MINIMAL + 'plan.partition = "cut.json"',
+            "'cut.json' has no QPU for the circuit's qubit 2",
+        ),
         (MINIMAL + "rounds = 4", "rounds = 4, but circuit.rounds = 3"),
         (MINIMAL + "shots = 2e6\nbatch_size = 1", "limit of 1,000,000 batches"),
         (MINIMAL + "link = 3", "link = 3: expected a table"),

@@ -28,6 +28,7 @@ def read_content(directory, name, content):
         ("p.csv", "qpu\tnote\tqubit\r2\ta\t3\r1\t\t0\r0\tb\t2\r\t\t1\r"),
         ("p.csv", 'Map of qubit to qpu\n\n"qubit", "qpu"\n"0", "1"\n# unused: 1\n2, 0.0\n3, 2\n'),
         ("p.csv", ",qubit,qpu\n0,0,1\n1,2,0\n2,3,2\n"),
+        ("p.csv", "# qubit,qpu\n0.000e+00,1.000e+00\n2.000e+00,0.000e+00\n3E+00,2.000000\n"),
         ("p.csv", "qubit  qpu\n0  1\n2  0\n3  2\n"),
     ],
 )
@@ -50,6 +51,8 @@ def test_files_as_people_save_them(tmp_path, name, content):
         ("p.csv", "title\nqubit,qpu\n0,1\n0,2\n", "line 4: qubit 0 has qpu = 2, and 1 earlier"),
         ("p.csv", "qubit;qpu\n1.000;1\n", "line 2: qubit = '1.000'"),
         ("p.csv", "qubit,qpu\n1,000,1\n", "line 2: expected 2 cells"),
+        ("p.csv", "qubit,qpu\n#REF!,1\n1,1\n", "line 2: qubit = '#REF!'"),
+        ("p.csv", "qubit,qpu\n1.5,1\n", "line 2: qubit = '1.5'"),
         ("p.csv", "qubit,qpu\n7\n", "line 2: expected 2 cells"),
         ("p.csv", "qubit,qpu\n999999999,1\n", "qubit = '999999999'"),
         ("p.csv", "qubit,qpu\n0,1\n".encode("utf-16"), "not UTF-8"),

@@ -1,15 +1,15 @@
 """Turns the circuit that a user names into validated Stim text."""
 
-from collections.abc import Iterable
 from pathlib import Path
 
 from qpunet.circuit import limits
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
 from qpunet.circuit.noise_model import add_standard_noise
-from qpunet.circuit.parser import validate_circuit_text
+from qpunet.circuit.parser import parse_circuit, validate_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
+from qpunet.spec.submission import Submission
 from qpunet.spec.text_files import read_text_file
 from qpunet.spec.validation import format_value
 
@@ -37,17 +37,48 @@ def load_circuit(source: object, noise: float | None) -> str:
     return text
 
 
-def check_generated_circuits(configurations: Iterable[Configuration], prefix: str) -> None:
-    """Raise an error that starts with `prefix` if a generator's values are invalid."""
-    circuits = (configuration.circuit for configuration in configurations)
-    largest_noise: dict[tuple[str, int, int], float] = {}
+def _check_generated_circuits(submission: Submission) -> None:
+    circuits = (configuration.circuit for configuration in submission.configurations)
+    noisiest: dict[tuple[str, int, int], GeneratedCircuit] = {}
     for circuit in circuits:
         if isinstance(circuit, GeneratedCircuit):
             shape = circuit.generator, circuit.distance, circuit.rounds
-            largest_noise[shape] = max(circuit.noise, largest_noise.get(shape, 0))
-    for (generator, distance, rounds), noise in largest_noise.items():
+            noisiest[shape] = max(noisiest.get(shape, circuit), circuit, key=lambda c: c.noise)
+    for (generator, distance, rounds), circuit in noisiest.items():
+        text = generate_circuit_text(generator, distance, rounds, circuit.noise)
         try:
-            validate_circuit_text(generate_circuit_text(generator, distance, rounds, noise))
+            validate_circuit_text(text)
         except InvalidInputError as error:
-            location = f"{prefix}{generator} at distance = {distance}, rounds = {rounds}"
+            location = f"{generator} at distance = {distance}, rounds = {rounds}"
             raise InvalidInputError(f"{location}: {error}") from None
+
+
+def _list_used_qubits(submission: Submission, configuration: Configuration) -> list[int]:
+    text = submission.get_circuit_text(configuration)
+    if text is None:
+        text = generate_circuit_text(**configuration.circuit.model_dump())
+    return list(parse_circuit(text).qubit_labels.tolist())
+
+
+def _check_partitions(submission: Submission) -> None:
+    used_qubits: dict[object, list[int]] = {}
+    for configuration in submission.configurations:
+        circuit, plan = configuration.circuit, configuration.plan
+        if isinstance(plan.partition, tuple):
+            if circuit not in used_qubits:
+                used_qubits[circuit] = _list_used_qubits(submission, configuration)
+            for qubit in used_qubits[circuit]:
+                if qubit >= len(plan.partition) or plan.partition[qubit] is None:
+                    raise InvalidInputError(
+                        f"plan.partition = {format_value(plan.partition_name or plan.partition)} "
+                        f"has no QPU for the circuit's qubit {qubit}"
+                    )
+
+
+def check_circuits(submission: Submission) -> None:
+    """Raise `InvalidInputError` if a generator's values or a partition do not fit the circuit.
+
+    The cluster would refuse these too, but only once their turn in the queue has come.
+    """
+    _check_generated_circuits(submission)
+    _check_partitions(submission)

@@ -26,6 +26,8 @@ class LocalCluster:
         qpu_nodes: the number of QPU processes. By default, two per core and at most 64.
         qpus_per_node: simulated QPUs in one process. By default one, if there are enough nodes.
         cores: the cores to size the cluster for. By default, all.
+        memory_limit_mib: for one compilation or one batch. By default, half of the memory.
+        etcd: the etcd program. By default from `PATH`, else installed once.
 
     Attributes:
         client: a client with an administrator's token.
@@ -40,8 +42,12 @@ class LocalCluster:
         qpu_nodes: int | None = None,
         qpus_per_node: int | None = None,
         cores: int | None = None,
+        memory_limit_mib: int | None = None,
+        etcd: str | os.PathLike[str] | None = None,
     ) -> None:
-        size = launcher.ClusterSize(hosts, qpu_nodes, qpus_per_node, cores)
+        memory_limit_bytes = memory_limit_mib and memory_limit_mib << 20
+        size = launcher.ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes)
+        etcd_path = None if etcd is None else Path(etcd)
         with contextlib.ExitStack() as cleanup:
             if data_directory is None:
                 data_directory = tempfile.mkdtemp(prefix="qpunet-")
@@ -50,7 +56,7 @@ class LocalCluster:
             self.client_file = self.data_directory / CLIENT_FILE_NAME
             if not launcher.is_local_cluster_running(self.data_directory):
                 cleanup.callback(launcher.stop_local_cluster, self.data_directory)
-            settings = launcher.start_local_cluster(self.data_directory, size)
+            settings = launcher.start_local_cluster(self.data_directory, size, etcd_path=etcd_path)
             self.client = cleanup.enter_context(Client(settings))
             self._cleanup = cleanup.pop_all()
         atexit.register(self.close)

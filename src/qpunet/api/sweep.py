@@ -8,7 +8,7 @@ from typing import Any, Self
 import numpy as np
 
 from qpunet.analysis.results import Results
-from qpunet.api.circuits import check_generated_circuits, load_circuit
+from qpunet.api.circuits import check_circuits, load_circuit
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.expansion import expand_sweep
@@ -59,8 +59,7 @@ class Sweep:
         return sweep
 
     def _expand(self, tables: Mapping[str, Any], path: Path | None) -> None:
-        self.submission = expand_sweep(tables, path, load_circuit)
-        check_generated_circuits(self.configurations, f"{path}: " if path else "")
+        self.submission = expand_sweep(tables, path, load_circuit, check_circuits)
 
     @property
     def name(self) -> str:

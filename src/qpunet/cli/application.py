@@ -4,6 +4,7 @@ Every module of this package imports its heavy dependencies inside its commands,
 is quick.
 """
 
+import io
 import os
 import signal
 import sys
@@ -83,6 +84,8 @@ def _get_exit_code(error: Exception) -> ExitCode:
 def main() -> None:
     """Run the command in `sys.argv`. SIGTERM cleans up as Ctrl-C does."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="qpunet")
     except (QpunetError, OSError) as error:

@@ -12,7 +12,14 @@ import typer
 
 import qpunet
 from qpunet.analysis.output_files import write_output_file
-from qpunet.cli.cluster_options import HostsOption, QpuNodesOption, QpusPerNodeOption
+from qpunet.cli.cluster_options import (
+    CoresOption,
+    EtcdOption,
+    HostsOption,
+    MemoryLimitOption,
+    QpuNodesOption,
+    QpusPerNodeOption,
+)
 from qpunet.cli.output import (
     Format,
     FormatOption,
@@ -27,23 +34,23 @@ from qpunet.errors import InvalidInputError
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
 
-_DEFAULT_SIZE = {"hosts": 3, "qpu_nodes": None, "qpus_per_node": None}
+_DEFAULT_HOST_COUNT = 3
 
 
 @contextlib.contextmanager
-def _connect_or_start(data_directory: Path, size: dict[str, Any]) -> Iterator[qpunet.Client]:
+def _connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
     from qpunet.api.connection import find_client_file
 
     client_file = find_client_file()
     if client_file is None:
         print_message(f"Starting a local cluster in {data_directory}")
-        with qpunet.LocalCluster(data_directory, **size) as cluster:
+        with qpunet.LocalCluster(data_directory, **options) as cluster:
             yield cluster.client
-    elif size != _DEFAULT_SIZE:
+    elif options:
+        names = ", ".join(f"--{name.replace('_', '-')}" for name in options)
         raise InvalidInputError(
-            f"--hosts, --qpu-nodes and --qpus-per-node size a local cluster, but {client_file} "
-            "names a running one"
+            f"only a local cluster takes {names}, but {client_file} names a running cluster"
         )
     else:
         with qpunet.Client(client_file) as client:
@@ -58,9 +65,12 @@ def run_sweep(
             "--output", "-o", file_okay=False, help="For results.json, results.csv and report.html."
         ),
     ],
-    hosts: HostsOption = 3,
+    hosts: HostsOption = _DEFAULT_HOST_COUNT,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
+    cores: CoresOption = None,
+    memory_limit_mib: MemoryLimitOption = None,
+    etcd: EtcdOption = None,
     output_format: ResultsFormatOption = ResultsFormat.TEXT,
 ) -> None:
     """Run a sweep to its end and write its results and report.
@@ -70,8 +80,16 @@ def run_sweep(
     """
     sweep = qpunet.Sweep.from_file(sweep_file)
     output.mkdir(parents=True, exist_ok=True)
-    size = {"hosts": hosts, "qpu_nodes": qpu_nodes, "qpus_per_node": qpus_per_node}
-    with _connect_or_start(output / "cluster", size) as client:
+    options = {
+        "hosts": None if hosts == _DEFAULT_HOST_COUNT else hosts,
+        "qpu_nodes": qpu_nodes,
+        "qpus_per_node": qpus_per_node,
+        "cores": cores,
+        "memory_limit_mib": memory_limit_mib,
+        "etcd": etcd,
+    }
+    given_options = {name: value for name, value in options.items() if value is not None}
+    with _connect_or_start(output / "cluster", given_options) as client:
         sweep_id = client.submit_or_resume(sweep, scope=str(output.resolve()))
         print_message(f"Running sweep {sweep_id}")
         try:

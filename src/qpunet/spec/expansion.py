@@ -33,6 +33,7 @@ from qpunet.spec.sweep_keys import (
     normalize_key,
 )
 from qpunet.spec.validation import (
+    CONTROL_CHARACTER,
     MAX_LABEL_LENGTH,
     FrozenModel,
     Label,
@@ -149,7 +150,7 @@ class _ConfigurationBuilder:
             )
 
     def _resolve_path(self, path: str) -> Path:
-        if not path.isprintable():
+        if CONTROL_CHARACTER.search(path):
             raise InvalidInputError(
                 f"the path {format_value(path)} has a control character; write / for a backslash"
             )
@@ -211,18 +212,24 @@ def _expand_tables(
 
 
 def expand_sweep(
-    tables: Mapping[str, Any], path: Path | None, load_circuit: CircuitLoader
+    tables: Mapping[str, Any],
+    path: Path | None,
+    load_circuit: CircuitLoader,
+    check_circuits: Callable[[Submission], None],
 ) -> Submission:
     """Return the submission that a sweep file's `tables` describe.
 
     Args:
         path: the sweep file. It gives the default name, starts error messages and anchors
             relative paths. With None, paths are relative to the working directory.
+        check_circuits: makes the checks that need a parsed circuit.
     """
     builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit)
     prefix = f"{path}: " if path else ""
     try:
-        return _expand_tables(tables, path.stem if path else "sweep", builder)
+        submission = _expand_tables(tables, path.stem if path else "sweep", builder)
+        check_circuits(submission)
+        return submission
     except ValidationError as error:
         raise InvalidInputError(prefix + describe_validation_error(error)) from None
     except InvalidInputError as error:

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import math
 import re
 from collections.abc import Sequence
 from itertools import islice
@@ -18,9 +19,11 @@ MAX_PARTITION_LENGTH = 1 << 20
 
 _COLUMNS = ["qubit", "qpu"]
 _DELIMITERS = ",;\t| "
+_COMMENT_PREFIX = "# "
+"""Without the space, a spreadsheet's "#REF!" would hide its row."""
 _MAX_HEADER_LINE = 100
-# Spreadsheets write 3 as "3.0" or "3,00". "3.000" is 3000 in some locales, so it is rejected.
-_INDEX = re.compile(r"\+?([0-9]{1,9})(?:[.,]00?)?")
+# Spreadsheets and NumPy write 3 as "3,0" or "3.00e+00". "3.000" is 3000 in some locales.
+_NUMBER = re.compile(r"\+?[0-9]{1,9}(?![.,][0-9]{3}$)(?:[.,][0-9]{1,30})?(?:[eE]\+?[0-9]{1,2})?")
 
 
 def _parse_json(text: str) -> list[int | None]:
@@ -40,7 +43,8 @@ def _parse_json(text: str) -> list[int | None]:
 
 def _find_header(lines: io.StringIO) -> tuple[int, str, list[str]]:
     """Consume `lines` through the header. Return its line number, delimiter and column names."""
-    for line_number, line in enumerate(islice(lines, _MAX_HEADER_LINE), start=1):
+    for line_number, raw_line in enumerate(islice(lines, _MAX_HEADER_LINE), start=1):
+        line = raw_line.removeprefix(_COMMENT_PREFIX)  # `numpy.savetxt` comments its header out.
         for delimiter in _DELIMITERS:
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
             names = [cell.strip().lower() for cell in cells]
@@ -53,13 +57,13 @@ def _find_header(lines: io.StringIO) -> tuple[int, str, list[str]]:
 
 
 def _parse_index(cell: str, column: str) -> int:
-    match = _INDEX.fullmatch(cell)
-    if match is None or int(match[1]) >= MAX_PARTITION_LENGTH:
+    value = float(cell.replace(",", ".")) if _NUMBER.fullmatch(cell) else math.inf
+    if value >= MAX_PARTITION_LENGTH or not value.is_integer():
         raise ValueError(
             f"{column} = {format_value(cell)}: expected an integer from 0 to "
             f"{MAX_PARTITION_LENGTH - 1} without separators"
         )
-    return int(match[1])
+    return int(value)
 
 
 def _parse_row(cells: list[str], names: list[str]) -> tuple[int, int | None]:
@@ -78,7 +82,7 @@ def _parse_csv(text: str) -> list[int | None]:
     try:
         for row in reader:
             cells = [cell.strip() for cell in row]
-            if any(cells) and not cells[0].startswith("#"):
+            if any(cells) and not cells[0].startswith(_COMMENT_PREFIX):
                 qubit, qpu = _parse_row(cells, names)
                 if qpus.setdefault(qubit, qpu) != qpu:
                     raise ValueError(f"qubit {qubit} has qpu = {qpu}, and {qpus[qubit]} earlier")

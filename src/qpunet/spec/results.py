@@ -42,6 +42,11 @@ def _divide(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
 
 
+def _convert_to_seconds(ticks: int, tick_s: float) -> float:
+    """A tick is whole picoseconds. In floats, an age at the cutoff could round to above it."""
+    return ticks * round(tick_s * 1e12) / 10**12
+
+
 def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[float | None]:
     """Return `length` quotients. Entries that `counts` lacks are zero."""
     if not denominator:
@@ -81,8 +86,8 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Do
         "mean_pair_fidelity": 1 - statistics.infidelity / INFIDELITY_SCALE / (pair_count or 1),
         "min_pair_fidelity": 1 - statistics.max_infidelity / INFIDELITY_SCALE,
         "mean_pair_age_s": statistics.pair_age * tick_s / (pair_count or 1),
-        "max_pair_age_s": statistics.max_pair_age * tick_s,
-        "max_hold_time_s": statistics.max_hold_time * tick_s,
+        "max_pair_age_s": _convert_to_seconds(statistics.max_pair_age, tick_s),
+        "max_hold_time_s": _convert_to_seconds(statistics.max_hold_time, tick_s),
     }
     return {
         "ebits_per_shot": ebit_count / shot_count if shot_count else plan.get("ebits_per_shot"),

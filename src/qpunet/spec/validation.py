@@ -2,6 +2,7 @@
 
 import difflib
 import math
+import re
 import reprlib
 from collections.abc import Iterable, Sequence
 from typing import Annotated, Any
@@ -23,6 +24,7 @@ UNION_TAG_PREFIX = "@"
 """Starts the name of a union's member, which error messages leave out of a key."""
 
 MAX_LABEL_LENGTH = 300
+CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 
 _MAX_REPORTED_ERRORS = 5
 _VALUE_FORMATTER = reprlib.Repr()
@@ -71,8 +73,8 @@ def _convert_time(value: object) -> object:
 
 
 def _reject_control_characters(text: str) -> str:
-    if not text.isprintable():
-        raise ValueError("expected printable characters")
+    if CONTROL_CHARACTER.search(text):
+        raise ValueError("expected no control characters")
     return text
 
 

@@ -11,9 +11,13 @@ function getQpuColor(qpu) {
   return `hsl(${Math.round(qpu * 137.508 + 205) % 360}, 60%, ${qpu % 2 ? 62 : 48}%)`;
 }
 
-function listQubitsByQpu(partition) {
-  const qubits = [...partition.keys()].filter((qubit) => partition[qubit] != null);
-  return groupValues(qubits, (qubit) => partition[qubit]);
+function listUsedQubits(partition) {
+  return [...partition.keys()].filter((qubit) => partition[qubit] != null);
+}
+
+/** Returns the coordinates by qubit index. The plan lists those of the used qubits, in order. */
+function indexCoordinates({ partition, qubit_coordinates: coordinates }) {
+  return coordinates && Object.fromEntries(listUsedQubits(partition).map((qubit, rank) => [qubit, coordinates[rank]]));
 }
 
 /** A QPU is at the centroid of its qubits if they have coordinates, else on a circle. */
@@ -79,8 +83,8 @@ function buildQubitTrace(qubitsByQpu, partition, coordinates) {
 
 function buildPartitionMap({ plan, qpus, links }) {
   if (!plan) return null;
-  const qubitsByQpu = listQubitsByQpu(plan.partition);
-  const coordinates = qubitsByQpu.size ? plan.qubit_coordinates : null;
+  const qubitsByQpu = groupValues(listUsedQubits(plan.partition), (qubit) => plan.partition[qubit]);
+  const coordinates = indexCoordinates(plan);
   const positions = locateQpus(qpus.length, qubitsByQpu, coordinates);
   const qpuTrace = {
     mode: qpus.length <= MAX_LABELLED_QPUS ? "markers+text" : "markers",
