@@ -114,3 +114,8 @@ def int64_kernel(function: _Function) -> _Function:
     Numba otherwise compiles a function again for each integer width.
     """
     return cast(_Function, _Kernel(function, True, _nrt=False))
+
+
+def inline_int64_kernel(function: _Function) -> _Function:
+    """Like `int64_kernel`, and LLVM always inlines the function into its callers."""
+    return cast(_Function, _Kernel(function, True, _nrt=False, forceinline=True))

@@ -1,123 +1,171 @@
-"""Candidate edges between defects."""
+"""Finds the candidate edges between defects, which keeps invariant 4 of the state module.
+
+Every vertex starts with the defects in its near row. One whose radius arrives at its reach gets the
+next level of far rows, and after the last level the results of ever larger graph searches.
+"""
 
 from typing import Any
 
-import numpy as np
+from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item
+from qpunet.decoding.matching.paths import INFINITE_DISTANCE, LABEL_BITS, NO_NODE, find_nearest
+from qpunet.decoding.matching.state import (
+    BASE_CANDIDATE_BUDGET,
+    BLOCK_SIZE,
+    CANDIDATE_BUDGET_PER_VERTEX,
+    LIST_STRIDE,
+    NEVER,
+    State,
+    Syndrome,
+)
+from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
+from qpunet.jit import inline_int64_kernel, leaf_kernel
 
-from qpunet.decoding.matching.paths import LABEL_BITS, find_nearest
-from qpunet.decoding.matching.pointers import get_pointer, prefetch_item
-from qpunet.decoding.matching.state import UNMATCHED, State, store_edge
-from qpunet.decoding.matching.tables import FAR_COUNT, NEAR_COUNT
-from qpunet.jit import inline_kernel, leaf_kernel
-
-INITIAL_CAPACITY = 16
+_INITIAL_CAPACITY = min(16, LIST_STRIDE)
+_PREFETCH_DISTANCE = 24
+_COLUMN_BITS = 4
 
 
 @leaf_kernel
-def _relocate_candidates(candidates: Any, counters: Any, region: Any) -> None:
-    start = counters.pool_size
-    if start + 2 * region.candidate_capacity > counters.pool_capacity:
-        counters.overflow = 1
-        region.candidate_count = 0
+def _grow_list(candidates: Any, counters: Any, span: Any) -> None:
+    """Move a full list to twice the space. Capacities are powers of two."""
+    keep_code_compact()
+    if span.count & (span.count - 1):
         return
-    for index in range(region.candidate_count):
-        candidates[start + index].target = candidates[region.first_candidate + index].target
-        candidates[start + index].path = candidates[region.first_candidate + index].path
-    region.first_candidate = start
-    region.candidate_capacity *= 2
-    counters.pool_size += region.candidate_capacity
+    start = counters.candidate_count
+    budget = BASE_CANDIDATE_BUDGET + CANDIDATE_BUDGET_PER_VERTEX * counters.vertex_count
+    if start + 2 * span.count > budget:
+        counters.search_budget = -1
+        span.count = 0
+        return
+    for index in range(span.count):
+        candidates[start + index] = candidates[span.start + index]
+    span.start = start
+    counters.candidate_count += 2 * span.count
 
 
-@inline_kernel
-def _append_candidate(state: State, vertex: int, target: int, path: int) -> None:
-    region = state.regions[vertex]
-    if region.candidate_count == region.candidate_capacity:
-        _relocate_candidates(state.candidates, state.counters, region)
-    candidate = state.candidates[region.first_candidate + region.candidate_count]
-    candidate.target = target
-    candidate.path = path
-    region.candidate_count += 1
+@inline_int64_kernel
+def _append_candidate(state: State, vertex: int, candidate: int) -> None:
+    span = state.lists[vertex]
+    count = span.count + 1
+    span.nearest = min(span.nearest, candidate)
+    state.candidates[span.start + count - 1] = candidate
+    span.count = count
+    if count % _INITIAL_CAPACITY == 0:
+        _grow_list(state.candidates, state.counters, span)
+
+
+@inline_int64_kernel
+def _add_edge(state: State, source: int, target: int, path: int) -> None:
+    _append_candidate(state, source, path << 32 | target)
+    _append_candidate(state, target, path << 32 | source)
+
+
+@inline_int64_kernel
+def _scan_row(syndrome: Syndrome, row: Any, node: int, row_number: int, hit_count: int) -> int:
+    """Append `row_number << _COLUMN_BITS | column` to the hits for each defect in `row`."""
+    for column in range(ROW_SIZE):
+        syndrome.hits[hit_count] = (row_number << _COLUMN_BITS) + column
+        hit_count += syndrome.is_defect[node + row.offsets[column]]
+    hit_count -= row.padding_count  # The padding points to `node`, which is a defect.
+    return hit_count
+
+
+@inline_int64_kernel
+def _split_hit(hit: int) -> tuple[int, int]:
+    return hit >> _COLUMN_BITS, hit & (1 << _COLUMN_BITS) - 1
 
 
 @leaf_kernel
-def start_shot(state: State, nodes: Any, near: Any, defects: Any, edges: Any, nearest: Any) -> None:
-    count = state.counters.vertex_count
-    for vertex in range(count):
-        node = defects[vertex]
-        state.vertices[node] = vertex
-        region = state.regions[vertex]
-        region.rate = 0
-        region.top = vertex
-        region.reach = nodes[node].reach
-        region.first_candidate = vertex * INITIAL_CAPACITY
-        region.candidate_count = 0
-        region.candidate_capacity = INITIAL_CAPACITY
-        region.boundary_path = nodes[node].boundary_path
-        region.node = node
-        region.cursor = nodes[node].cursor
-        region.first_leaf = vertex
-        region.last_leaf = vertex
-        nearest[vertex] = (
-            min(region.reach, 2 * (region.boundary_path >> LABEL_BITS)) << (32 + LABEL_BITS)
-            | vertex
+def collect_candidates(state: State, syndrome: Syndrome) -> None:
+    """Set each vertex's list, nearest candidate, reach and boundary path from the near rows."""
+    keep_code_compact()
+    vertex_count, nodes, rows = (
+        state.counters.vertex_count,
+        syndrome.nodes,
+        syndrome.tables.near_rows,
+    )
+    state.counters.candidate_count = vertex_count * LIST_STRIDE
+    for vertex in range(vertex_count):
+        span = state.lists[vertex]
+        span.start, span.count, span.nearest = vertex * LIST_STRIDE, 0, NEVER << 32 | vertex
+    for first in range(0, vertex_count, BLOCK_SIZE):
+        hit_count = 0
+        for vertex in range(first, min(first + BLOCK_SIZE, vertex_count)):
+            prefetch_item(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
+            node = nodes[vertex]
+            state.regions[vertex].reach = rows[node].reach
+            state.regions[vertex].boundary_path = rows[node].boundary_path
+            hit_count = _scan_row(syndrome, rows[node], node, vertex, hit_count)
+        for index in range(hit_count):
+            vertex, column = _split_hit(syndrome.hits[index])
+            row = rows[nodes[vertex]]
+            target = syndrome.vertices[nodes[vertex] + row.offsets[column]]
+            _add_edge(state, vertex, target, row.paths[column])
+
+
+@inline_int64_kernel
+def _get_first_far_row(state: State, syndrome: Syndrome, vertex: int) -> int:
+    index: int = state.regions[vertex].level * state.counters.node_count + syndrome.nodes[vertex]
+    return index * ROWS_PER_LEVEL
+
+
+@inline_int64_kernel
+def prefetch_far_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
+    """Start to load what `extend_reach` will read."""
+    for number in range(ROWS_PER_LEVEL):
+        prefetch_item(
+            syndrome.tables.far_rows, _get_first_far_row(state, syndrome, vertex) + number
         )
-    state.counters.pool_size = count * INITIAL_CAPACITY
-    edge_count = 0
-    for vertex in range(count):
-        row = defects[vertex] * NEAR_COUNT
-        ahead = defects[min(vertex + 8, count - 1)] * NEAR_COUNT
-        for index in range(0, NEAR_COUNT, 8):
-            prefetch_item(near, ahead + index)
-        for index in range(NEAR_COUNT):
-            arc = near[row + index]
-            target = state.vertices[arc.target]
-            store_edge(edges[edge_count], (vertex, target, arc.path))
-            edge_count += target >= 0
-    state.counters.edges += edge_count
-    for index in range(edge_count):
-        source, target, path = edges[index].source, edges[index].target, edges[index].path
-        _append_candidate(state, source, target, path)
-        _append_candidate(state, target, source, path)
-        nearest[source] = min(nearest[source], path << 32 | target)
-        nearest[target] = min(nearest[target], path << 32 | source)
-    for vertex in range(count):
-        key = nearest[vertex]
-        target = key & 0xFFFFFFFF
-        region = state.regions[vertex]
-        region.radius = key >> (32 + LABEL_BITS)
-        is_mutual = (nearest[target] & 0xFFFFFFFF == vertex) & (target != vertex)
-        store_edge(region.match, (vertex, target if is_mutual else UNMATCHED, key >> 32))
 
 
-@inline_kernel
-def _add_row(state: State, vertex: int, row: Any, start: int, stop: int) -> None:
-    for index in range(start, stop):
-        arc = row[index]
-        target = np.int64(state.vertices[arc.target])
-        if (
-            target >= 0
-            and target != vertex
-            and arc.path >> LABEL_BITS >= state.regions[target].reach
-        ):
-            _append_candidate(state, vertex, target, arc.path)
-            _append_candidate(state, target, vertex, arc.path)
-    state.regions[vertex].reach = row[stop].path >> LABEL_BITS
+@inline_int64_kernel
+def _add_far_edge(state: State, syndrome: Syndrome, vertex: int, node: int, path: int) -> None:
+    """Add the edge from `vertex` to the defect at `node`, unless that defect's reach covers it."""
+    target = syndrome.vertices[node]
+    if path >> LABEL_BITS >= state.regions[target].reach:
+        _add_edge(state, vertex, target, path)
+
+
+@inline_int64_kernel
+def _extend_by_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
+    node, rows = syndrome.nodes[vertex], syndrome.tables.far_rows
+    first_row = _get_first_far_row(state, syndrome, vertex)
+    hit_count = 0
+    for number in range(ROWS_PER_LEVEL):
+        hit_count = _scan_row(syndrome, rows[first_row + number], node, number, hit_count)
+    for index in range(hit_count):
+        number, column = _split_hit(syndrome.hits[index])
+        row = rows[first_row + number]
+        _add_far_edge(state, syndrome, vertex, node + row.offsets[column], row.paths[column])
+    state.regions[vertex].reach = rows[first_row + ROWS_PER_LEVEL - 1].reach
+
+
+@inline_int64_kernel
+def _extend_by_search(state: State, syndrome: Syndrome, vertex: int) -> None:
+    region, results = state.regions[vertex], syndrome.search.results
+    if region.reach == INFINITE_DISTANCE:
+        state.counters.search_budget = -1
+        return
+    max_count = TABULATED_COUNT << (region.level - LEVEL_COUNT + 1)
+    count = find_nearest(
+        syndrome.graph, syndrome.search, syndrome.nodes[vertex], max_count, NO_NODE
+    )
+    state.counters.search_budget -= count
+    for index in range(count):
+        node, path = results[index].target, results[index].path
+        if path >> LABEL_BITS >= region.reach and syndrome.is_defect[node]:
+            _add_far_edge(state, syndrome, vertex, node, path)
+    region.reach = (
+        results[count - 1].path >> LABEL_BITS if count == max_count else INFINITE_DISTANCE
+    )
 
 
 @leaf_kernel
-def extend_reach(state: State, graph: Any, search: Any, vertex: int) -> None:
-    region = state.regions[vertex]
-    cursor = np.int64(region.cursor)
-    state.counters.extends += 1
-    if cursor < FAR_COUNT:
-        stop = min(cursor + 32, FAR_COUNT)
-        row = region.node * (FAR_COUNT + 1)
-        _add_row(state, vertex, state.far, row + cursor, row + stop)
+def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
+    """Add the next candidates of `vertex`. Its reach grows unless they are all equally far."""
+    keep_code_compact()
+    if state.regions[vertex].level < LEVEL_COUNT:
+        _extend_by_rows(state, syndrome, vertex)
     else:
-        stop = min(
-            2 * cursor, find_nearest(graph, search, np.int64(region.node), 2 * cursor + 1, -1)
-        )
-        state.counters.searches += 1
-        state.counters.searched += stop
-        _add_row(state, vertex, get_pointer(search.results), cursor, stop)
-    region.cursor = stop
+        _extend_by_search(state, syndrome, vertex)
+    state.regions[vertex].level += 1

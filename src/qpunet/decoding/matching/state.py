@@ -1,108 +1,182 @@
-"""Mutable state of one shot."""
+"""The matcher's state for one shot, and its invariants.
+
+A *vertex* is a defect, numbered from 0 in node order. A *blossom* is an odd cycle of regions,
+numbered from `vertex_count`. A *region* is either; it is *top-level* if no blossom contains it.
+
+Radii and times count half weight units, so an edge of distance d has length 2 d. A blossom's radius
+is its dual variable. A vertex's radius is its own dual variable plus those of its blossoms. At time
+t of the growing tree, a radius is `radius + rate * t`.
+
+These invariants prove that the matching is minimal once every region is matched:
+
+1. For two vertices in different top-level regions, the radii sum to at most the length of the
+   shortest path between them. No radius exceeds the length of the path to the boundary.
+2. Matched edges, tree edges and blossom edges are *tight*: (1) is an equality for them.
+3. No blossom has a negative radius.
+
+Only *candidate* edges are inspected. Two more invariants make (1) hold for all other pairs:
+
+4. Two vertices are candidates of each other if their distance is less than the reach of either,
+   unless matching both to the boundary costs no more.
+5. No radius exceeds its vertex's reach, which is half the length of a path of that distance.
+"""
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.jit import inline_kernel
+from qpunet.arrays import Array
+from qpunet.decoding.matching.paths import LABEL_BITS, Graph, Search
+from qpunet.decoding.matching.tables import ROW_SIZE, Tables
+from qpunet.engine.simd import allocate_aligned
+from qpunet.jit import inline_int64_kernel
 
 UNMATCHED = -1
 BOUNDARY = -2
-REACH = -3
+OUTER, NEUTRAL, INNER = 1, 0, -1
+"""The rates of regions at an even depth of the tree, outside it, and at an odd depth."""
+NO_SLOT = -1
 NEVER = 1 << 30
+LOW_HALF = (1 << 32) - 1
+
+LIST_STRIDE = 24
+"""Candidates between the starts of two lists. Three cache lines, so that all cache sets fill."""
+BASE_CANDIDATE_BUDGET = 1 << 16
+CANDIDATE_BUDGET_PER_VERTEX = 256
+BLOCK_SIZE = 64
+INITIAL_SLOT_COUNT = 32
 
 Edge = tuple[int, int, int]
-EDGE = np.dtype([("source", "i4"), ("target", "i4"), ("path", "i4")])
-REGION = np.dtype(
+"""A source vertex, a target vertex or BOUNDARY, and the path between them."""
+
+_EDGE = np.dtype([("source", "i4"), ("target", "i4"), ("path", "i4")])
+_REGION = np.dtype(
     [
-        (name, "i4")
-        for name in [
-            "radius",
-            "rate",
-            "top",
-            "reach",
-            "first_candidate",
-            "candidate_count",
-            "candidate_capacity",
-            "boundary_path",
-        ]
-    ]
-    + [
-        ("match", EDGE),
-        ("entry", EDGE),
-        ("event_time", "i4"),
-        ("event_target", "i4"),
-        ("event_path", "i4"),
-        ("node", "i4"),
-        ("cursor", "i4"),
-        ("in_tree", "i4"),
-        ("cycle", EDGE),
-    ]
-    + [
-        (name, "i4")
-        for name in [
-            "sibling",
-            "first_child",
-            "first_leaf",
-            "last_leaf",
-            "next_leaf",
-            "mark",
-            "pad1",
-            "pad2",
-            "pad3",
-        ]
+        ("radius", "i4"),
+        ("rate", "i4"),
+        ("top", "i4"),  # a vertex's top-level region; a blossom's own index only if top-level
+        ("slot", "i4"),  # the index in `members` and in the event queue, or NO_SLOT
+        ("match", _EDGE),  # top-level regions: the source is inside; the target may be UNMATCHED
+        ("parent", _EDGE),  # inner regions: the edge to the outer region above
+        ("mark", "i4"),
+        # Only vertices have the following fields.
+        ("reach", "i4"),
+        ("level", "i4"),  # how often the reach has been extended
+        ("boundary_path", "i4"),
+        ("event", "i4"),  # an index into `candidates`, or a negative code of the events module
+        ("next_vertex", "i4"),  # a blossom's vertices are consecutive in this linked list
     ]
 )
-COUNTERS = np.dtype(
+_NESTING = np.dtype(
     [
-        (name, "i8")
-        for name in [
-            "vertex_count",
-            "pool_size",
-            "pool_capacity",
-            "heap_capacity",
-            "member_count",
-            "blossom_end",
-            "free_blossom",
-            "mark",
-            "overflow",
-            "trees",
-            "pops",
-            "scans",
-            "scanned",
-            "grows",
-            "shrinks",
-            "expands",
-            "extends",
-            "searches",
-            "searched",
-            "leaves",
-            "edges",
-        ]
+        ("sibling", "i4"),  # the next region in the parent's cycle, or the next free blossom
+        ("sibling_edge", _EDGE),
+        # Only blossoms have the following fields.
+        ("first_child", "i4"),
+        ("first_vertex", "i4"),
+        ("last_vertex", "i4"),
+    ]
+)
+_LIST = np.dtype([("start", "i4"), ("count", "i4"), ("nearest", "i8")])
+_COUNTERS = np.dtype(
+    [
+        ("node_count", "i8"),
+        ("vertex_count", "i8"),
+        ("region_count", "i8"),
+        ("free_blossom", "i8"),
+        ("member_count", "i8"),
+        ("slot_count", "i8"),
+        ("mark", "i8"),
+        ("candidate_count", "i8"),
+        ("search_budget", "i8"),  # how many more nodes the shot may search; negative abandons it
     ]
 )
 
 
 class State(NamedTuple):
-    regions: Any
-    candidates: Any
-    heap: Any
-    members: Any
-    vertices: Any
-    counters: Any
-    far: Any
+    """The matching, its dual solution and the growing tree."""
+
+    regions: Array  # _REGION
+    nesting: Array  # _NESTING, by region
+    lists: Array  # _LIST, by vertex: its range of `candidates`
+    candidates: Array  # int64: path << 32 | target vertex
+    members: Array  # int32: the regions whose rate the tree has changed
+    events: Array  # int64: see the events module
+    counters: Any  # _COUNTERS
 
 
-@inline_kernel
-def load_edge(slot: Any) -> Edge:
-    return np.int64(slot.source), np.int64(slot.target), np.int64(slot.path)
+class Syndrome(NamedTuple):
+    """The shot's defects and the graph that they lie in."""
+
+    nodes: Array  # int32, by vertex
+    vertices: Array  # int32, by node; valid for defects
+    is_defect: Array  # uint8, by node; zero between shots
+    hits: Array  # int32: row entries that are defects
+    graph: Graph
+    search: Search
+    tables: Tables
 
 
-@inline_kernel
-def store_edge(slot: Any, edge: Edge) -> None:
-    slot.source, slot.target, slot.path = edge
+def allocate_state(max_vertex_count: int, node_count: int) -> State:
+    """Return the memory for shots of up to `max_vertex_count` defects."""
+    region_count = 2 * max_vertex_count  # each blossom merges at least three regions
+    candidate_count = BASE_CANDIDATE_BUDGET + CANDIDATE_BUDGET_PER_VERTEX * max_vertex_count
+    counters = np.zeros((), _COUNTERS)
+    counters["node_count"] = node_count
+    return State(
+        regions=allocate_aligned(region_count * _REGION.itemsize, np.uint8).view(_REGION),
+        nesting=np.empty(region_count, _NESTING),
+        lists=np.empty(max_vertex_count, _LIST),
+        candidates=allocate_aligned(candidate_count, np.int64),
+        members=np.empty(region_count, np.int32),
+        events=allocate_aligned(4 * max(region_count, INITIAL_SLOT_COUNT), np.int64),
+        counters=counters,
+    )
 
 
-@inline_kernel
+def allocate_syndrome(graph: Graph, search: Search, tables: Tables) -> Syndrome:
+    """Return the memory for any shot of a graph."""
+    node_count = len(tables.near_rows)
+    return Syndrome(
+        nodes=np.empty(node_count, np.int32),
+        vertices=np.empty(node_count, np.int32),
+        is_defect=np.zeros(node_count, np.uint8),
+        hits=np.empty(BLOCK_SIZE * ROW_SIZE + 1, np.int32),
+        graph=graph,
+        search=search,
+        tables=tables,
+    )
+
+
+@inline_int64_kernel
+def load_edge(field: Any) -> Edge:
+    return field.source, field.target, field.path
+
+
+@inline_int64_kernel
+def store_edge(field: Any, edge: Edge) -> None:
+    field.source, field.target, field.path = edge
+
+
+@inline_int64_kernel
 def reverse_edge(edge: Edge) -> Edge:
     return edge[1], edge[0], edge[2]
+
+
+@inline_int64_kernel
+def get_length(path: int) -> int:
+    """Return the length of `path` in the unit of radii."""
+    return 2 * (path >> LABEL_BITS)
+
+
+@inline_int64_kernel
+def get_max_radius(vertex_region: Any) -> int:
+    """Return the radius at which a vertex meets the boundary or its reach."""
+    return min(vertex_region.reach, get_length(vertex_region.boundary_path))
+
+
+@inline_int64_kernel
+def get_top(state: State, vertex: int) -> int:
+    """Return the top-level region that contains `vertex`."""
+    top: int = state.regions[vertex].top
+    return top

@@ -1,100 +1,192 @@
-"""Builds the read-only tables of a detector graph."""
+"""Builds the read-only tables of a detector graph: its arcs, and each node's nearest nodes.
 
-from typing import Any
+A node's neighbours are sorted by distance and cut into *rows* of one cache line. The first is its
+near row, which every defect scans. The far rows follow in *levels*, which few defects need.
+
+The *reach* of a row is the distance of the first neighbour after it. Any two nodes that are closer
+than the near reach of either one appear in a near row, usually that of the lower node alone.
+"""
+
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.matching.intrinsics import get_pointers, keep_code_compact
 from qpunet.decoding.matching.paths import (
     ARC,
     INFINITE_PATH,
     LABEL_BITS,
+    MAX_EDGE_WEIGHT,
+    NO_NODE,
     OTHER_OBSERVABLES,
     PARITY_MASK,
     Graph,
+    Search,
     allocate_search,
     find_nearest,
 )
-from qpunet.jit import leaf_kernel
+from qpunet.errors import QpunetError
+from qpunet.jit import int64_kernel, leaf_kernel
 
-NEAR_COUNT = 32
-FAR_COUNT = 128
-NODE = np.dtype([("boundary_path", "i4"), ("reach", "i4"), ("cursor", "i4"), ("component", "i4")])
+FORMAT_VERSION = 1
+ROW_SIZE = 14
+ROWS_PER_LEVEL = 2
+LEVEL_COUNT = 8
+TABULATED_COUNT = (2 + ROWS_PER_LEVEL * LEVEL_COUNT) * ROW_SIZE + 16
+"""How many neighbours are searched to fill a node's rows, which omit some."""
+
+_ROW = np.dtype(
+    [
+        ("offsets", "i2", (ROW_SIZE,)),  # neighbour - node; 0 in the padding at the end
+        ("paths", "u2", (ROW_SIZE,)),
+        ("boundary_path", "i4"),
+        ("reach", "u2"),
+        ("padding_count", "u2"),
+    ]
+)
+_MAX_ROW_OFFSET = np.iinfo(np.int16).max
+_MAX_ROW_PATH = np.iinfo(np.uint16).max
+
+
+class Tables(NamedTuple):
+    """What the matcher reads beside the `Graph`."""
+
+    near_rows: Array  # _ROW[nodes]
+    far_rows: Array  # _ROW[LEVEL_COUNT, nodes, ROWS_PER_LEVEL]
+    boundary_arcs: Array  # int32[nodes]: the last arc of the path from the boundary
+    arc_edges: Array  # int32[arcs]
+    edge_nodes: Array  # int32[edges, 2]
+    edge_weights: Array  # int32[edges]
+    edge_observables: Array  # uint64[edges, words]
 
 
 def build_matching_tables(
     detector_count: int, edge_nodes: Array, edge_weights: Array, edge_observables: Array
 ) -> dict[str, Array]:
-    edge_nodes = np.where(edge_nodes < 0, detector_count, edge_nodes)
-    has_others = (edge_observables[:, :1] > PARITY_MASK).any(1) | edge_observables[:, 1:].any(1)
-    parities = (edge_observables[:, :1] & np.uint64(PARITY_MASK)).sum(1).astype(np.int32)
-    edge_paths = edge_weights << LABEL_BITS | parities | has_others * OTHER_OBSERVABLES
-    sources, targets = edge_nodes.ravel(), edge_nodes[:, ::-1].ravel()
-    order = np.flatnonzero((targets != detector_count) & (sources != targets))
+    """Return the arrays for a `Matcher`. They can be mapped from a file and shared by processes.
+
+    Args:
+        detector_count: the number of nodes. Decoding is fastest if they are in time order.
+        edge_nodes: int32, shape (edge_count, 2); -1 is the boundary. Of parallel edges, the first
+            of the lightest counts. Loops are ignored.
+        edge_weights: int32, from 0 to `MAX_EDGE_WEIGHT`.
+        edge_observables: uint64, shape (edge_count, word_count): what each edge flips.
+
+    Raises:
+        ValueError: a node or a weight is out of range.
+    """
+    check_range("edge_nodes", edge_nodes, -1, detector_count - 1)
+    check_range("edge_weights", edge_weights, 0, MAX_EDGE_WEIGHT)
+    edges = _select_edges(detector_count, edge_nodes, edge_weights)
+    edge_nodes, edge_weights = (a[edges].astype(np.int32) for a in (edge_nodes, edge_weights))
+    edge_observables = edge_observables[edges].astype(np.uint64)
+    graph, arc_edges = _build_graph(
+        detector_count, edge_nodes, edge_weights << LABEL_BITS | _label_edges(edge_observables)
+    )
+    tables = Tables(
+        near_rows=np.zeros(detector_count, _ROW),
+        far_rows=np.zeros((LEVEL_COUNT, detector_count, ROWS_PER_LEVEL), _ROW),
+        boundary_arcs=np.zeros(detector_count, np.int32),
+        arc_edges=arc_edges,
+        edge_nodes=edge_nodes,
+        edge_weights=edge_weights,
+        edge_observables=edge_observables,
+    )
+    _fill_tables((graph, allocate_search(graph), tables), detector_count)
+    arrays = {**graph._asdict(), **tables._asdict(), "matching_version": np.array([FORMAT_VERSION])}
+    # Rows are stored as bytes, because the array format has no subarray fields.
+    return {name: a.view(np.uint8) if a.dtype == _ROW else a for name, a in arrays.items()}
+
+
+def load_tables(arrays: ArrayBundle) -> tuple[Graph, Tables]:
+    """Return views of the result of `build_matching_tables`."""
+    if (version := int(arrays["matching_version"][0])) != FORMAT_VERSION:
+        raise QpunetError(f"matching tables have version {version}, expected {FORMAT_VERSION}")
+    rows = {name: arrays[name].view(_ROW) for name in ("near_rows", "far_rows")}
+    tables = Tables(*(rows.get(name, arrays[name]) for name in Tables._fields))
+    return Graph(*(arrays[name] for name in Graph._fields)), tables
+
+
+def check_range(name: str, values: Array, low: int, high: int) -> None:
+    """Raise `ValueError` unless every one of `values` is from `low` to `high`."""
+    if len(invalid := values[(values < low) | (values > high)]):
+        raise ValueError(f"{name} contains {invalid[0]}, expected {low} to {high}")
+
+
+def _select_edges(node_count: int, edge_nodes: Array, edge_weights: Array) -> Array:
+    """Return the index of the lightest edge between each two distinct nodes."""
+    low, high = np.sort(edge_nodes.astype(np.int64), axis=1).T
+    keys = high * (node_count + 1) + low
+    order: Array = np.lexsort((edge_weights, keys))
+    is_first = np.diff(keys[order], prepend=-node_count - 3) != 0
+    return np.compress(is_first & (low != high)[order], order)
+
+
+def _label_edges(edge_observables: Array) -> Array:
+    first_words = edge_observables[:, :1].sum(axis=1)
+    has_others = (first_words > PARITY_MASK) | edge_observables[:, 1:].any(axis=1)
+    labels: Array = (first_words & PARITY_MASK).astype(np.int32) | has_others * OTHER_OBSERVABLES
+    return labels
+
+
+def _build_graph(node_count: int, edge_nodes: Array, edge_paths: Array) -> tuple[Graph, Array]:
+    """Return the graph, without its boundary paths, and the edge of each arc."""
+    ends = np.where(edge_nodes < 0, node_count, edge_nodes)
+    sources, targets = ends.ravel(), ends[:, ::-1].ravel()
+    order = np.flatnonzero(targets != node_count)
     order = order[np.argsort(sources[order], kind="stable")]
     arcs = np.empty(len(order), ARC)
     arcs["target"], arcs["path"] = targets[order], edge_paths[order // 2]
-    arc_offsets = np.searchsorted(sources[order], np.arange(detector_count + 2)).astype(np.int32)
-    graph = Graph(arc_offsets, arcs, np.full(detector_count + 1, INFINITE_PATH, np.int32))
-    arc_observables = edge_observables[order // 2]
-    search = allocate_search(detector_count + 1, len(arcs))
-    boundary_observables = np.zeros((detector_count + 1, edge_observables.shape[1]), np.uint64)
-    arc_sources = sources[order].astype(np.int32)
-    count = find_nearest(graph, search, detector_count, detector_count, -1)
-    _fill_boundary(graph, search, count, arc_sources, arc_observables, boundary_observables)
-    nodes = np.zeros(detector_count, NODE)
-    nodes["boundary_path"] = graph.boundary_paths[:-1]
-    near = np.zeros((detector_count, NEAR_COUNT), ARC)
-    near["target"] = detector_count
-    far = np.zeros((detector_count, FAR_COUNT + 1), ARC)
-    _fill_rows(graph, search, nodes, near, far)
-    return {
-        "arc_offsets": arc_offsets,
-        "arcs": arcs,
-        "boundary_paths": graph.boundary_paths,
-        "arc_sources": arc_sources,
-        "arc_observables": arc_observables,
-        "boundary_observables": boundary_observables,
-        "nodes": nodes,
-        "near": near,
-        "far": far,
-    }
+    arc_offsets = np.searchsorted(sources[order], np.arange(node_count + 2)).astype(np.int32)
+    graph = Graph(arc_offsets, arcs, np.full(node_count + 1, INFINITE_PATH, np.int32))
+    return graph, (order // 2).astype(np.int32)
+
+
+@int64_kernel
+def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, count: int) -> int:
+    """Fill `row` from `results[cursor:count]`, and return the first index that it does not cover.
+
+    The last of TABULATED_COUNT results only bounds the reach. A neighbour that does not fit in 16
+    bits ends the node's rows, and the matcher then searches the graph instead.
+    """
+    keep_code_compact()
+    size = 0
+    reach = _MAX_ROW_PATH >> LABEL_BITS
+    while cursor < count:
+        target, path = results[cursor].target, results[cursor].path
+        is_covered = target < node and path >> LABEL_BITS < near_rows[target].reach
+        has_room = size < ROW_SIZE and abs(target - node) <= _MAX_ROW_OFFSET
+        if path > _MAX_ROW_PATH or cursor == TABULATED_COUNT - 1 or not (is_covered or has_room):
+            reach = min(reach, path >> LABEL_BITS)
+            break
+        if not is_covered:
+            row.offsets[size] = target - node
+            row.paths[size] = path
+            size += 1
+        cursor += 1
+    row.reach = reach
+    row.padding_count = ROW_SIZE - size
+    return cursor
 
 
 @leaf_kernel
-def _fill_boundary(
-    graph: Any,
-    search: Any,
-    count: int,
-    arc_sources: Array,
-    arc_observables: Array,
-    observables: Array,
-) -> None:
-    for index in range(count):
-        node = search.results[index].target
-        graph.boundary_paths[node] = search.results[index].path
-        arc = search.parents[node]
-        for word in range(observables.shape[1]):
-            observables[node, word] = (
-                observables[arc_sources[arc], word] ^ arc_observables[arc, word]
-            )
-
-
-@leaf_kernel
-def _fill_rows(graph: Any, search: Any, nodes: Array, near: Array, far: Array) -> None:
-    for node in range(len(nodes)):
-        count = find_nearest(graph, search, node, FAR_COUNT + 1, -1)
-        for index in range(FAR_COUNT + 1):
-            far[node, index] = search.results[min(index, count)]
-        near_count = 0
-        cursor = 0
-        while cursor < min(count, FAR_COUNT):
-            arc = far[node, cursor]
-            if arc.target > node or arc.path >> LABEL_BITS >= nodes[arc.target].reach:
-                if near_count == NEAR_COUNT:
-                    break
-                near[node, near_count] = arc
-                near_count += 1
-            cursor += 1
-        nodes[node].reach = far[node, cursor].path >> LABEL_BITS
-        nodes[node].cursor = cursor
+def _fill_tables(arrays: tuple[Graph, Search, Tables], node_count: int) -> None:
+    graph, search, tables = (
+        get_pointers(arrays[0]),
+        get_pointers(arrays[1]),
+        get_pointers(arrays[2]),
+    )
+    near_rows, results = tables.near_rows, search.results
+    for index in range(find_nearest(graph, search, node_count, node_count, NO_NODE)):
+        node = results[index].target
+        graph.boundary_paths[node] = results[index].path
+        tables.boundary_arcs[node] = search.parent_arcs[node]
+    for node in range(node_count):
+        near_rows[node].boundary_path = graph.boundary_paths[node]
+        count = find_nearest(graph, search, node, TABULATED_COUNT, NO_NODE)
+        cursor = _fill_row(near_rows[node], near_rows, node, results, 0, count)
+        for level in range(LEVEL_COUNT):
+            first_row = (level * node_count + node) * ROWS_PER_LEVEL
+            for row in range(first_row, first_row + ROWS_PER_LEVEL):
+                cursor = _fill_row(tables.far_rows[row], near_rows, node, results, cursor, count)

@@ -1,0 +1,255 @@
+"""Labels regions, and forms and expands blossoms. See the state module for the terms."""
+
+from typing import Any
+
+from qpunet.decoding.matching.events import (
+    notify_outer_neighbors,
+    schedule_vertex,
+    set_event,
+    set_rate,
+)
+from qpunet.decoding.matching.intrinsics import keep_code_compact
+from qpunet.decoding.matching.state import (
+    INNER,
+    NEUTRAL,
+    NEVER,
+    NO_SLOT,
+    OUTER,
+    UNMATCHED,
+    Edge,
+    State,
+    get_top,
+    load_edge,
+    reverse_edge,
+    store_edge,
+)
+from qpunet.jit import inline_int64_kernel, int64_kernel
+
+NO_REGION = -1
+
+
+@inline_int64_kernel
+def _get_vertex_range(state: State, index: int) -> tuple[int, int]:
+    """Return the first and last vertex of a region."""
+    if index < state.counters.vertex_count:
+        return index, index
+    return state.nesting[index].first_vertex, state.nesting[index].last_vertex
+
+
+@inline_int64_kernel
+def _get_sibling(state: State, index: int) -> int:
+    sibling: int = state.nesting[index].sibling
+    return sibling
+
+
+@int64_kernel
+def _label_any_region(state: State, index: int, rate: int, time: int) -> None:
+    """Give a region and its vertices a new rate, and predict the events that follow from it."""
+    keep_code_compact()
+    if index >= state.counters.vertex_count:
+        set_rate(state, index, rate, time)
+        set_event(state, index, state.regions[index].radius if rate == INNER else NEVER)
+    vertex, last = _get_vertex_range(state, index)
+    while True:
+        set_rate(state, vertex, rate, time)
+        if rate == OUTER:
+            schedule_vertex(state, vertex)
+        elif rate == NEUTRAL:
+            notify_outer_neighbors(state, vertex)
+        if vertex == last:
+            return
+        vertex = state.regions[vertex].next_vertex
+
+
+@inline_int64_kernel
+def label_region(state: State, index: int, rate: int, time: int) -> None:
+    """Make a region OUTER or INNER from `time` on, without a call for a single vertex."""
+    if index >= state.counters.vertex_count:
+        _label_any_region(state, index, rate, time)
+        return
+    set_rate(state, index, rate, time)
+    if rate == OUTER:
+        schedule_vertex(state, index)
+
+
+@inline_int64_kernel
+def _make_top_level(state: State, index: int) -> None:
+    vertex, last = _get_vertex_range(state, index)
+    state.regions[index].top = index
+    while vertex != last:
+        state.regions[vertex].top = index
+        vertex = state.regions[vertex].next_vertex
+    state.regions[last].top = index
+
+
+@inline_int64_kernel
+def _find_common_ancestor(state: State, first: int, second: int) -> int:
+    """Climb from two outer regions in turn, until one arrives where the other has been."""
+    state.counters.mark += 1
+    while True:
+        if first != NO_REGION:
+            region = state.regions[first]
+            if region.mark == state.counters.mark:
+                return first
+            region.mark = state.counters.mark
+            first = NO_REGION
+            if region.match.target != UNMATCHED:
+                inner = state.regions[get_top(state, region.match.target)]
+                first = get_top(state, inner.parent.target)
+        first, second = second, first
+
+
+@inline_int64_kernel
+def _get_parent_edge(region: Any) -> Edge:
+    return load_edge(region.match if region.rate == OUTER else region.parent)
+
+
+@inline_int64_kernel
+def _link_siblings(state: State, edge: Edge) -> None:
+    nesting = state.nesting[get_top(state, edge[0])]
+    nesting.sibling = get_top(state, edge[1])
+    store_edge(nesting.sibling_edge, edge)
+
+
+@inline_int64_kernel
+def _link_cycle(state: State, edge: Edge) -> int:
+    """Link the cycle that `edge` closes in the tree, and return its region nearest to the root."""
+    first, second = get_top(state, edge[0]), get_top(state, edge[1])
+    ancestor = _find_common_ancestor(state, first, second)
+    _link_siblings(state, reverse_edge(edge))
+    while first != ancestor:
+        parent_edge = _get_parent_edge(state.regions[first])
+        _link_siblings(state, parent_edge)
+        first = get_top(state, parent_edge[1])
+    while second != ancestor:
+        parent_edge = _get_parent_edge(state.regions[second])
+        _link_siblings(state, reverse_edge(parent_edge))
+        second = get_top(state, parent_edge[1])
+    return ancestor
+
+
+@inline_int64_kernel
+def _allocate_blossom(state: State) -> int:
+    counters = state.counters
+    index: int = counters.free_blossom
+    if index != NO_REGION:
+        counters.free_blossom = _get_sibling(state, index)
+    else:
+        index = counters.region_count
+        counters.region_count += 1
+        state.regions[index].slot = NO_SLOT
+    blossom = state.regions[index]
+    blossom.radius = blossom.rate = blossom.mark = 0
+    return index
+
+
+@inline_int64_kernel
+def _adopt_cycle(state: State, index: int, first_child: int) -> None:
+    """Make blossom `index` the parent of a linked cycle, and join the children's vertex lists."""
+    nesting = state.nesting[index]
+    nesting.first_child = first_child
+    nesting.first_vertex, last = _get_vertex_range(state, first_child)
+    state.regions[first_child].top = index
+    child = _get_sibling(state, first_child)
+    while child != first_child:
+        state.regions[last].next_vertex, last = _get_vertex_range(state, child)
+        state.regions[child].top = index
+        child = _get_sibling(state, child)
+    nesting.last_vertex = last
+    _make_top_level(state, index)
+
+
+@int64_kernel
+def form_blossom(state: State, edge: Edge, time: int) -> None:
+    """Make an outer blossom of the cycle that a tight edge between outer regions closes."""
+    keep_code_compact()
+    ancestor = _link_cycle(state, edge)
+    index = _allocate_blossom(state)
+    store_edge(state.regions[index].match, load_edge(state.regions[ancestor].match))
+    set_rate(state, index, OUTER, time)
+    _adopt_cycle(state, index, ancestor)
+    child = ancestor
+    while True:
+        if state.regions[child].rate == INNER:
+            label_region(state, child, OUTER, time)
+        if child >= state.counters.vertex_count:
+            set_rate(state, child, NEUTRAL, time)  # Its vertices grow with the new blossom.
+        child = _get_sibling(state, child)
+        if child == ancestor:
+            return
+
+
+@int64_kernel
+def _dissolve_blossom(state: State, index: int) -> None:
+    """Free a matched top-level blossom. One child inherits its match, and the others pair up."""
+    keep_code_compact()
+    regions, nesting = state.regions, state.nesting
+    child = nesting[index].first_child
+    while True:
+        _make_top_level(state, child)
+        child = _get_sibling(state, child)
+        if child == nesting[index].first_child:
+            break
+    base = get_top(state, regions[index].match.source)
+    store_edge(regions[base].match, load_edge(regions[index].match))
+    child = _get_sibling(state, base)
+    while child != base:
+        edge, mate = load_edge(nesting[child].sibling_edge), _get_sibling(state, child)
+        store_edge(regions[child].match, edge)
+        store_edge(regions[mate].match, reverse_edge(edge))
+        child = _get_sibling(state, mate)
+    regions[index].top = NO_REGION
+    nesting[index].sibling = state.counters.free_blossom
+    state.counters.free_blossom = index
+
+
+@int64_kernel
+def expand_blossom(state: State, index: int, time: int) -> None:
+    """Replace an inner blossom of radius 0 with its children.
+
+    The even path from the child with the parent edge to the child with the match stays in the tree.
+    The rest of the cycle leaves it.
+    """
+    keep_code_compact()
+    regions, nesting = state.regions, state.nesting
+    set_event(state, index, NEVER)
+    _dissolve_blossom(state, index)
+    entry = get_top(state, regions[index].parent.source)
+    base = get_top(state, regions[index].match.source)
+    store_edge(regions[entry].parent, load_edge(regions[index].parent))
+    is_forward = regions[entry].match.target == nesting[entry].sibling_edge.target
+    first, last = (entry, base) if is_forward else (base, entry)
+    inner = first
+    while inner != last:
+        outer = _get_sibling(state, inner)
+        next_inner = _get_sibling(state, outer)
+        if is_forward:
+            store_edge(
+                regions[next_inner].parent, reverse_edge(load_edge(nesting[outer].sibling_edge))
+            )
+        else:
+            store_edge(regions[inner].parent, load_edge(nesting[inner].sibling_edge))
+        _label_any_region(state, inner, INNER, time)
+        _label_any_region(state, outer, OUTER, time)
+        inner = next_inner
+    _label_any_region(state, last, INNER, time)
+    child = _get_sibling(state, last)
+    while child != first:
+        _label_any_region(state, child, NEUTRAL, time)
+        child = _get_sibling(state, child)
+
+
+@inline_int64_kernel
+def dissolve_blossoms(state: State) -> None:
+    """Give every vertex its own match, once all top-level regions are matched."""
+    for index in range(state.counters.vertex_count, state.counters.region_count):
+        if state.regions[index].top != index:
+            continue
+        vertex, last = _get_vertex_range(state, index)
+        while True:
+            if get_top(state, vertex) != vertex:
+                _dissolve_blossom(state, get_top(state, vertex))
+            elif vertex == last:
+                break
+            else:
+                vertex = state.regions[vertex].next_vertex
