@@ -1,0 +1,54 @@
+# The per-shot link timeline
+
+## Problem
+
+Every shot has its own waits: about 30,000 pairs with heralding, slots, cutoff and ageing, and about
+450,000 intervals in which a qubit decoheres. A microbenchmark without ageing suggested 1.2 ns a pair.
+
+## Waiting noise
+
+| Option | Estimate | Verdict |
+|---|---|---|
+| A draw for every interval and shot | 135 us a shot, whatever T2 | Kept only for groups whose mean error probability is at least 0.02. It also bounds memory when T2 is tiny. |
+| One Poisson process per QPU, with a cursor per slot to find the interval | 25 ns an error | Not built: it needs birth markers, slot tables and a second path for communication qubits. |
+| Integer gaps between errors | | Not built: the mean rate is e^x - 1 instead of x per tick, 13% too high at T2 = 1 ms. |
+| Group equal intervals; one budget of expected errors per shot | 153,000 groups | Chosen. |
+
+A time is an anchor (a pair's consumption or a step's end) plus a constant. Intervals with one anchor are
+the same in every shot and become ordinary noise on the QPU nodes.
+
+Pair errors hit 3 to 8% of pairs, so they travel as two packed bits and need neither a scalar path nor
+a sort.
+
+## Vectors
+
+Numba widens 32-bit arithmetic and LLVM does not vectorise loops over many arrays that may alias, so
+`engine/simd.py` gives kernels an explicit vector type. Link time per shot, reference circuit on 48 QPUs,
+one 2.5 GHz Zen 5 core of a shared machine, single runs:
+
+| Version | T2 = 60 s | T2 = 10 s |
+|---|---|---|
+| One fused loop, 16 lanes | 216 us | 275 us |
+| One fused loop, 64 lanes | | 260 us |
+| Five short passes over scratch rows, expiry one lane at a time | 120 us | |
+| The same with software prefetch of the tables | 115 us | |
+
+The guess was 45 us. The fused loop was bound by a dependency chain of about 200 cycles. Widening it was
+expected to hide that and did not: the accumulators and constants no longer fitted 32 registers, and the
+spills were unaligned.
+
+## Swapping
+
+The first version swapped when every hop of a route held a pair at once. A test with 30 hops and a cutoff
+of three mean generation times was refused as making no progress. Swapping as soon as two neighbouring
+pairs exist passes it, and stores fewer pair halves.
+
+Purification and swapping track the error distribution instead of a sampled error. Given the outcomes so
+far the two are the same process, and the distribution gives each pair's fidelity for
+`min_pair_fidelity`.
+
+## Clock
+
+Times are int32. The tick is the smallest power of ten at which a shot in which every draw takes its
+maximum still fits, so decimal inputs are exact unless the bound forces a coarser tick. 64-bit clocks
+would halve the lanes.

@@ -1,0 +1,84 @@
+import numpy as np
+import pytest
+
+from qpunet.compiler.evaluation import ScheduleOptions, change_options
+from tests.support.simulation import compile_text
+
+FREE_OPERATIONS = {
+    "qpu": {
+        f"{name}_time": 0 for name in ("one_qubit_gate", "two_qubit_gate", "measurement", "reset")
+    }
+}
+CERTAIN_LINKS = {"link": {"success_probability": 1, "attempt_time": "10 ms"}}
+
+
+def evaluate_text(text, partition, *layers):
+    plan = {"partition": partition, "remote_gate": "gate", "packing": "none"}
+    layer = {"network": {"qpu_count": max(partition) + 1}, "plan": plan}
+    return compile_text(text, layer, *layers).plan.evaluation
+
+
+def get_waves(evaluation):
+    schedule = evaluation.schedule
+    return schedule.task_stages[schedule.request_tasks] // 2
+
+
+@pytest.mark.parametrize(
+    ("comm_qubits", "max_parallel_attempts", "round_count"),
+    [(1, None, 8), (3, None, 3), (4, None, 2), (1000, None, 1), (4, 2, 4)],
+)
+def test_independent_gates_share_the_communication_qubits(
+    comm_qubits, max_parallel_attempts, round_count
+):
+    evaluation = evaluate_text(
+        "CX " + " ".join(map(str, range(16))),
+        [0, 1] * 8,
+        FREE_OPERATIONS,
+        CERTAIN_LINKS,
+        {"network": {"comm_qubits": comm_qubits}},
+        {"link": {"max_parallel_attempts": max_parallel_attempts}},
+    )
+    assert evaluation.pilot.mean_duration_s == pytest.approx(0.01 * round_count)
+
+
+def test_ring_of_requests_is_not_served_as_a_chain():
+    text = "CX " + " ".join(f"{2 * qpu + 1} {(2 * qpu + 2) % 32}" for qpu in range(16))
+    partition = [qubit // 2 for qubit in range(32)]
+    layers = (FREE_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 1}})
+    assert evaluate_text(text, partition, *layers).pilot.mean_duration_s == pytest.approx(0.02)
+
+
+def test_tasks_with_slack_spread_over_the_waves():
+    chain = "CX 0 1\nH 0 1\n" * 3
+    evaluation = evaluate_text(chain + "CX 2 3 4 5 6 7 8 9 10 11 12 13", [0, 1] * 7)
+    assert np.bincount(get_waves(evaluation)).tolist() == [3, 3, 3]
+
+
+def test_prefetch_trades_pair_age_for_duration():
+    evaluation = evaluate_text("CX 0 1\nH 0 1\n" * 2, [0, 1], FREE_OPERATIONS)
+    early, late = (
+        change_options(evaluation, ScheduleOptions(flag)).pilot for flag in (True, False)
+    )
+    # The mean of the larger of two geometric counts, and of their sum, at p = 0.05.
+    assert early.mean_duration_s == pytest.approx(0.040 - 1e-3 / (1 - 0.95**2), rel=0.05)
+    assert late.mean_duration_s == pytest.approx(0.040, rel=0.05)
+    assert late.statistics.max_pair_age == 0 < early.statistics.max_pair_age
+
+
+def test_generation_starts_just_before_the_end_of_a_long_local_step():
+    text = "REPEAT 100 {\nM 0 1\n}\nCX 0 1"
+    evaluation = evaluate_text(text, [0, 1], CERTAIN_LINKS)
+    pilot = change_options(evaluation, ScheduleOptions(prefetch=True)).pilot
+    assert pilot.mean_duration_s == pytest.approx(100 * 500e-6 + 700e-6)
+    assert pilot.statistics.max_pair_age == 0
+
+
+def test_reset_waits_until_its_qubit_is_needed():
+    remote_gates = "CX 0 1\nH 0 1\n" * 5
+    early, late = (
+        evaluate_text(text + "CZ 0 2\nMX 2", [0, 1, 0]).expected_faults["data_waiting"]
+        for text in ("RX 2\n" + remote_gates, remote_gates + "RX 2\n")
+    )
+    without_qubit = evaluate_text(remote_gates, [0, 1]).expected_faults["data_waiting"]
+    assert early == pytest.approx(late)
+    assert early < 1.1 * without_qubit

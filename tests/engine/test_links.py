@@ -1,0 +1,77 @@
+import functools
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.compiler.link_sites import lower_link_program
+from qpunet.engine.links import LinkProgram
+from qpunet.engine.streams import TILE_SHOTS
+from qpunet.spec.batches import LinkStatistics
+from tests.support.distributions import assert_rate
+from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+
+MEMORY = str(stim.Circuit.generated("surface_code:rotated_memory_x", distance=5, rounds=3))
+
+
+def build_link_arrays(*layers):
+    compiled = compile_text(MEMORY, {"network": {"qpu_count": 4}}, *layers)
+    return lower_link_program(compiled.plan.evaluation)[0]
+
+
+@pytest.mark.parametrize(
+    "layer",
+    [
+        {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "full"}},
+        {"network": {"topology": "line"}, "plan": {"partition": "random", "remote_gate": "gate"}},
+    ],
+)
+def test_shards_concatenate_to_the_whole_batch(layer):
+    program = LinkProgram(build_link_arrays(layer))
+    whole = program.simulate(3, 0, 2 * TILE_SHOTS + 300)
+    shards = [program.simulate(3, 0, TILE_SHOTS), program.simulate(3, TILE_SHOTS, TILE_SHOTS + 300)]
+    for qpu, buffer in enumerate(whole.events):
+        assert np.array_equal(buffer, np.concatenate([shard.events[qpu] for shard in shards]))
+    statistics = [shard.statistics for shard in shards]
+    assert functools.reduce(LinkStatistics.merge, statistics) == whole.statistics
+
+
+def test_events_do_not_depend_on_the_predicted_event_count():
+    arrays = build_link_arrays({"qpu": {"t2": 2}})
+    assert arrays["expected_event_count"] * TILE_SHOTS > 2048
+    expected = LinkProgram(arrays).simulate(1, 0, TILE_SHOTS)
+    actual = LinkProgram(arrays | {"expected_event_count": np.zeros(())}).simulate(1, 0, TILE_SHOTS)
+    assert all(map(np.array_equal, actual.events, expected.events))
+    assert actual.statistics == expected.statistics
+
+
+@pytest.mark.parametrize(("t1", "is_packed"), [(2.0, False), (0.02, True), (1e-9, True)])
+def test_packed_and_sparse_waiting_errors_follow_the_same_closed_form(t1, is_packed):
+    """Qubit 0 is in |0> while it waits a geometric time for one pair."""
+    times = {f"{name}_time": 0 for name in ("one_qubit_gate", "two_qubit_gate", "measurement")}
+    compiled = compile_text(
+        "R 0 1\nCZ 0 1\nM 0 1",
+        IDEAL_NETWORK,
+        {"network": {"qpu_count": 2}, "qpu": {"t1": t1, "t2": t1, "reset_time": 0, **times}},
+        {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
+    )
+    groups = lower_link_program(compiled.plan.evaluation)[0]["idle_groups"]
+    assert groups["is_packed"].any() == is_packed
+    retention = np.exp(-1e-3 / t1)
+    mean_retention = 0.05 * retention / (1 - 0.95 * retention)
+    flips = simulate_batch(compiled, 400_000).get_samples("measurements")[:, 0]
+    assert_rate(flips, (1 - mean_retention) / 2)
+
+
+def test_occupancy_and_stall_time_of_one_deterministic_pair():
+    compiled = compile_text(
+        "CX 0 1",
+        {"network": {"qpu_count": 2}, "link": {"success_probability": 1, "attempt_time": "3 ms"}},
+        {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
+    )
+    batch = simulate_batch(compiled, 70)
+    protocol_time = 200e-6 + 500e-6
+    assert batch.to_seconds(batch.get_mean("duration")) == pytest.approx(3e-3 + protocol_time)
+    occupied_time = batch.to_seconds(batch.get_mean("qpu_occupied_time"))
+    assert occupied_time == pytest.approx(2 * (3e-3 + protocol_time))
+    assert batch.to_seconds(batch.get_mean("qpu_stall_time")) == pytest.approx(2 * 3e-3)
