@@ -11,6 +11,8 @@ from qpunet import Client
 from qpunet.cluster.client_file import ClientSettings
 from tests.support.cluster import RunningCluster, create_sweep, get_outcomes, is_alive, wait_until
 
+pytestmark = pytest.mark.xdist_group("agent_faults")
+
 SWEEP = create_sweep(shots=3_000_000, batch_size=8192, sweep={"seed": [1, 2]})
 SLOW_TO_COMPILE = {
     "circuit": {"generator": "surface_code:rotated_memory_x", "distance": 15, "noise": 0.001},

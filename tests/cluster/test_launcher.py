@@ -1,6 +1,5 @@
 """Starting and stopping clusters through the command line."""
 
-import json
 import os
 import signal
 import socket
@@ -15,7 +14,8 @@ import pytest
 from qpunet import Client
 from qpunet.cluster import launcher
 from qpunet.cluster.client_file import read_client_file
-from tests.support.cluster import create_sweep, get_outcomes, is_alive, run_command, wait_until
+from tests.support.cluster import create_sweep, get_outcomes, is_alive, wait_until
+from tests.support.commands import read_json_output, run_qpunet
 
 SIZE_OPTIONS = ("--qpu-nodes", 3, "--cores", 1)
 ENDLESS_SWEEP_FILE = """
@@ -39,26 +39,27 @@ def create_directory(tmp_path):
         launcher.stop_local_cluster(directory)
 
 
-def run_json(*arguments, **options):
-    process = run_command(*arguments, "--format", "json", **options)
-    assert process.returncode == 0, process.stderr
-    return json.loads(process.stdout)
-
-
 def test_up_status_grow_and_down(create_directory):
     directory = create_directory()
-    client_file = run_json("cluster", "up", "--data-dir", directory, *SIZE_OPTIONS)["client_file"]
-    rows = run_json("cluster", "status", client_file=client_file)["processes"]
+    client_file = read_json_output("cluster", "up", "--data-dir", directory, *SIZE_OPTIONS)[
+        "client_file"
+    ]
+    rows = read_json_output("cluster", "status", config=client_file)["processes"]
     assert {row["role"] for row in rows} == {"agent", "etcd", "qpu", "link", "decoder"}
     assert {row["state"] for row in rows} == {"running"}
     assert sum(row["role"] == "qpu" for row in rows) == 3
-    assert "host-2" in run_command("cluster", "status", "--data-dir", directory).stdout
+    assert "host-2" in run_qpunet("cluster", "status", "--data-dir", directory).stdout
     for path in (directory, *directory.iterdir()):
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
 
-    resized = run_command("cluster", "up", "--data-dir", directory, "--qpu-nodes", 9)
-    assert (resized.returncode, "qpu_nodes = 3" in resized.stderr) == (1, True)
-    assert len(run_json("cluster", "up", "--data-dir", directory, "--hosts", 4)["endpoints"]) == 4
+    resized = run_qpunet(
+        "cluster", "up", "--data-dir", directory, "--qpu-nodes", 9, expected_code=1
+    )
+    assert "qpu_nodes = 3" in resized.stderr
+    assert (
+        len(read_json_output("cluster", "up", "--data-dir", directory, "--hosts", 4)["endpoints"])
+        == 4
+    )
     with Client(client_file) as client:
         assert client.run(create_sweep()).state == "completed"
 
@@ -66,7 +67,7 @@ def test_up_status_grow_and_down(create_directory):
     processes = [watchdog, *watchdog.children(recursive=True)]
     assert {row["pid"] for row in rows} < {process.pid for process in processes}
     for _ in range(2):
-        assert run_command("cluster", "down", "--data-dir", directory).returncode == 0
+        run_qpunet("cluster", "down", "--data-dir", directory)
         assert not any(map(is_alive, processes))
 
 
@@ -89,25 +90,29 @@ def test_an_interrupted_run_leaves_no_process(tmp_path, stop_signal):
 def test_a_taken_port_is_named(create_directory):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
-        process = run_command("cluster", "up", "--data-dir", create_directory(), "--port", port)
-    assert process.returncode == 1
+        process = run_qpunet(
+            "cluster", "up", "--data-dir", create_directory(), "--port", port, expected_code=1
+        )
     assert f"cannot listen on 127.0.0.1 port {port}" in process.stderr
 
 
 def test_down_refuses_a_directory_without_a_cluster(tmp_path):
-    process = run_command("cluster", "down", "--data-dir", tmp_path)
-    assert (process.returncode, "holds no cluster" in process.stderr) == (2, True)
+    process = run_qpunet("cluster", "down", "--data-dir", tmp_path, expected_code=2)
+    assert "holds no cluster" in process.stderr
 
 
+@pytest.mark.xdist_group("shared_cluster")
 def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_cluster, tmp_path):
     first, second = create_directory(), create_directory()
     address = f"127.77.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
     options = ("--address", address, "--qpu-nodes", 2, "--qpus-per-node", 1, "--cores", 1)
-    client_file = run_json("cluster", "init", "--data-dir", first, *options)["client_file"]
-    run_json("cluster", "join", first / "join.json", "--data-dir", second, "--port", 7430, *options)
+    client_file = read_json_output("cluster", "init", "--data-dir", first, *options)["client_file"]
+    read_json_output(
+        "cluster", "join", first / "join.json", "--data-dir", second, "--port", 7430, *options
+    )
 
     user_file = tmp_path / "ada.toml"
-    run_json("user", "add", "ada", "--output", user_file, client_file=client_file)
+    read_json_output("user", "add", "ada", "--output", user_file, config=client_file)
     settings = read_client_file(user_file)
     assert settings.endpoints == (f"https://{address}:7420", f"https://{address}:7430")
     with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
@@ -117,6 +122,5 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
     with Client(user_file) as client:
         assert get_outcomes(client.run(sweep)) == get_outcomes(shared_cluster.client.run(sweep))
 
-    assert run_command("user", "revoke", "ada", client_file=client_file).returncode == 0
-    refused = run_command("list", client_file=user_file)
-    assert (refused.returncode, "revoked" in refused.stderr) == (1, True)
+    run_qpunet("user", "revoke", "ada", config=client_file)
+    assert "revoked" in run_qpunet("list", config=user_file, expected_code=1).stderr

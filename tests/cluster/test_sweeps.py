@@ -20,6 +20,8 @@ from tests.support.cluster import (
     wait_until,
 )
 
+pytestmark = pytest.mark.xdist_group("shared_cluster")
+
 STYLES = {"plan.remote_gate": ["gate", "state"]}
 
 

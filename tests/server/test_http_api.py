@@ -9,9 +9,12 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from qpunet.cluster.client_file import POSITION_HEADER
-from qpunet.server.context import REQUEST_BURST, RateLimiter
-from qpunet.spec.submission import MAX_SUBMISSION_BYTES
-from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
+from qpunet.cluster.launcher import ClusterSize
+from qpunet.server.context import RateLimiter
+from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES
+from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+
+pytestmark = pytest.mark.xdist_group("shared_cluster")
 
 
 def encode_submission(idempotency_key=None, **keys):
@@ -142,18 +145,32 @@ def test_what_does_not_exist_is_named(shared_cluster):
 
 
 def test_the_rate_limit_allows_a_burst_and_then_the_rate():
-    limiter = RateLimiter(rate=4, burst=8)
-    assert [limiter.acquire("ada", now=100) for _ in range(10)] == [0] * 8 + [0.25] * 2
+    limiter = RateLimiter(rate=4)
+    assert [limiter.acquire("ada", now=100) for _ in range(22)] == [0] * 20 + [0.25] * 2
     assert limiter.acquire("grace", now=100) == 0
     assert [limiter.acquire("ada", now=100.5) for _ in range(3)] == [0, 0, 0.25]
 
 
-def test_a_flood_is_limited_for_its_user_only(shared_cluster):
-    _, session = open_user_session(shared_cluster)
-    replies = (session.get("/v1/users") for _ in range(100 * REQUEST_BURST))
-    limited = next(reply for reply in replies if reply.status_code == 429)
-    assert limited.headers["Retry-After"] == "1"
-    assert shared_cluster.open_session().get("/v1/users").status_code == 200
+def test_a_flood_is_limited_for_its_user_only(tmp_path):
+    with RunningCluster(tmp_path, ClusterSize(hosts=1, cores=1, request_rate=1)) as cluster:
+        _, client = cluster.add_user()
+        session = cluster.open_session(token=client.settings.token)
+        replies = (session.get("/v1/sweeps") for _ in range(100))
+        limited = next(reply for reply in replies if reply.status_code == 429)
+        assert limited.headers["Retry-After"] == "1"
+        assert cluster.open_session().get("/v1/sweeps").status_code == 200
+        assert client.list_sweeps() == []
+
+
+def test_the_largest_sweep_is_accepted_and_a_large_bad_one_gets_its_cause(shared_cluster):
+    session = shared_cluster.open_session()
+    body = encode_submission(shots=ENDLESS_SHOTS, batch_size=1 << 16)
+    body["configurations"] *= MAX_CONFIGURATION_COUNT
+    sweep_id = session.post("/v1/sweeps", json=body).json()["sweep_id"]
+    summary = shared_cluster.client.cancel(sweep_id)
+    assert summary["state_counts"] == {"cancelled": MAX_CONFIGURATION_COUNT}
+    reply = session.post("/v1/sweeps", json=body | {"name": ""})
+    assert (reply.status_code, "name = ''" in reply.json()["detail"]) == (422, True)
 
 
 def test_health_metrics_and_logs(shared_cluster):

@@ -10,6 +10,8 @@ from qpunet.cluster.client_file import POSITION_HEADER
 from qpunet.cluster.launcher import ClusterSize
 from tests.support.cluster import RunningCluster, create_sweep
 
+pytestmark = pytest.mark.xdist_group("openapi")
+
 CHECKS = (
     not_a_server_error,
     checks.status_code_conformance,

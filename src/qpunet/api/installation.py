@@ -12,31 +12,19 @@ from pathlib import Path
 from typing import Any
 
 from qpunet.api.workers import run_in_workers
+from qpunet.cluster.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
 
-_CIRCUIT: dict[str, Any] = {
-    "generator": "surface_code:rotated_memory_x",
-    "distance": 3,
-    "rounds": 3,
-    "noise": 1e-3,
-}
 _NODE_MODULES = ("decoding.tally", "engine.links", "engine.frames")
-_PLANS: tuple[dict[str, str], ...] = (
-    {},
-    {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
-    {"partition": "hypergraph", "remote_gate": "state"},
-    {"objective": "ebits"},
-)
 
 
 def _load_node_kernels(module_name: str) -> None:
     importlib.import_module(f"qpunet.{module_name}").load_kernels()
 
 
-def _compile_plan(plan: dict[str, str]) -> None:
+def _compile_plan(settings: dict[str, Any]) -> None:
     from qpunet.compiler.pipeline import compile_configuration
     from qpunet.spec.configuration import Configuration
 
-    settings = {"circuit": _CIRCUIT, "network": {"qpu_count": 2}, "plan": plan}
     compiled = compile_configuration(Configuration.model_validate(settings), None)
     with tempfile.TemporaryDirectory() as directory:
         compiled.write_programs(Path(directory))
@@ -47,7 +35,7 @@ def _build_decoder_model() -> None:
     from qpunet.circuit.parser import parse_circuit
     from qpunet.decoding.models import build_decoder_model
 
-    build_decoder_model("auto", parse_circuit(generate_circuit_text(**_CIRCUIT)))
+    build_decoder_model("auto", parse_circuit(generate_circuit_text(**EXAMPLE_CIRCUIT)))
 
 
 def _install_etcd() -> None:
@@ -61,7 +49,7 @@ def prepare_installation(*, show_progress: bool) -> None:
     tasks: list[Callable[[], None]] = [
         *(functools.partial(_load_node_kernels, name) for name in _NODE_MODULES),
         _build_decoder_model,
-        *(functools.partial(_compile_plan, plan) for plan in _PLANS),
+        *(functools.partial(_compile_plan, settings) for settings in EXAMPLE_SETTINGS),
         _install_etcd,
     ]
     run_in_workers(tasks, "Compiling kernels", worker_count=None, show_progress=show_progress)

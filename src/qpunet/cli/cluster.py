@@ -54,11 +54,12 @@ def _build_size(
     qpus_per_node: int | None,
     cores: int | None,
     memory_limit_mib: int | None,
+    request_rate: int | None = None,
 ) -> ClusterSize:
     from qpunet.cluster.launcher import ClusterSize
 
     memory_limit_bytes = memory_limit_mib and memory_limit_mib << 20
-    return ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes)
+    return ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes, request_rate)
 
 
 def _start_hosts(
@@ -94,6 +95,10 @@ def start_cluster(
     cores: CoresOption = None,
     memory_limit_mib: MemoryLimitOption = None,
     etcd: EtcdOption = None,
+    request_rate: Annotated[
+        int | None,
+        typer.Option(min=1, help="Requests a second that a host accepts per user. Default: 200."),
+    ] = None,
     foreground: Annotated[
         bool, typer.Option("--foreground", help="Run until SIGTERM, for a service manager.")
     ] = False,
@@ -105,7 +110,7 @@ def start_cluster(
     """
     from qpunet.cluster.launcher import run_in_foreground
 
-    size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
+    size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib, request_rate)
     if foreground:
         run_in_foreground(data_directory, size, port=port, etcd_path=etcd)
     _start_hosts(data_directory, size, etcd, output_format, port)

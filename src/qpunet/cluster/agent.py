@@ -69,7 +69,7 @@ class Agent:
         self.identity = load_identity(directory.path, name)
         self.host = LedgerHost(self.identity, Path(settings.etcd_path))
         memory_limit_bytes = options.memory_limit_bytes or get_memory_bytes() // 2
-        counts = NodeCounts.from_core_count(options.core_count, options.qpu_nodes)
+        counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
         self._nodes = NodePool(
             NodeOptions(
                 host=name,
@@ -85,13 +85,13 @@ class Agent:
         self._are_nodes_ready = False
         directory.cache_directory.mkdir(exist_ok=True)
         self._cache = ProgramCache(directory.cache_directory)
-        self._workers = WorkerPool(directory.cache_directory, memory_limit_bytes)
-        self.programs = ProgramBuilder(self.host, self._workers, self._cache)
+        self.workers = WorkerPool(directory.cache_directory, memory_limit_bytes)
+        self.programs = ProgramBuilder(self.host, self.workers, self._cache)
         self._dispatcher = Dispatcher(self.host)
         self.executor = Executor(
             self.host,
             self._nodes,
-            self._workers,
+            self.workers,
             self.programs,
             settings.machine_id,
             compile_slot_count=math.ceil(counts.decoder / host_count),
@@ -103,7 +103,7 @@ class Agent:
         """Run until cancelled, or until a part fails. All child processes have ended by then."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._workers.serve())
+                tasks.create_task(self.workers.serve())
                 await self._nodes.start()
                 await self.host.start()
                 tasks.create_task(self._dispatcher.serve())
@@ -120,7 +120,7 @@ class Agent:
         """Return why this host cannot run a sweep yet, or None if it can."""
         if not (status := self.host.get_status()).is_ready:
             return status.reason or "the ledger is starting"
-        if not (self._are_nodes_ready and self._workers.is_ready):
+        if not (self._are_nodes_ready and self.workers.is_ready):
             return LOADING_KERNELS
         return None
 

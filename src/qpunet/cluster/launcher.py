@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 import psutil
 from msgspec.structs import asdict, replace
 
@@ -45,6 +46,7 @@ class ClusterSize:
         hosts: a directory that already has more hosts keeps them.
         cores: sets the numbers of link nodes, decoder nodes and compile workers.
         memory_limit_bytes: for one compilation or one batch.
+        request_rate: the requests a second that each host accepts from one user.
     """
 
     hosts: int = 3
@@ -52,6 +54,7 @@ class ClusterSize:
     qpus_per_node: int | None = None
     cores: int | None = None
     memory_limit_bytes: int | None = None
+    request_rate: int | None = None
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -60,9 +63,7 @@ class ClusterSize:
 
     def get_options(self) -> MachineOptions:
         """Return the part that agents read."""
-        return MachineOptions(
-            self.qpu_nodes, self.qpus_per_node, self.cores, self.memory_limit_bytes
-        )
+        return msgspec.convert(vars(self), MachineOptions)
 
 
 def start_local_cluster(

@@ -24,8 +24,9 @@ class MachineOptions(msgspec.Struct, frozen=True):
 
     qpu_nodes: int | None = None
     qpus_per_node: int | None = None
-    core_count: int | None = None
+    cores: int | None = None
     memory_limit_bytes: int | None = None
+    request_rate: int | None = None
 
 
 class MachineSettings(msgspec.Struct, frozen=True):

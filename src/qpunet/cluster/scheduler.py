@@ -26,6 +26,7 @@ _EXPRESS_SECONDS = 2.0
 """The CPU time up to which a compilation or a batch counts as cheap."""
 
 _MAX_EXPRESS_LOAD = 2.0
+_MAX_FIRST_BATCH_LOAD = 1.5
 _LEASE_SECONDS = 1.0
 """The CPU time to which a lease of short batches is filled."""
 
@@ -185,7 +186,7 @@ class Scheduler:
         if host.batch_load >= _MAX_EXPRESS_LOAD:
             return None
         runnable = self._list_runnable(host.machine)
-        candidates = [work for work in runnable if host.batch_load < 1 or _is_express_batch(work)]
+        candidates = [work for work in runnable if host.batch_load < _get_max_load(work)]
         if not candidates:
             return None
         work = self._choose_next_work(candidates)
@@ -312,6 +313,10 @@ def _is_express_compilation(sweep: SweepQueue) -> bool:
     return is_cheap and not sweep.active and _count_active_sweeps(sweep.user) < 2
 
 
-def _is_express_batch(work: Work) -> bool:
-    is_cheap = work.batch_seconds < _EXPRESS_SECONDS
-    return is_cheap and not any(other.leased for other in work.sweep.active.values())
+def _get_max_load(work: Work) -> float:
+    """A sweep with nothing running overloads a host for a cheap batch, or for its first one."""
+    if any(other.leased for other in work.sweep.active.values()):
+        return 1.0
+    if work.batch_seconds < _EXPRESS_SECONDS:
+        return _MAX_EXPRESS_LOAD
+    return _MAX_FIRST_BATCH_LOAD if work.sweep.shot_seconds is None else 1.0

@@ -1,6 +1,7 @@
-"""What worker processes do: compile configurations and replay batches."""
+"""What worker processes do: compile configurations, replay batches and parse large submissions."""
 
 import fcntl
+import json
 import tempfile
 from pathlib import Path
 
@@ -8,47 +9,55 @@ import msgspec
 import numpy as np
 
 from qpunet.arrays import map_arrays
+from qpunet.cluster.example_plans import EXAMPLE_SETTINGS
+from qpunet.cluster.submissions import parse_submission
 from qpunet.cluster.worker_tasks import (
     DECODER_FILE_NAME,
     MANIFEST_FILE_NAME,
     Compilation,
     CompileTask,
+    ParseTask,
+    Result,
     Samples,
     SampleTask,
     Task,
 )
+from qpunet.compiler.cache import hash_source_code
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
+from qpunet.paths import get_cache_directory
 from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import Configuration
 
 _REFERENCE_FILE_NAME = "reference.npy"
 
 
-def run_task(task: Task) -> Compilation | Samples:
+def run_task(task: Task) -> Result:
     """Run `task` in this process."""
+    if isinstance(task, ParseTask):
+        return parse_submission(task)
     return _compile(task) if isinstance(task, CompileTask) else _replay(task)
 
 
 def load_kernels(cache_directory: Path) -> None:
-    """Compile a tiny configuration, which loads the compiler's kernels and lazy imports.
+    """Compile tiny configurations, which loads the compiler's kernels and lazy imports.
 
-    The hosts of a machine take turns, so that only the first compiles missing kernels.
+    Until a marker file says that the kernels are cached, one process compiles and the others wait.
     """
-    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 3}
-    configuration = Configuration.model_validate(
-        {"circuit": circuit | {"noise": 0.001}, "network": {"qpu_count": 2}}
-    )
-    with (
-        (cache_directory / "kernels.lock").open("w") as lock,
-        tempfile.TemporaryDirectory(dir=cache_directory) as directory,
-    ):
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        _compile(CompileTask(configuration.model_dump_json(), None, directory, directory))
+    marker_path = get_cache_directory() / "kernels" / f"compiler-{hash_source_code()[:16]}"
+    marker_path.parent.mkdir(parents=True, exist_ok=True)
+    with marker_path.open("a") as marker, tempfile.TemporaryDirectory(dir=cache_directory) as path:
+        if not marker_path.stat().st_size:
+            fcntl.flock(marker, fcntl.LOCK_EX)
+        if marker_path.stat().st_size:
+            fcntl.flock(marker, fcntl.LOCK_UN)
+        for settings in EXAMPLE_SETTINGS:
+            _compile(CompileTask(json.dumps(settings), None, path, path))
+        marker.truncate(1)
 
 
 def _compile(task: CompileTask) -> Compilation:

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from qpunet.ledger.entries import SubmitSweep
+
 SampleKind = Literal["detectors", "observables", "measurements"]
 
 DECODER_FILE_NAME = "decoder.bin"
@@ -38,6 +40,20 @@ class SampleTask(msgspec.Struct, frozen=True, tag=True):
     kind: SampleKind
 
 
+class ParseTask(msgspec.Struct, frozen=True, tag=True):
+    """Validates the JSON `body` that the user `owner` has submitted."""
+
+    body: bytes
+    owner: str
+
+
+class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `ParseTask`: the entry, and the blobs that it refers to."""
+
+    entry: SubmitSweep
+    circuits: list[bytes]
+
+
 class Compilation(msgspec.Struct, frozen=True, tag=True):
     """The result of a `CompileTask`. The fields are those of a ledger `Plan`."""
 
@@ -64,11 +80,12 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
+Task = CompileTask | SampleTask | ParseTask
+Result = Compilation | Samples | ParsedSubmission
+
+
 class Reply(msgspec.Struct, frozen=True):
     """What a worker leaves in its task's memory file before it exits with status 0."""
 
-    result: Compilation | Samples | Failure
+    result: Result | Failure
     cpu_seconds: float
-
-
-Task = CompileTask | SampleTask

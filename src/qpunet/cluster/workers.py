@@ -1,4 +1,4 @@
-"""Runs compilations and replays in worker processes, off the agent's event loop."""
+"""Runs slow tasks in worker processes, off the agent's event loop."""
 
 import asyncio
 import contextlib
@@ -16,11 +16,11 @@ from typing import IO, TypeVar
 import msgspec
 import psutil
 
-from qpunet.cluster.worker_tasks import Compilation, Failure, Reply, Samples, Task
+from qpunet.cluster.worker_tasks import Failure, Reply, Result, Task
 from qpunet.errors import QpunetError, RefusalError
 
 _logger = logging.getLogger(__name__)
-_Result = TypeVar("_Result", Compilation, Samples)
+_Result = TypeVar("_Result", bound=Result)
 
 _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4

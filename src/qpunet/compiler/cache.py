@@ -14,7 +14,7 @@ MAX_CACHE_BYTES = 2 << 30
 
 
 @functools.cache
-def _hash_source_code() -> str:
+def hash_source_code() -> str:
     """Identify the code that fills the cache, so that an upgrade never reads older stages."""
     digest, root = hashlib.sha256(), Path(__file__).parent.parent
     for package in ("circuit", "compiler", "decoding", "engine"):
@@ -43,7 +43,7 @@ class StageCache:
 
         A part is an array, or a value with an exact `repr`. Callers must not modify the result.
         """
-        digest = hashlib.sha256(f"{_hash_source_code()} {self._circuit_digest}".encode())
+        digest = hashlib.sha256(f"{hash_source_code()} {self._circuit_digest}".encode())
         for part in key_parts:
             exact = (part.shape, part.tobytes()) if hasattr(part, "shape") else part  # type: ignore[attr-defined]
             digest.update(f"{exact!r}\n".encode())

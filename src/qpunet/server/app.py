@@ -1,6 +1,7 @@
 """Assembles the HTTP API of one agent."""
 
 import asyncio
+import json
 import logging
 import time
 from importlib.metadata import version
@@ -20,7 +21,7 @@ from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.server import cluster_routes, dashboard, models, sweep_routes, user_routes
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
-from qpunet.server.context import REQUEST_BURST, REQUESTS_PER_SECOND, RateLimiter
+from qpunet.server.context import DEFAULT_REQUEST_RATE, RateLimiter
 from qpunet.server.metrics import Metrics
 from qpunet.server.views import SweepViews
 from qpunet.spec.submission import Submission
@@ -91,9 +92,13 @@ class _Application(FastAPI):
     def openapi(self) -> dict[str, Any]:
         """Add the schemas of the bodies that routes read themselves."""
         document = super().openapi()
-        bodies = [(Submission, "validation"), (models.NewAccount, "validation")]
-        _, schemas = models_json_schema(bodies, ref_template=SCHEMA_REFERENCE)  # type: ignore[arg-type]
-        document["components"]["schemas"].update(schemas["$defs"])
+        _, schemas = models_json_schema(
+            [(Submission, "validation"), (models.NewAccount, "validation")],
+            ref_template=SCHEMA_REFERENCE,
+        )
+        # JSON has no infinity. Submissions spell such a default "inf".
+        text = json.dumps(schemas["$defs"])
+        document["components"]["schemas"].update(json.loads(text, parse_constant=lambda _: "inf"))
         return document
 
 
@@ -109,7 +114,9 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.agent = agent
     app.state.views = SweepViews(agent.host)
     app.state.metrics = Metrics(agent)
-    app.state.rate_limiter = RateLimiter(REQUESTS_PER_SECOND, REQUEST_BURST)
+    app.state.rate_limiter = RateLimiter(
+        agent.settings.options.request_rate or DEFAULT_REQUEST_RATE
+    )
     app.state.replay_slots = asyncio.Semaphore(_MAX_CONCURRENT_REPLAYS)
     app.add_middleware(_ReplyMiddleware, agent=agent, metrics=app.state.metrics)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)

@@ -4,19 +4,13 @@ FastAPI reads a declared body before it checks the token, and without a size lim
 therefore call `read_body`, and declare the schema with `describe_body`.
 """
 
-import asyncio
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 from fastapi import HTTPException, Request, Response, status
-from pydantic import BaseModel, ValidationError
-
-from qpunet.errors import InvalidInputError
-from qpunet.spec.validation import describe_validation_error
+from pydantic import BaseModel
 
 SCHEMA_REFERENCE = "#/components/schemas/{model}"
-
-_Model = TypeVar("_Model", bound=BaseModel)
 
 
 class JsonResponse(Response):
@@ -34,8 +28,8 @@ def describe_body(model: type[BaseModel]) -> dict[str, Any]:
     return {"requestBody": {"required": True, "content": {"application/json": {"schema": schema}}}}
 
 
-async def read_body(request: Request, model: type[_Model], max_size: int) -> _Model:
-    """Return the request's JSON body as `model`. At most `max_size` bytes are read."""
+async def read_body(request: Request, max_size: int) -> bytes:
+    """Return the request's body, or refuse it as soon as it exceeds `max_size` bytes."""
     too_large = HTTPException(
         status.HTTP_413_CONTENT_TOO_LARGE, f"the body exceeds the limit of {max_size:,} bytes"
     )
@@ -46,7 +40,4 @@ async def read_body(request: Request, model: type[_Model], max_size: int) -> _Mo
         body += chunk
         if len(body) > max_size:
             raise too_large
-    try:
-        return await asyncio.to_thread(model.model_validate_json, body)
-    except ValidationError as error:
-        raise InvalidInputError(describe_validation_error(error)) from error
+    return bytes(body)

@@ -14,24 +14,23 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Position, User
 from qpunet.server.views import SweepViews
 
-REQUESTS_PER_SECOND = 200
-REQUEST_BURST = 1000
+DEFAULT_REQUEST_RATE = 200
+_BURST_S = 5
 _STATUS_TIMEOUT_S = 1.0
 
 
 class RateLimiter:
-    """A token bucket for each user."""
+    """A token bucket for each user. It gains `rate` tokens a second, for `_BURST_S` seconds."""
 
-    def __init__(self, rate: float, burst: int) -> None:
-        self._interval = 1 / rate
-        self._window = burst / rate
+    def __init__(self, rate: int) -> None:
+        self.rate = rate
         self._refill_times: dict[str, float] = {}
         """When each user's bucket is full again."""
 
     def acquire(self, user_name: str, now: float) -> float:
         """Take a token and return 0, or return the seconds until there is one."""
-        refill_time = max(now, self._refill_times.get(user_name, now)) + self._interval
-        if (delay := refill_time - now - self._window) > 0:
+        refill_time = max(now, self._refill_times.get(user_name, now)) + 1 / self.rate
+        if (delay := refill_time - now - _BURST_S) > 0:
             return delay
         self._refill_times[user_name] = refill_time
         return 0.0
@@ -71,10 +70,11 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
     if (user := agent.host.state.authenticate(token)) is None:
         raise _reject_token("the token is unknown or revoked")
     request.state.user_name = user.name
-    if delay := request.app.state.rate_limiter.acquire(user.name, time.monotonic()):
+    limiter: RateLimiter = request.app.state.rate_limiter
+    if delay := limiter.acquire(user.name, time.monotonic()):
         raise HTTPException(
             status.HTTP_429_TOO_MANY_REQUESTS,
-            f"{user.name} exceeds the limit of {REQUESTS_PER_SECOND} requests a second",
+            f"{user.name} exceeds the limit of {limiter.rate} requests a second",
             {"Retry-After": str(math.ceil(delay))},
         )
     return user

@@ -1,24 +1,25 @@
 """Routes that submit, read and cancel sweeps."""
 
 import asyncio
-import secrets
-import time
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 
-from qpunet.cluster.worker_tasks import SampleKind
-from qpunet.ledger.entries import CancelSweep, SubmitSweep
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, ConfigurationStatus, Sweep
+from qpunet.cluster.agent import Agent
+from qpunet.cluster.submissions import parse_submission
+from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask, SampleKind
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.ledger.entries import CancelSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.views import summarize_sweep
-from qpunet.spec.configuration import StoredCircuit
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.validation import format_value
 
 MAX_QUEUED_PER_USER = 50_000
+_MAX_INLINE_BODY_BYTES = 1 << 20
 _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20
 """The slowest replication of a submission for which the host waits beyond `_APPEND_TIMEOUT_S`."""
@@ -52,21 +53,14 @@ async def _get_configuration(
 _Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
 
 
-def _build_entry(submission: Submission, owner: str) -> tuple[SubmitSweep, list[bytes]]:
-    specs = [
-        ConfigurationSpec(
-            configuration.model_dump_json(),
-            configuration.shots,
-            configuration.max_errors,
-            circuit.digest if isinstance(circuit := configuration.circuit, StoredCircuit) else None,
-        )
-        for configuration in submission.configurations
-    ]
-    idempotency_key = submission.idempotency_key or secrets.token_hex(16)
-    entry = SubmitSweep(
-        owner, idempotency_key, submission.name, specs, submission.swept_keys, time.time()
-    )
-    return entry, [text.encode() for text in submission.circuits.values()]
+async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
+    """Pydantic holds the GIL while it parses, so a large body would stall the ledger's heartbeats."""
+    if len(task.body) <= _MAX_INLINE_BODY_BYTES:
+        return await asyncio.to_thread(parse_submission, task)
+    try:
+        return (await agent.workers.run(task, ParsedSubmission))[0]
+    except RefusalError as error:
+        raise InvalidInputError(str(error)) from error
 
 
 @router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(Submission))
@@ -74,8 +68,9 @@ async def submit_sweep(
     request: Request, agent: AgentDependency, user: CurrentUser
 ) -> models.SubmitReply:
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
-    submission = await read_body(request, Submission, MAX_SUBMISSION_BYTES)
-    entry, circuits = await asyncio.to_thread(_build_entry, submission, user.name)
+    task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
+    parsed = await _parse_body(agent, task)
+    entry, circuits = parsed.entry, parsed.circuits
     sweeps = agent.host.state.sweeps.rows
     queued_count = len(entry.configurations) + sum(
         sweep.state_counts.get("queued", 0) for sweep in sweeps.values() if sweep.owner == user.name

@@ -9,7 +9,7 @@ from qpunet.ledger.model import hash_token
 from qpunet.server import models
 from qpunet.server.bodies import describe_body, read_body
 from qpunet.server.context import AgentDependency, require_administrator
-from qpunet.spec.validation import format_value
+from qpunet.spec.validation import format_value, parse_json
 
 _MAX_BODY_BYTES = 4096
 
@@ -30,7 +30,7 @@ async def list_users(agent: AgentDependency) -> models.AccountList:
 )
 async def add_user(request: Request, agent: AgentDependency) -> models.NewAccount:
     """Add a user and return the token. The cluster stores only its hash."""
-    account = await read_body(request, models.NewAccount, _MAX_BODY_BYTES)
+    account = parse_json(models.NewAccount, await read_body(request, _MAX_BODY_BYTES))
     token = account.token or secrets.token_urlsafe(32)
     entry = AddUser(account.name, hash_token(token), account.is_administrator)
     if (outcome := await agent.host.append(entry)).status == "rejected":

@@ -5,7 +5,7 @@ import math
 import re
 import reprlib
 from collections.abc import Iterable, Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 from pydantic import (
     AfterValidator,
@@ -18,6 +18,7 @@ from pydantic import (
 )
 from pydantic_core import ErrorDetails
 
+from qpunet.errors import InvalidInputError
 from qpunet.spec.units import parse_time
 
 UNION_TAG_PREFIX = "@"
@@ -26,6 +27,7 @@ UNION_TAG_PREFIX = "@"
 MAX_LABEL_LENGTH = 300
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 
+_Model = TypeVar("_Model", bound=BaseModel)
 _MAX_REPORTED_ERRORS = 5
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = 100
@@ -119,3 +121,11 @@ def describe_validation_error(error: ValidationError) -> str:
     # Pydantic also reports a list as too short when it has dropped an invalid entry from it.
     causes = [details for details in errors if details["type"] != "too_short"] or errors
     return "; ".join(map(_describe_error, causes[:_MAX_REPORTED_ERRORS]))
+
+
+def parse_json(model: type[_Model], content: bytes) -> _Model:
+    """Return the JSON text `content` as `model`, or raise `InvalidInputError` with the cause."""
+    try:
+        return model.model_validate_json(content)
+    except ValidationError as error:
+        raise InvalidInputError(describe_validation_error(error)) from error
