@@ -86,6 +86,7 @@ def test_qasm_measurements_and_feedback(program, expected):
     ("program", "message"),
     [
         (QASM2_HEADER + "h q[0]; t q[1];", r"instruction 1, on qubits \[1\]: t is not a Clifford"),
+        ("// empty", "no statements"),
         (QASM2_HEADER + "rz(0.3) q[0];", r"rz\(0.3\) is not a Clifford"),
         (QASM2_HEADER + "rz(1e-7) q[0];", r"rz\(1e-07\) is not a Clifford"),
         (QASM3_HEADER + "ccx q[0], q[1], q[2];", "ccx is not a Clifford"),

@@ -125,6 +125,11 @@ def test_unclosed_tag_at_the_end_of_the_text_is_refused():
         validate_circuit_text("H 0\nH[tag 0")
 
 
+def test_text_without_instructions_is_refused_by_validation():
+    with pytest.raises(InvalidInputError, match="no instructions"):
+        validate_circuit_text("# only a comment\n")
+
+
 def test_size_limits():
     with pytest.raises(InvalidInputError, match="50,001 qubits"):
         validate_circuit_text("H " + " ".join(map(str, range(limits.MAX_QUBIT_COUNT + 1))))

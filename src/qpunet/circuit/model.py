@@ -71,6 +71,11 @@ NOISE_COPY = 14
 Directly follows its `NOISE1`, `NOISE2` or `HERALD`, or another `NOISE_COPY` of that channel.
 """
 
+HAS_SECOND_QUBIT = np.isin(np.arange(256), (GATE2, NOISE2, PAIR, TRANSFER, NOISE_COPY))
+"""By kind: whether `b` is a qubit."""
+WRITES_MEASUREMENT = np.isin(np.arange(256), (MEASURE, HERALD, PAD))
+"""By kind: whether the operation takes a position in Stim's measurement record."""
+
 # Values of `duration`: which [qpu] time the operation takes.
 INSTANT, ONE_QUBIT_GATE_TIME, TWO_QUBIT_GATE_TIME, MEASUREMENT_TIME, RESET_TIME = range(5)
 

@@ -15,8 +15,8 @@ from qpunet.circuit.primitives import (
     translate_instructions,
 )
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
+from qpunet.errors import InvalidInputError
 
-_WRITES_MEASUREMENT = np.isin(np.arange(256), (model.MEASURE, model.HERALD, model.PAD))
 _READS_RECORD = np.isin(np.arange(256), (model.FEEDBACK, DETECTOR_RECORD, OBSERVABLE_RECORD))
 
 
@@ -41,7 +41,7 @@ def _count_observables(scanned: ScannedText) -> int:
 def _check_lookbacks(scanned: ScannedText, folded: FoldedCircuit) -> None:
     """A lookback is valid in every iteration of its block if it is valid in the first."""
     kinds = folded.operations["kind"]
-    writers = folded.instructions[_WRITES_MEASUREMENT[kinds]]
+    writers = folded.instructions[model.WRITES_MEASUREMENT[kinds]]
     counts = np.bincount(writers, minlength=len(scanned.instructions))
     readers = folded.instructions[_READS_RECORD[kinds]]
     available_counts = blocks.sum_preceding_counts(scanned, counts)[readers]
@@ -59,7 +59,7 @@ def _check_lookbacks(scanned: ScannedText, folded: FoldedCircuit) -> None:
 def _compact_qubits(operations: Array) -> Array:
     """Renumber the qubits of `operations` from 0, in place, and return their old indices."""
     has_a = operations["a"] >= 0
-    has_b = np.isin(operations["kind"], (model.GATE2, model.NOISE2))
+    has_b = model.HAS_SECOND_QUBIT[operations["kind"]]
     first, second = operations["a"][has_a], operations["b"][has_b]
     is_used = np.zeros(max(first.max(initial=0), second.max(initial=0)) + 1, np.bool_)
     is_used[first] = is_used[second] = True
@@ -81,14 +81,18 @@ def _validate_text(text: str) -> _ValidatedText:
 
 
 def validate_circuit_text(text: str) -> None:
-    """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block."""
-    _validate_text(text)
+    """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block.
+
+    Text without instructions, such as the empty file that a failed script leaves, is refused too.
+    """
+    if not len(_validate_text(text).scanned.instructions):
+        raise InvalidInputError("the circuit has no instructions")
 
 
 def _number_records(operations: Array) -> tuple[int, int]:
     """Write absolute record indices in place. Return the measurement and output record counts."""
     kinds, arguments = np.ascontiguousarray(operations["kind"]), operations["argument"]
-    writers = np.flatnonzero(_WRITES_MEASUREMENT[kinds])
+    writers = np.flatnonzero(model.WRITES_MEASUREMENT[kinds])
     readers = np.flatnonzero(_READS_RECORD[kinds])
     arguments[readers] = np.searchsorted(writers, readers) - arguments[readers]
     outputs = np.concatenate([writers, np.flatnonzero(kinds == model.PROBE)])

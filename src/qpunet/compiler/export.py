@@ -13,6 +13,7 @@ from qpunet.circuit import channels, model
 from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, SINGLE_QUBIT_NAMES
 from qpunet.circuit.model import PAULI_NAMES, PAULI_X, Circuit, Parities
 from qpunet.circuit.products import enumerate_members
+from qpunet.compiler.export_order import group_instructions
 
 _ROW = np.dtype([("position", "i8"), ("header", "i4"), ("first", "i4"), ("second", "i4")])
 """An instruction header and up to two targets, as token indices; token 0 is empty. Rows are written
@@ -20,7 +21,6 @@ in order of `position`, then of creation. Operation i has position 2i + 1, and w
 before it has position 2i."""
 
 _BASIS_SUFFIXES = ("", "X", "", "Y")
-_MEASUREMENT_KINDS = (model.MEASURE, model.HERALD, model.PAD)
 
 
 class PlacedCircuit(Protocol):
@@ -36,7 +36,7 @@ class PlacedCircuit(Protocol):
 def get_export_record_indices(circuit: Circuit) -> Array:
     """Return each record's index among the exported text's measurements, or -1 for a probe."""
     operations = circuit.operations
-    records = operations["argument"][np.isin(operations["kind"], _MEASUREMENT_KINDS)]
+    records = operations["argument"][model.WRITES_MEASUREMENT[operations["kind"]]]
     indices = np.full(circuit.record_count, -1, np.int64)
     indices[records] = np.arange(len(records))
     return indices
@@ -52,7 +52,7 @@ class _Writer:
         self.rows: list[Array] = []
         self.qubits = self._intern(f" {label}" for label in circuit.qubit_labels.tolist())
         self.record_indices = get_export_record_indices(circuit)
-        self.record_positions = 2 * np.flatnonzero(np.isin(self.kinds, _MEASUREMENT_KINDS)) + 1
+        self.record_positions = 2 * np.flatnonzero(model.WRITES_MEASUREMENT[self.kinds]) + 1
 
     def _intern(self, tokens: Iterable[str]) -> Array:
         indices = self.token_indices
@@ -265,4 +265,4 @@ def export_circuit(distributed: PlacedCircuit) -> str:
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
         lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")
-    return "\n".join([*lines, format_circuit(distributed.circuit)])
+    return "\n".join([*lines, format_circuit(group_instructions(distributed.circuit))])

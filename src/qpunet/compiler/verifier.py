@@ -26,9 +26,6 @@ _OCCUPANCY_PROBLEMS = {
     _OVERWRITES_STATE: "overwrites an occupied qubit",
     _LACKS_CORRECTION: "is a protocol measurement that no correction follows",
 }
-_HAS_SECOND_QUBIT = np.isin(
-    np.arange(256), (model.GATE2, model.NOISE2, model.PAIR, model.TRANSFER, model.NOISE_COPY)
-)
 
 
 class InvalidPlanError(QpunetError):
@@ -87,7 +84,7 @@ def _track_occupancy(operations: Array, states: Array, release_count: int) -> tu
         kind, a = operation.kind, operation.a
         if a < 0 or (kind == model.NOISE2 and operation.flags & model.PROTOCOL):
             continue
-        b = operation.b if _HAS_SECOND_QUBIT[kind] else a
+        b = operation.b if model.HAS_SECOND_QUBIT[kind] else a
         for side, qubit in enumerate((a, b)):
             if kind == model.PAIR or (kind == model.TRANSFER and side == 1):
                 release_count -= states[qubit] == _ROOT
@@ -167,7 +164,7 @@ def _find_early_operation(
         if task < 0:
             continue
         request = task_requests[task]
-        second = operation.b if _HAS_SECOND_QUBIT[operation.kind] else operation.a
+        second = operation.b if model.HAS_SECOND_QUBIT[operation.kind] else operation.a
         for qubit in (operation.a, second):
             if operation.kind == model.PAIR:  # A pair takes whichever slot is free in its shot.
                 last_operations[qubit] = -1

@@ -172,6 +172,8 @@ def convert_qasm_text(text: str) -> str:
         InvalidInputError: `text` is malformed, too large or not Clifford.
     """
     code = _COMMENT.sub(" ", text)
+    if not code.strip():
+        raise InvalidInputError("the OpenQASM program has no statements")
     bit_count = sum(map(int, _REGISTER.findall(code)))
     limits.check_limit(bit_count, limits.MAX_IMPORTED_BIT_COUNT, "declared qubits and bits")
     is_version_2 = re.match(r"\s*OPENQASM\s+2", code) or '"qelib1.inc"' in code
