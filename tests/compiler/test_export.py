@@ -8,7 +8,6 @@ from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.export import format_circuit, get_export_record_indices
-from qpunet.compiler.export_order import group_instructions
 from tests.support.distributions import (
     assert_rate,
     assert_same_distribution,
@@ -19,7 +18,7 @@ from tests.support.random_circuits import generate_mirror_circuit, generate_rand
 
 
 def round_trip(text):
-    return format_circuit(group_instructions(parse_circuit(text)))
+    return format_circuit(parse_circuit(text))
 
 
 def get_error_probabilities(text):
@@ -98,12 +97,6 @@ def test_lines_are_merged_and_use_the_cheapest_channel():
         "H 5",
         "OBSERVABLE_INCLUDE(0)",
     ]
-
-
-def test_independent_operations_are_grouped_by_instruction():
-    text = "".join(f"Z_ERROR(0.25) {q}\nH {q}\nM {q}\nCX rec[-1] {q + 3}\n" for q in range(3))
-    expected = "Z_ERROR(0.25) 0 1 2\nH 0 1 2\nM 0 1 2\nCX rec[-3] 3 rec[-2] 4 rec[-1] 5\n"
-    assert round_trip(text) == expected
 
 
 def test_empty_circuit():

@@ -13,7 +13,6 @@ from qpunet.circuit import channels, model
 from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, SINGLE_QUBIT_NAMES
 from qpunet.circuit.model import PAULI_NAMES, PAULI_X, Circuit, Parities
 from qpunet.circuit.products import enumerate_members
-from qpunet.compiler.export_order import group_instructions
 
 _ROW = np.dtype([("position", "i8"), ("header", "i4"), ("first", "i4"), ("second", "i4")])
 """An instruction header and up to two targets, as token indices; token 0 is empty. Rows are written
@@ -265,4 +264,4 @@ def export_circuit(distributed: PlacedCircuit) -> str:
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
         lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")
-    return "\n".join([*lines, format_circuit(group_instructions(distributed.circuit))])
+    return "\n".join([*lines, format_circuit(distributed.circuit)])
