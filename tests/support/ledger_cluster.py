@@ -20,6 +20,7 @@ from qpunet.cluster.control.rpc import RpcEndpoint
 from qpunet.ledger.errors import UnavailableError
 from qpunet.processes import exit_with_parent
 from tests.support import ledger_host_main as methods
+from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
 
 TIMEOUT_S = 90.0
 
@@ -52,6 +53,8 @@ async def wait_until(get_value, timeout=TIMEOUT_S):
 class LedgerCluster:
     """Hosts are named by their indices. Each one logs to `host-<index>.log`."""
 
+    circuit = b"H 0"
+
     def __init__(self, directory, host_count, **settings):
         find_etcd()
         self.directory = directory
@@ -80,7 +83,8 @@ class LedgerCluster:
 
     def start(self, *indices, **settings):
         for index in indices:
-            arguments = [self.directory, f"host-{index}", json.dumps(self.settings | settings)]
+            host = self.identities[index]
+            arguments = [host.data_directory, host.name, json.dumps(self.settings | settings)]
             with (self.directory / f"host-{index}.log").open("ab") as log_file:
                 self.processes[index] = subprocess.Popen(
                     [sys.executable, "-m", methods.__name__, *arguments],
@@ -107,9 +111,11 @@ class LedgerCluster:
             shutil.rmtree(self.identities[index].state_directory)
 
     def save_disk(self, index):
-        """Copy a stopped host's ledger, for `roll_back`."""
+        """Copy a running host's ledger as of one instant, for `roll_back`."""
         target = self.directory / f"saved-{index}"
+        self.send_signal(signal.SIGSTOP, index)
         shutil.copytree(self.identities[index].ledger_directory, target)
+        self.send_signal(signal.SIGCONT, index)
 
     def roll_back(self, index):
         self.wipe(index)
@@ -126,6 +132,17 @@ class LedgerCluster:
 
     async def read(self, index, timeout=TIMEOUT_S):
         return await self.call(index, methods.READ, timeout, timeout + 1)
+
+    async def start_configuration(self, shots=10**9):
+        """Commit a sweep with a circuit blob and a plan with a decoder blob, and return the key."""
+        sweep = create_sweep("main", shots=shots, circuit=self.circuit)
+        await self.append(0, sweep, [self.circuit])
+        await self.append(0, create_plan(get_key(sweep), decoder=b"model"), [b"model"])
+        return get_key(sweep)
+
+    async def count_batches(self, index):
+        """Return the number of committed batches of `start_configuration`, as one host reads it."""
+        return (await self.read(index)).committed_shots["main"] / BATCH_SIZE
 
     async def get_blob(self, index, digest):
         return await self.call(index, methods.GET_BLOB, digest)
@@ -146,12 +163,12 @@ class LedgerCluster:
         status = await self.wait_for_status(index, lambda status: status.is_ready)
         return int(status.leader_name.removeprefix("host-"))
 
-    async def wait_for_etcd_pids(self, member_count):
+    async def wait_for_etcd_pids(self, member_count, excluded_pids=()):
         """Return etcd's process IDs by host, once `member_count` hosts run one."""
 
         async def get_pids():
             pids = {index: (await self.get_status(index)).etcd_pid for index in self.processes}
-            pids = {index: pid for index, pid in pids.items() if pid}
+            pids = {index: pid for index, pid in pids.items() if pid not in (None, *excluded_pids)}
             return len(pids) == member_count and pids
 
         return await wait_until(get_pids)

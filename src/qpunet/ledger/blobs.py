@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import os
 import re
 import time
 from collections.abc import Set
@@ -11,6 +12,9 @@ from pathlib import Path
 import zstandard
 
 from qpunet.ledger.files import create_private_directory, write_durably
+
+BLOB_DIRECTORY_NAME = "blobs"
+_SCRUB_INTERVAL_S = 3600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -88,6 +92,20 @@ class BlobStore:
             _logger.error("blob %s is corrupt or missing", digest)
             self._delete(digest)
         return data
+
+    def forget_deleted_files(self) -> None:
+        """Treat the blobs whose files something else has deleted as absent."""
+        names = set(os.listdir(self._directory)) if self._directory.is_dir() else set()
+        self._use_times = {d: t for d, t in self._use_times.items() if f"{d}.zst" in names}
+
+    async def scrub(self) -> None:
+        """Verify every blob now and then, with about 1% of one core, until cancelled."""
+        while True:
+            for digest in list(self._use_times):
+                start_time = time.monotonic()
+                await self.get(digest)
+                await asyncio.sleep(100 * (time.monotonic() - start_time))
+            await asyncio.sleep(_SCRUB_INTERVAL_S)
 
     def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
         """Delete the blobs that have been neither referenced nor retained for `retention_s`."""

@@ -109,7 +109,7 @@ Entry = (
 
 
 class Outcome(msgspec.Struct, frozen=True):
-    """What applying an entry did. A rejected entry has a `reason`."""
+    """What applying an entry did. An entry that was retried may be its own `duplicate`."""
 
     status: Literal["applied", "duplicate", "rejected"]
     reason: str | None = None

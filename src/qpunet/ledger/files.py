@@ -1,6 +1,7 @@
 """Files that survive a power loss and are closed to other users."""
 
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -27,6 +28,18 @@ def replace_durably(source: Path, target: Path) -> None:
     sync_path(source)
     source.replace(target)
     sync_path(target.parent)
+
+
+def copy_directory_durably(source: Path, target: Path) -> None:
+    """Copy the contents of `source` into `target`, with modes 0700 and 0600."""
+    create_private_directory(target)
+    for path in source.iterdir():
+        if path.is_dir():
+            copy_directory_durably(path, target / path.name)
+        else:
+            (target / path.name).touch(mode=0o600)
+            sync_path(shutil.copyfile(path, target / path.name))
+    sync_path(target)
 
 
 def write_durably(path: Path, data: bytes) -> None:

@@ -14,7 +14,7 @@ from qpunet.ledger.files import create_private_directory, replace_durably
 from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
-from qpunet.ledger.transitions import apply_entry
+from qpunet.ledger.transitions import apply_record
 
 Result = TypeVar("Result")
 
@@ -211,11 +211,8 @@ class Replica:
         outcomes = {}
         while self.pending and self.state.position.index < index and not self.is_damaged:
             record = self._last_applied = self.pending.pop(0)
-            self.state.position = record.position
             try:
-                outcomes[record.position.index] = [
-                    apply_entry(self.state, entry) for entry in record.entries
-                ]
+                outcomes[record.position.index] = apply_record(self.state, record)
             except BaseException:
                 self._mark_damaged()
                 raise

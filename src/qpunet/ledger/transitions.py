@@ -27,6 +27,7 @@ from qpunet.ledger.model import (
     Sweep,
     User,
 )
+from qpunet.ledger.records import Record
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.spec.batches import BatchResult
 
@@ -38,8 +39,13 @@ class _RejectionError(Exception):
     """Rejects the entry that is being applied. The message is the reason."""
 
 
-def apply_entry(state: LedgerState, entry: Entry) -> Outcome:
-    """Apply `entry`, which belongs to the record at `state.position`."""
+def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
+    """Apply the record that follows `state.position`, and return the outcome of each entry."""
+    state.position = record.position
+    return [_apply_entry(state, entry) for entry in record.entries]
+
+
+def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
     try:
         match entry:
             case CommitBatch():

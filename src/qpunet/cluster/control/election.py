@@ -5,7 +5,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -27,6 +27,7 @@ from qpunet.cluster.control.protocol import (
     PromiseRequest,
     Report,
     StartEtcdRequest,
+    find_highest_report,
     get_majority_size,
     is_majority,
     list_voters,
@@ -56,7 +57,7 @@ class Poll:
     @property
     def best(self) -> Report:
         """The report with the highest position."""
-        return _find_best(self.reports.values())
+        return find_highest_report(self.reports.values())
 
     @property
     def has_admitted_majority(self) -> bool:
@@ -87,10 +88,6 @@ class Poll:
                 "back, run `qpunet cluster recover`"
             )
         return reason
-
-
-def _find_best(reports: Iterable[Report]) -> Report:
-    return max(reports, key=lambda report: report.head.position)
 
 
 class Election:
@@ -166,7 +163,7 @@ class Election:
                 return Poll(reports, members)
             asked_names.update(members)
             reports |= await self._rpc.call_all(peers, protocol.REPORT, None, _POLL_TIMEOUT_S)
-            members = await self._read_members(_find_best(reports.values()))
+            members = await self._read_members(find_highest_report(reports.values()))
 
     def _require_vacancy(self, poll: Poll) -> None:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
@@ -175,6 +172,8 @@ class Election:
             raise UnavailableError(self.join_refusal or reason)
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
+        if not self._participant.is_writable:
+            raise UnavailableError("the disk is full or cannot be written")
         if obstacle := poll.find_obstacle(self._is_forced):
             raise UnavailableError(obstacle)
         names = (
@@ -267,7 +266,7 @@ class Election:
         reports = {n: r for n, r in second.items() if r.incarnation == first[n].incarnation}
         if self._name not in reports:
             raise UnavailableError(f"this host could not promise epoch {request.epoch}")
-        promises = Poll(reports, await self._read_members(_find_best(reports.values())))
+        promises = Poll(reports, await self._read_members(find_highest_report(reports.values())))
         if obstacle := promises.find_obstacle(self._is_forced):
             raise UnavailableError(f"too few hosts promised epoch {request.epoch}: {obstacle}")
         return promises

@@ -1,18 +1,17 @@
 """The ledger as an agent uses it."""
 
 import asyncio
-import fcntl
 import logging
 import random
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.election import Election
-from qpunet.cluster.control.identity import HostIdentity, update_seeds
+from qpunet.cluster.control.identity import HostIdentity, lock_identity, update_seeds
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.participant import Participant, Subscriber
 from qpunet.cluster.control.protocol import (
@@ -60,8 +59,7 @@ class LedgerHost:
     ) -> None:
         self.name = identity.name
         self._identity = identity
-        self._resources = ExitStack()
-        self._lock_identity()
+        self._lock_file = lock_identity(identity, is_blocking=False)
         create_private_directory(identity.ledger_directory)
         self._participant = Participant(identity, etcd_path, settings or StorageSettings())
         self._election = Election(self._participant)
@@ -73,27 +71,23 @@ class LedgerHost:
         self.register(protocol.SYNCHRONIZE, lambda _: self.synchronize())
         self.register(protocol.RECOVER, lambda _: self.recover())
 
-    def _lock_identity(self) -> None:
-        lock_file = self._resources.enter_context(
-            (self._identity.identity_directory / "host.json").open()
-        )
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            self._resources.close()
-            raise QpunetError(f"host {self.name} is already running") from None
-
     async def start(self) -> None:
         """Load the replica and start replicating. It does not wait for other hosts."""
         participant = self._participant
         await participant.open()
         await participant.rpc.listen()
-        for loop in (participant.maintain, self._election.run, self._join, self._record_seeds):
+        for loop in (
+            participant.maintain,
+            participant.blobs.scrub,
+            self._election.run,
+            self._join,
+            self._record_seeds,
+        ):
             participant.tasks.start(loop())
 
     async def stop(self) -> None:
         """Stop replicating, and end the etcd process."""
-        with self._resources:
+        with self._lock_file:
             await self._participant.close()
 
     @property

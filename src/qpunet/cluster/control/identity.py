@@ -6,32 +6,29 @@ DATA_DIRECTORY/
   <name>/              the host's state, which it can rebuild from the other hosts
 """
 
+import fcntl
 import re
 import secrets
+import shutil
 import socket
 from collections.abc import Sequence
-from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 
+from qpunet.cluster.control.founding import found_ledger
 from qpunet.cluster.control.tls import (
     Credentials,
     KeyPair,
     create_authority,
     issue_host_certificate,
 )
-from qpunet.errors import InvalidInputError
-from qpunet.ledger.database import Database
-from qpunet.ledger.entries import Entry, SetMembers
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.entries import Entry
 from qpunet.ledger.files import create_private_directory, write_durably
 from qpunet.ledger.model import Member
-from qpunet.ledger.records import Record, RecordId
-from qpunet.ledger.replica import DATABASE_NAME
-from qpunet.ledger.state import LedgerState
-from qpunet.ledger.transitions import apply_entry
 
 Document = TypeVar("Document")
 
@@ -155,35 +152,18 @@ def _write_identity(host: HostIdentity, join_file: _JoinFile, address_text: str)
     return load_identity(host.data_directory, host.name)
 
 
-def _write_first_record(host: HostIdentity, entries: Sequence[Entry]) -> None:
-    """Start a cluster's ledger on `host`, on top of the checkpoint of a backup if it has one."""
-    create_private_directory(host.ledger_directory)
-    with closing(Database(host.ledger_directory / DATABASE_NAME)) as database:
-        previous = database.read_record(database.metadata.position.index)
-        epoch = database.metadata.promised_epoch
-        record = Record.create_first_of_term(
-            previous.id if previous else RecordId(), epoch, "", entries
-        )
-        database.write_records(record.position.index, [record])
-        state = LedgerState(database, record.position)
-        for entry in entries:
-            apply_entry(state, entry)
-        changes = {table.name: table.changes for table in state.tables}
-        database.write_checkpoint(changes, record.position, record.position.index)
-        database.update_metadata(is_intact=True)
-
-
 def _create_cluster(hosts: list[HostIdentity], initial_entries: Sequence[Entry]) -> _JoinFile:
     """Write the founding hosts' ledgers, then the join file, which marks the cluster as created."""
+    data_directory = hosts[0].data_directory
     members = {host.name: host.member for host in hosts}
-    for host in hosts:
-        _write_first_record(host, [SetMembers(members), *initial_entries])
     join_file = _JoinFile(create_authority(), list(members.values()))
-    _write_document(hosts[0].data_directory / JOIN_FILE_NAME, join_file)
+    ledger_directories = [host.ledger_directory for host in hosts]
+    with found_ledger(data_directory, ledger_directories, members, initial_entries):
+        _write_document(data_directory / JOIN_FILE_NAME, join_file)
     return join_file
 
 
-def describe_local_host(data_directory: Path, index: int, address: str, port: int) -> HostIdentity:
+def _describe_local_host(data_directory: Path, index: int, address: str, port: int) -> HostIdentity:
     """Return host `index` of the local cluster whose first host has `address` and `port`."""
     port += PORTS_PER_HOST * index
     return HostIdentity(data_directory.absolute(), f"host-{index}", address, port)
@@ -204,7 +184,7 @@ def create_local_hosts(
     else:
         address = "127." + ".".join(str(secrets.randbelow(254) + 1) for _ in range(3))
         port = secrets.choice(_LOCAL_PORTS)
-    hosts = [describe_local_host(data_directory, i, address, port) for i in range(host_count)]
+    hosts = [_describe_local_host(data_directory, i, address, port) for i in range(host_count)]
     if not path.exists():
         _require_no_identity(data_directory)
         join_file = _create_cluster(hosts, initial_entries)
@@ -256,6 +236,24 @@ def create_joining_host(
     # With a copy on every host, the CA survives the loss of any minority.
     _write_document(data_directory / JOIN_FILE_NAME, contents)
     return _write_identity(host, contents, address)
+
+
+def lock_identity(host: HostIdentity, *, is_blocking: bool) -> BinaryIO:
+    """Return a file that excludes other processes from acting as `host` until it is closed."""
+    file = (host.identity_directory / "host.json").open("rb")
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+    except BlockingIOError:
+        file.close()
+        raise QpunetError(f"host {host.name} is already running") from None
+    return file
+
+
+def delete_host(host: HostIdentity) -> None:
+    """Wait until `host` has stopped, and delete its identity and state."""
+    with lock_identity(host, is_blocking=True):
+        shutil.rmtree(host.identity_directory)
+        shutil.rmtree(host.state_directory, ignore_errors=True)
 
 
 def update_seeds(host: HostIdentity, members: list[Member]) -> None:

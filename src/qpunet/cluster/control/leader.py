@@ -27,11 +27,12 @@ from qpunet.ledger.entries import Entry, Outcome, SetMembers, SubmitSweep
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.etcd_client import EtcdUnavailableError
 from qpunet.ledger.etcd_log import EtcdLog
-from qpunet.ledger.model import Position
+from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import Record
 
 _GROUP_BYTES = 2 << 20
 _MAX_PENDING_RECORD_COUNT = 8
+_FULL_DISK_GRACE_S = 2.0
 _UNPACED_HOST_COUNT = 9
 _PACING_PER_HOST_S = 0.0006
 _ENTRY_DECODER = msgspec.json.Decoder(Entry)
@@ -202,12 +203,26 @@ class Leader:
         if not self.is_current:
             raise UnavailableError(f"host {self.participant.member.name} no longer leads")
 
-    async def confirm_position(self) -> Position:
-        """Return a position that includes everything that any host made visible before the call."""
+    def _start_round(self) -> int:
         self.round_number += 1
-        round_number = self.round_number
         self.work_available.notify()
         self.count_acknowledgements()
+        return self.round_number
+
+    async def has_running_majority(self, members: dict[str, Member]) -> bool:
+        """Return whether a majority of `members` is admitted and answers a new round."""
+        round_number = self._start_round()
+        deadline = time.monotonic() + LEADER_TIMEOUT_S
+        while time.monotonic() < deadline:
+            names = [n for n, link in self.links.items() if link.confirmed_round >= round_number]
+            if is_majority(members, [self.participant.member.name, *names]):
+                return True
+            await asyncio.sleep(RETRY_DELAY_S / 10)
+        return False
+
+    async def confirm_position(self) -> Position:
+        """Return a position that includes everything that any host made visible before the call."""
+        round_number = self._start_round()
         await self._progressed.wait_until(
             lambda: (
                 not self.is_current
@@ -275,14 +290,16 @@ class Leader:
 
     async def _store_record(self, record: Record) -> None:
         """Sync `record` locally. On a full disk, reads are served unless another host can lead."""
+        start_time = time.monotonic()
         while True:
             try:
                 return await self.participant.store_records([record], self.term.epoch, None)
             except StorageFullError:
                 reports = self.list_reports(LEADER_TIMEOUT_S)
-                if is_majority(
-                    self._replica.members, (n for n, r in reports.items() if r.has_space)
-                ):
+                names = [name for name, report in reports.items() if report.has_space]
+                # The other hosts need a moment to notice that their disks are full as well.
+                has_waited = time.monotonic() - start_time > _FULL_DISK_GRACE_S
+                if has_waited and is_majority(self._replica.members, names):
                     raise
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 

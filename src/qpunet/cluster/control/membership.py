@@ -6,10 +6,8 @@ from msgspec.structs import replace
 
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.protocol import (
-    LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     MemberChange,
-    is_majority,
 )
 from qpunet.ledger.entries import Outcome, SetMembers
 from qpunet.ledger.model import Member
@@ -35,9 +33,7 @@ class Membership:
             members[name] = member
         else:
             del members[name]
-        reports = self._leader.list_reports(LEADER_TIMEOUT_S)
-        ready_names = (name for name, report in reports.items() if report.admission == "admitted")
-        if not is_majority(members, ready_names):
+        if not await self._leader.has_running_majority(members):
             reason = f"after this change to host {name}, no majority of the hosts would be running"
             return Outcome("rejected", reason)
         return (await self._leader.propose(SetMembers(members))).outcome

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
+import tempfile
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,7 +28,7 @@ from qpunet.cluster.control.protocol import (
 from qpunet.cluster.control.rpc import RpcEndpoint
 from qpunet.cluster.control.settings import StorageSettings
 from qpunet.cluster.control.transfer import BlobLostError, FileTransfer
-from qpunet.ledger.blobs import BlobStore
+from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Member, Position
@@ -38,6 +40,7 @@ Subscriber = Callable[[set[ConfigurationKey] | None], object]
 _COORDINATOR_TIMEOUT_S = 4.0
 _MAINTENANCE_INTERVAL_S = 1.0
 _WRITE_FAILURE_MEMORY_S = 2.0
+_PROBE_BYTES = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -59,10 +62,10 @@ class Participant:
         self.subscribers: list[Subscriber] = []
         self.rpc = RpcEndpoint(identity)
         self.replica = Replica(identity.ledger_directory)
-        self.blobs = BlobStore(identity.ledger_directory / "blobs")
+        self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
-        self._write_failure_time = -_WRITE_FAILURE_MEMORY_S
+        self._write_failure_time = -math.inf
         self._has_free_bytes = True
         self._start_incarnation()
         self.rpc.register(protocol.REPORT, self._serve_report)
@@ -89,7 +92,7 @@ class Participant:
         self._start_incarnation()
         await self.replica.open()
         self._start_incarnation()
-        self._check_free_space()
+        await asyncio.to_thread(self._probe_disk)
         self._find_missing_blobs()
         self.publish(None)
 
@@ -136,10 +139,14 @@ class Participant:
         return "pending" if self._admission_position else "none"
 
     @property
+    def is_writable(self) -> bool:
+        """Whether no write has failed lately."""
+        return time.monotonic() - self._write_failure_time > _WRITE_FAILURE_MEMORY_S
+
+    @property
     def has_space(self) -> bool:
         """Whether the disk has the required free space, and writes succeed."""
-        has_failed = time.monotonic() - self._write_failure_time < _WRITE_FAILURE_MEMORY_S
-        return self._has_free_bytes and not has_failed
+        return self._has_free_bytes and self.is_writable
 
     def get_report(self) -> Report:
         """Return this host's replication state."""
@@ -288,6 +295,7 @@ class Participant:
         return LogPage(self.replica.read_page(previous), head, self.replica.state.position.index)
 
     def _find_missing_blobs(self) -> None:
+        self.blobs.forget_deleted_files()
         referenced = self.replica.referenced_blobs - self._lost_blobs
         self._missing_blobs = {digest for digest in referenced if digest not in self.blobs}
         if self._missing_blobs:
@@ -308,16 +316,21 @@ class Participant:
         await asyncio.gather(*map(repair, self._missing_blobs & self.replica.referenced_blobs))
         self._find_missing_blobs()
 
-    def _check_free_space(self) -> None:
-        with suppress(FileNotFoundError):
+    def _probe_disk(self) -> None:
+        """Measure the free space, and try a write: a quota or a faulty disk shows only in that."""
+        try:
             free_bytes = shutil.disk_usage(self.replica.directory).free
             self._has_free_bytes = free_bytes >= self.settings.min_free_bytes
+            with tempfile.TemporaryFile(dir=self.replica.directory) as file:
+                file.write(bytes(_PROBE_BYTES))
+        except OSError:
+            self._write_failure_time = time.monotonic()
 
     async def _maintain_once(self) -> None:
         if await self.replica.needs_reopening():
             _logger.error("the replica is damaged, and is being reloaded")
             await self.open()
-        self._check_free_space()
+        await asyncio.to_thread(self._probe_disk)
         self._find_missing_blobs()
         self.transfer.delete_abandoned_snapshots()
         await self.etcd.stop(below_epoch=self.term.epoch)

@@ -20,6 +20,7 @@ RETRY_DELAY_S = 0.05
 TRANSFER_TIMEOUT_S = 5.0
 """Limit on moving about 1 MiB between hosts."""
 
+MemberAction = Literal["join", "drain", "resume", "remove"]
 Admission = Literal["none", "pending", "admitted"]
 """A host that starts may have an old or empty disk, so it counts towards no majority. It becomes
 `pending` once it is told a position that covers everything that it may have acknowledged before,
@@ -77,6 +78,11 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     has_space: bool
     leader_name: str | None
     etcd: EtcdReport
+
+
+def find_highest_report(reports: Iterable[Report]) -> Report:
+    """Return the report whose last record has the highest position."""
+    return max(reports, key=lambda report: report.head.position)
 
 
 class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -160,7 +166,7 @@ class AppendResponse(msgspec.Struct, frozen=True, array_like=True):
 class MemberChange(msgspec.Struct, frozen=True):
     """A change to the membership. For any `action` but `join`, only `member.name` is used."""
 
-    action: Literal["join", "drain", "resume", "remove"]
+    action: MemberAction
     member: Member
 
 

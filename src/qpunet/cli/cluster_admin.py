@@ -1,0 +1,119 @@
+"""The `cluster` commands that recover, shrink, back up and restore a cluster."""
+
+from __future__ import annotations
+
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from qpunet.cli.cluster_options import DataDirectoryOption
+from qpunet.cli.output import Format, FormatOption, print_json, print_message
+from qpunet.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from qpunet.ledger.model import Position
+
+app = typer.Typer()
+
+_HostOption = Annotated[
+    str | None, typer.Option("--host", help="The host's name. Default: this directory's host.")
+]
+
+
+def _run_and_print_position(
+    request: Coroutine[Any, Any, Position], message: str, output_format: Format
+) -> None:
+    import asyncio
+
+    position = asyncio.run(request)
+    print_message(f"ledger position {position}: {message}")
+    if output_format == Format.JSON:
+        print_json({"position": str(position)})
+
+
+def _list_host_names(data_directory: Path) -> list[str]:
+    from qpunet.cluster.control.identity import list_identities
+
+    names = [identity.name for identity in list_identities(data_directory)]
+    if not names:
+        raise InvalidInputError(f"--data-dir is {data_directory}, which holds no host")
+    return names
+
+
+@app.command("recover")
+def recover_cluster(
+    data_directory: DataDirectoryOption, output_format: FormatOption = Format.TEXT
+) -> None:
+    """Resume service from a bare majority of hosts, when the status asks for it.
+
+    Run it on one running host. It asserts that none of the running hosts has a rolled-back disk.
+    """
+    from qpunet.cluster.control import administration
+
+    request = administration.recover_cluster(data_directory)
+    _run_and_print_position(request, "the cluster is serving", output_format)
+
+
+@app.command("drain")
+def drain_host(
+    data_directory: DataDirectoryOption,
+    host: _HostOption = None,
+    undo: Annotated[bool, typer.Option("--undo", help="Give the host batches again.")] = False,
+) -> None:
+    """Give a host no new batches. It finishes its current ones, and keeps its vote."""
+    import asyncio
+
+    from qpunet.cluster.control.administration import change_member
+
+    name = host or _list_host_names(data_directory)[-1]
+    asyncio.run(change_member(data_directory, "resume" if undo else "drain", name))
+    print_message(f"{name} {'takes batches again' if undo else 'takes no new batches'}")
+
+
+@app.command("leave")
+def remove_host(data_directory: DataDirectoryOption, host: _HostOption = None) -> None:
+    """Remove a running or lost host from the cluster. A host of this directory is deleted.
+
+    Of several hosts in one directory, only the last one can leave.
+    """
+    import asyncio
+
+    from qpunet.cluster.control.administration import change_member
+    from qpunet.cluster.launcher import delete_last_host
+
+    local_names = _list_host_names(data_directory)
+    name = host or local_names[-1]
+    if name in local_names[:-1]:
+        raise InvalidInputError(f"--host is {name}, but {local_names[-1]} must leave first")
+    asyncio.run(change_member(data_directory, "remove", name))
+    if name in local_names:
+        delete_last_host(data_directory)
+    print_message(f"{name} has left the cluster")
+
+
+@app.command("backup")
+def back_up_cluster(
+    data_directory: DataDirectoryOption,
+    output: Annotated[Path, typer.Option(help="A new directory.", show_default=False)],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Copy every sweep, result and account, while the cluster runs."""
+    from qpunet.cluster.control import administration
+
+    request = administration.back_up_cluster(data_directory, output)
+    _run_and_print_position(request, f"wrote {output}", output_format)
+
+
+@app.command("restore")
+def restore_cluster(
+    backup: Annotated[Path, typer.Argument(help="A backup, or a stopped host's ledger directory.")],
+    data_directory: DataDirectoryOption,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Verify a backup, and prepare a new data directory from it."""
+    from qpunet.cluster.control.backup import restore_backup
+
+    message = f"run `qpunet cluster up` or `qpunet cluster init` with --data-dir {data_directory}"
+    _run_and_print_position(restore_backup(backup, data_directory), message, output_format)

@@ -1,0 +1,62 @@
+"""The operator's requests. They use a host's certificate, so they work without a quorum."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from qpunet.cluster.control import protocol
+from qpunet.cluster.control.backup import write_backup
+from qpunet.cluster.control.identity import list_identities
+from qpunet.cluster.control.protocol import MemberAction, MemberChange
+from qpunet.cluster.control.rpc import RpcEndpoint
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.model import Member, Position
+
+_POLL_TIMEOUT_S = 2.0
+_REQUEST_TIMEOUT_S = 60.0
+
+
+@asynccontextmanager
+async def _connect(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
+    """Yield an endpoint, and the running host of `data_directory` that is furthest ahead."""
+    identities = list_identities(data_directory)
+    if not identities:
+        raise InvalidInputError(f"{data_directory} holds no host")
+    rpc = RpcEndpoint(identities[0])
+    try:
+        members = [identity.member for identity in identities]
+        reports = await rpc.call_all(members, protocol.REPORT, None, _POLL_TIMEOUT_S)
+        if not reports:
+            raise QpunetError(
+                f"no host of {data_directory} is running; start it with `qpunet cluster up`"
+            )
+        yield rpc, protocol.find_highest_report(reports.values()).member
+    finally:
+        await rpc.close()
+
+
+async def recover_cluster(data_directory: Path) -> Position:
+    """Resume service from a majority of intact hosts. A working cluster is left as it is."""
+    async with _connect(data_directory) as (rpc, host):
+        return await rpc.call(host, protocol.RECOVER, None, _REQUEST_TIMEOUT_S)
+
+
+async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
+    """Drain, resume or remove the member `host_name`."""
+    async with _connect(data_directory) as (rpc, host):
+        members = await rpc.call(host, protocol.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+        if host_name not in members:
+            raise InvalidInputError(
+                f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
+            )
+        change = MemberChange(action, members[host_name])
+        outcome = await rpc.call(host, protocol.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
+    if outcome.status == "rejected":
+        raise QpunetError(f"cannot {action} host {host_name}: {outcome.reason}")
+
+
+async def back_up_cluster(data_directory: Path, target: Path) -> Position:
+    """Write everything that was acknowledged before the call to the new directory `target`."""
+    async with _connect(data_directory) as (rpc, host):
+        await rpc.call(host, protocol.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
+        return await write_backup(rpc, host, target)

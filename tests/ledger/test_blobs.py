@@ -1,0 +1,36 @@
+import hashlib
+
+import pytest
+
+from qpunet.ledger.blobs import BlobStore
+from tests.support.ledger_cluster import run_async
+
+
+@run_async
+async def test_blob_survives_a_restart_and_a_corrupt_copy_is_never_returned(tmp_path):
+    digest = await BlobStore(tmp_path).put(b"circuit" * 1000)
+    blobs = BlobStore(tmp_path)
+    assert digest == hashlib.sha256(b"circuit" * 1000).hexdigest()
+    assert await blobs.get(digest) == b"circuit" * 1000
+    compressed = blobs.get_path(digest).read_bytes()
+    damaged = compressed.replace(b"circuit", b"circuiT")
+    blobs.get_path(digest).write_bytes(damaged)
+    assert await blobs.get(digest) is None
+    assert not await blobs.put_compressed(digest, damaged)
+    assert digest not in blobs
+    assert await blobs.put_compressed(digest, compressed)
+
+
+@run_async
+async def test_only_old_unreferenced_blobs_are_collected(tmp_path):
+    blobs = BlobStore(tmp_path)
+    referenced, unreferenced = await blobs.put(b"a"), await blobs.put(b"b")
+    blobs.collect_garbage({referenced}, retention_s=3600)
+    assert unreferenced in blobs
+    blobs.collect_garbage({referenced}, retention_s=0)
+    assert list(tmp_path.iterdir()) == [blobs.get_path(referenced)]
+
+
+def test_digest_cannot_name_another_path(tmp_path):
+    with pytest.raises(ValueError, match="hexadecimal"):
+        BlobStore(tmp_path).get_path("../key")

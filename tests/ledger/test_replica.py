@@ -1,0 +1,148 @@
+import asyncio
+import random
+import sqlite3
+from contextlib import asynccontextmanager, closing
+
+import pytest
+
+from qpunet.cluster.control.identity import create_local_hosts
+from qpunet.errors import QpunetError
+from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
+from qpunet.ledger.model import Position
+from qpunet.ledger.records import Record
+from qpunet.ledger.replica import DATABASE_NAME, Replica
+from tests.support.ledger_cluster import run_async
+from tests.support.ledger_entries import create_sweep
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return create_local_hosts(tmp_path, 1)[0].ledger_directory
+
+
+@asynccontextmanager
+async def open_replica(directory):
+    replica = Replica(directory)
+    await replica.open()
+    try:
+        yield replica
+    finally:
+        await replica.close()
+
+
+def create_record(previous, name, epoch=1):
+    return Record.create_first_of_term(previous, epoch, "author", [create_sweep(name)])
+
+
+async def append_sweeps(replica, names):
+    for name in names:
+        await replica.store_records([create_record(replica.head, name)], 1)
+
+
+def list_sweep_names(replica):
+    return [sweep.name for sweep in replica.state.list_sweeps()]
+
+
+@run_async
+async def test_synced_records_survive_a_restart_and_stay_invisible_until_durable(directory):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, "abc")
+        replica.apply_through(2)
+        await replica.write_checkpoint(trim_index=100)
+        replica.apply_through(3)
+    async with open_replica(directory) as replica:
+        assert list_sweep_names(replica) == ["a"]
+        replica.apply_through(4)
+        assert list_sweep_names(replica) == ["a", "b", "c"]
+
+
+@run_async
+async def test_only_a_later_epoch_replaces_records_and_only_pending_ones(directory):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, "abc")
+        replica.apply_through(2)
+        founding, applied = replica.get_record(1).id, replica.get_record(2).id
+        for record in (create_record(applied, "x"), create_record(founding, "x", epoch=2)):
+            with pytest.raises(UnavailableError, match="conflicts"):
+                await replica.store_records([record], 2)
+        with pytest.raises(UnavailableError, match="does not extend"):
+            await replica.store_records([create_record(create_record(applied, "x").id, "y")], 2)
+        await replica.store_records([create_record(applied, "x", epoch=2)], 2)
+        replica.apply_through(9)
+        assert list_sweep_names(replica) == ["a", "x"]
+
+
+@run_async
+async def test_promise_survives_a_restart(directory):
+    async with open_replica(directory) as replica:
+        await replica.promise_epoch(5)
+    async with open_replica(directory) as replica:
+        with pytest.raises(UnavailableError, match="below epoch 5"):
+            await append_sweeps(replica, "a")
+        with pytest.raises(UnavailableError):
+            await replica.promise_epoch(5)
+
+
+@run_async
+async def test_cancelled_write_leaves_memory_and_disk_equal(directory):
+    async with open_replica(directory) as replica:
+        write = asyncio.create_task(append_sweeps(replica, "a"))
+        await asyncio.sleep(0)
+        write.cancel()
+        await replica.write_checkpoint()
+        head = replica.head
+    async with open_replica(directory) as replica:
+        assert replica.head == head
+        assert head.position == Position(1, 2)
+
+
+@run_async
+async def test_a_flipped_bit_gives_the_right_state_or_an_empty_one(directory):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, "abcdef")
+        replica.apply_through(5)
+        await replica.write_checkpoint()
+    path = directory / DATABASE_NAME
+    original = path.read_bytes()
+    generator = random.Random(0)
+    offsets = [offset for offset, byte in enumerate(original) if byte]
+    detected_count = 0
+    for offset in generator.sample(offsets, 150):
+        damaged = bytearray(original)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        path.write_bytes(damaged)
+        async with open_replica(directory) as replica:
+            replica.apply_through(9)
+            assert list_sweep_names(replica) == list("abcdef") * replica.metadata.is_intact
+            detected_count += not replica.metadata.is_intact
+    assert detected_count > 100
+    assert (directory / f"corrupt-{DATABASE_NAME}").exists()
+
+
+def run_statement(directory, statement):
+    with closing(sqlite3.connect(directory / DATABASE_NAME)) as connection, connection:
+        connection.execute(statement)
+
+
+@run_async
+async def test_a_lost_row_is_detected(directory):
+    run_statement(directory, "DELETE FROM rows WHERE table_name = 'hosts'")
+    async with open_replica(directory) as replica:
+        assert not replica.metadata.is_intact
+
+
+@run_async
+async def test_a_later_format_is_refused_and_kept(directory):
+    run_statement(directory, "PRAGMA user_version = 2")
+    with pytest.raises(QpunetError, match="has format 2"):
+        await Replica(directory).open()
+    assert not list(directory.glob("corrupt-*"))
+
+
+@run_async
+async def test_a_write_to_a_deleted_file_is_not_confirmed(directory):
+    async with open_replica(directory) as replica:
+        (directory / DATABASE_NAME).unlink()
+        with pytest.raises(CorruptReplicaError):
+            await append_sweeps(replica, "a")
+        assert await replica.needs_reopening()

@@ -1,0 +1,184 @@
+import random
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.database import Database
+from qpunet.ledger.entries import AddUser, CancelSweep, EndConfiguration, RevokeUser
+from qpunet.ledger.model import ConfigurationKey, Position, hash_token
+from qpunet.ledger.records import Record, RecordId
+from qpunet.ledger.state import LedgerState
+from qpunet.ledger.transitions import apply_record
+from qpunet.spec.batches import Tally, combine_digests
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+
+
+class Ledger:
+    """A state on a real database, to which each entry is applied in its stored form."""
+
+    def __init__(self, database):
+        self.database = database
+        self.state = LedgerState(database, Position())
+        self.head = RecordId()
+
+    def apply(self, entry):
+        record = Record.decode(Record.create(self.head, Position(), "", [entry]).encode())
+        self.head = record.id
+        return apply_record(self.state, record)[0]
+
+    def start_configuration(self, name="sweep", decoder=None, **options):
+        sweep = create_sweep(name, **options)
+        assert self.apply(sweep).status == "applied"
+        assert self.apply(create_plan(get_key(sweep), decoder=decoder)).status == "applied"
+        return get_key(sweep)
+
+    def reload(self):
+        changes = {table.name: table.changes for table in self.state.tables}
+        self.database.write_checkpoint(changes, self.state.position, 0)
+        self.state = LedgerState(self.database, self.state.position)
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    with closing(Database(tmp_path / "replica.sqlite")) as database:
+        yield Ledger(database)
+
+
+def test_retried_submission_makes_no_second_sweep(ledger):
+    sweep = create_sweep("a", configuration_count=3)
+    assert ledger.apply(sweep).status == "applied"
+    assert ledger.apply(replace(sweep, submitted_at=5.0)).status == "duplicate"
+    assert "different contents" in ledger.apply(create_sweep("a", shots=7)).reason
+    assert ledger.apply(replace(sweep, owner="bob")).status == "applied"
+    assert [s.state_counts for s in ledger.state.list_sweeps()] == [{"queued": 3}] * 2
+
+
+@pytest.mark.parametrize("options", [{"shots": 0}, {"configuration_count": 0}])
+def test_sweep_without_shots_is_rejected(ledger, options):
+    assert ledger.apply(create_sweep("a", **options)).status == "rejected"
+    assert ledger.state.list_sweeps() == []
+
+
+def test_first_plan_wins(ledger):
+    key = ledger.start_configuration()
+    assert ledger.apply(create_plan(key, recipe=b"other")).status == "duplicate"
+    assert ledger.state.get_plan(key).recipe == b"recipe"
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("max_errors", [None, 1, 300, 10**6])
+def test_totals_do_not_depend_on_order_duplicates_or_restarts(ledger, seed, max_errors):
+    generator = random.Random(seed)
+    key = ledger.start_configuration(shots=29_937, max_errors=max_errors)
+    errors = [generator.choice([0, 0, 1, 3]) for _ in range(300)]
+    shots = [100] * 299 + [37]
+    batches = [create_batch(key, i, shot_count=shots[i], errors=errors[i]) for i in range(300)]
+    limit = max_errors or float("inf")
+    length = next((n for n in range(1, 301) if sum(errors[:n]) >= limit), 300)
+    deliveries = batches + generator.choices(batches, k=100)
+    generator.shuffle(deliveries)
+    previous_shots = 0
+    for batch in deliveries:
+        ledger.apply(batch)
+        if generator.random() < 0.01:
+            ledger.reload()
+        committed = list(ledger.state.get_batch_digests(key))
+        totals = ledger.state.get_totals(key)
+        assert max_errors is None or committed == list(range(len(committed)))
+        assert totals.tally.errors == sum(errors[index] for index in committed)
+        assert totals.shot_count == sum(shots[index] for index in committed) >= previous_shots
+        assert ledger.state.get_sweep(key.sweep_id).committed_shots == totals.shot_count
+        previous_shots = totals.shot_count
+    ledger.reload()
+    status = ledger.state.get_status(key)
+    assert (status.state, status.committed_shots) == ("completed", sum(shots[:length]))
+    assert status.outcome_digest == combine_digests(b.result.shot_digest for b in batches[:length])
+    assert ledger.state.active_statuses == {}
+    assert ledger.database.read_rows("held_results") == []
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda result: {"qpu_records": result.qpu_records[:1]},
+        lambda result: {"qpu_records": result.qpu_records * 2},
+        lambda result: {"qpu_records": [replace(r, shot_count=99) for r in result.qpu_records]},
+        lambda result: {"qpu_records": [replace(r, digest="") for r in result.qpu_records]},
+        lambda result: {"tally": Tally(64)},
+        lambda result: {"shot_count": 99},
+    ],
+)
+def test_incomplete_batch_is_rejected(ledger, change):
+    key = ledger.start_configuration()
+    batch = create_batch(key, 0)
+    outcome = ledger.apply(replace(batch, result=replace(batch.result, **change(batch.result))))
+    assert outcome.status == "rejected"
+    assert ledger.state.get_totals(key).shot_count == 0
+    assert ledger.apply(batch).status == "applied"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"batch_index": -1},
+        {"batch_index": 10},
+        {"program_digest": "other"},
+        {"key": ConfigurationKey("unknown", 0)},
+    ],
+)
+def test_batch_outside_the_plan_is_rejected(ledger, change):
+    key = ledger.start_configuration()
+    assert ledger.apply(replace(create_batch(key, 0), **change)).status == "rejected"
+    assert list(ledger.state.get_status(key).iterate_missing_batches()) == list(range(10))
+
+
+@pytest.mark.parametrize(
+    ("options", "index"), [({}, 3), ({"max_errors": 9}, 3), ({"shots": 100}, 0)]
+)
+def test_different_shots_fail_a_running_held_or_completed_batch(ledger, options, index):
+    key = ledger.start_configuration(decoder=b"model", **options)
+    ledger.apply(create_batch(key, index))
+    shot_count = ledger.state.get_totals(key).shot_count
+    assert ledger.apply(create_batch(key, index, errors=5)).status == "duplicate"
+    assert "not reproducible" in ledger.apply(create_batch(key, index, seed=1)).reason
+    assert "not reproducible" in ledger.state.get_status(key).reason
+    assert ledger.state.get_sweep(key.sweep_id).state_counts == {"failed": 1}
+    assert ledger.state.get_totals(key).shot_count == shot_count
+    assert ledger.state.blob_references.rows == {}
+
+
+def test_cancellation_keeps_committed_batches_and_earlier_verdicts(ledger):
+    key = ledger.start_configuration(configuration_count=3, circuit=b"H 0", decoder=b"model")
+    ledger.apply(create_batch(key, 4))
+    refusal = EndConfiguration(key._replace(configuration_index=1), "refused", "over budget")
+    assert [ledger.apply(refusal).status for _ in range(2)] == ["applied", "duplicate"]
+    assert len(ledger.state.blob_references.rows) == 2
+    cancel = CancelSweep(key.sweep_id)
+    assert [ledger.apply(cancel).status for _ in range(2)] == ["applied", "duplicate"]
+    assert "cancelled" in ledger.apply(create_batch(key, 5)).reason
+    assert ledger.apply(EndConfiguration(key, "failed", "late")).status == "rejected"
+    assert ledger.state.get_sweep(key.sweep_id).state_counts == {"cancelled": 2, "refused": 1}
+    assert list(ledger.state.get_batch_digests(key)) == [4]
+    assert list(ledger.state.blob_references.rows) == [compute_digest(b"H 0")]
+
+
+def test_totals_exceed_64_bits(ledger):
+    key = ledger.start_configuration()
+    for index in range(5):
+        ledger.apply(create_batch(key, index, duration=2**63 + 1))
+    ledger.reload()
+    assert ledger.state.get_totals(key).link_statistics.duration == 5 * (2**63 + 1)
+
+
+def test_delayed_retries_neither_restore_nor_revoke_a_token(ledger):
+    old, new = AddUser("bob", hash_token("old")), AddUser("bob", hash_token("new"))
+    revocation = RevokeUser("bob", old.token_hash)
+    outcomes = [ledger.apply(entry) for entry in (old, new, revocation, new, old, revocation)]
+    assert [outcome.status for outcome in outcomes] == [
+        *("applied", "rejected", "applied", "applied", "duplicate", "duplicate")
+    ]
+    assert ledger.state.authenticate("old") is None
+    assert ledger.state.authenticate("new").name == "bob"
+    assert ledger.apply(RevokeUser("nobody")).status == "rejected"
