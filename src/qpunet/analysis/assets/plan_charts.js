@@ -82,7 +82,7 @@ function buildQubitTrace(qubitsByQpu, partition, coordinates) {
 }
 
 function buildPartitionMap({ plan, qpus, links }) {
-  if (!plan) return null;
+  if (!plan?.partition) return null;
   const qubitsByQpu = groupValues(listUsedQubits(plan.partition), (qubit) => plan.partition[qubit]);
   const coordinates = indexCoordinates(plan);
   const positions = locateQpus(qpus.length, qubitsByQpu, coordinates);

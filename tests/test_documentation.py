@@ -1,0 +1,69 @@
+"""Runs the examples of the README, the docs and examples/."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import nbclient
+import nbformat
+import pytest
+
+from qpunet import Sweep
+from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, SWEEP_WIDE_KEYS
+from tests.support.commands import read_json_output
+
+ROOT = Path(__file__).parents[1]
+
+
+def list_code_blocks(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_tutorial(shared_cluster, tmp_path):
+    for text in list_code_blocks("docs/tutorial.md", "toml"):
+        (tmp_path / text.split()[1]).write_text(text)
+    environment = os.environ | {
+        "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
+        "QPUNET_CONFIG": str(shared_cluster.directory.client_file),
+    }
+    script = "".join(list_code_blocks("docs/tutorial.md", "sh"))
+    output = subprocess.check_output(
+        ["sh", "-ec", script], cwd=tmp_path, env=environment, text=True
+    )
+    assert "#0 refused" in output
+    for name in ("cuts/report.html", "cuts.png", "my_cut.csv", "distributed.dem"):
+        assert (tmp_path / name).stat().st_size
+
+
+def test_python_api_page_in_jupyter(tmp_path):
+    sources = [*list_code_blocks("docs/python-api.md", "python"), "results"]
+    notebook = nbformat.v4.new_notebook(cells=[*map(nbformat.v4.new_code_cell, sources)])
+    nbclient.execute(notebook, cwd=tmp_path, kernel_name="python3")
+    assert "error rate" in notebook.cells[-1].outputs[0].data["text/html"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_example_of_make_run(shared_cluster, tmp_path):
+    command = ["run", ROOT / "examples" / "compare_cuts.toml", "--output", tmp_path]
+    results = read_json_output(*command, config=shared_cluster.directory.client_file)
+    *cuts, uncut = results["configurations"]
+    assert uncut["ebits_per_shot"] == 0
+    assert all(uncut["logical_error_rate"] < cut["logical_error_rate"] for cut in cuts)
+
+
+@pytest.mark.parametrize("page", ["README.md", "docs/sweep-file.md"])
+def test_sweep_files_are_valid(page, tmp_path):
+    counts = []
+    for text in list_code_blocks(page, "toml"):
+        (tmp_path / "study.toml").write_text(text)
+        counts.append(len(Sweep.from_file(tmp_path / "study.toml")))
+    assert min(counts) > 1
+
+
+def test_every_key_is_documented():
+    page = (ROOT / "docs" / "sweep-file.md").read_text()
+    names = {key.rpartition(".")[2] for key in CONFIGURATION_KEYS + SWEEP_WIDE_KEYS}
+    assert {name for name in names if not re.search(rf"[`\[]{name}[`\]]|\b{name} =", page)} == set()
