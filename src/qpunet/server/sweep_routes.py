@@ -54,7 +54,7 @@ _Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
 
 
 async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
-    """Pydantic holds the GIL while it parses, so a large body would stall the ledger's heartbeats."""
+    """Pydantic holds the GIL while it parses, so a large body would delay heartbeats."""
     if len(task.body) <= _MAX_INLINE_BODY_BYTES:
         return await asyncio.to_thread(parse_submission, task)
     try:
