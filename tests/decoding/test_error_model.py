@@ -23,6 +23,7 @@ from tests.support.decoding import (
     generate_memory,
     generate_repetition_codes,
     sample_shots,
+    tally_shots,
 )
 from tests.support.distributions import find_constant_parities
 from tests.support.random_circuits import generate_mirror_circuit, generate_random_circuit
@@ -212,6 +213,15 @@ def test_distributed_error_rate_is_no_worse_than_with_stims_model(partition, rem
     tallier = Tallier(create_readout(text), build_decoder_model("auto", circuit))
     errors = tallier.tally(shots.records, 20_000).errors
     assert 0.85 * expected_errors - 10 < errors < 1.02 * expected_errors + 10
+
+
+def test_correlated_matching_improves_on_a_distributed_circuit():
+    _, text = compile_distributed(generate_memory(distance=5, noise=0.002), "gate", "full", "graph")
+    shots = sample_shots(text, 20_000)
+    correlated, plain = (
+        tally_shots(text, name, shots).errors for name in ("pymatching-correlated", "matching")
+    )
+    assert 0 < correlated < plain
 
 
 def build_correlated_model(*qubit_sets):

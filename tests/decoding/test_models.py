@@ -3,6 +3,8 @@ import pymatching
 import pytest
 import stim
 
+from qpunet.decoding import models
+from qpunet.decoding.decoders import MAX_SWEEP_COLUMNS
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
@@ -29,6 +31,13 @@ OBSERVABLE_INCLUDE(0) rec[-1] rec[-2] rec[-3] rec[-4] rec[-5] rec[-6] rec[-7]
 @pytest.mark.parametrize("decoder_name", ["matching", "pymatching", "pymatching-correlated"])
 def test_matching_refuses_a_hyperedge(decoder_name):
     with pytest.raises(RefusalError, match=f'"{decoder_name}" cannot represent'):
+        create_model(HYPEREDGE_CIRCUIT, decoder_name)
+
+
+@pytest.mark.parametrize("decoder_name", ["auto", "bposd"])
+def test_oversized_check_matrix_is_refused(decoder_name, monkeypatch):
+    monkeypatch.setattr(models, "MAX_BPOSD_ENTRY_COUNT", 3)
+    with pytest.raises(RefusalError, match="at least 4 entries"):
         create_model(HYPEREDGE_CIRCUIT, decoder_name)
 
 
@@ -66,6 +75,22 @@ def test_certain_fault_next_to_random_ones_is_known(decoder_name):
     shots = sample_shots(text, 2000)
     failures = (shots.measurements ^ [True, False, False]).sum(axis=1) >= 2
     assert tally_shots(text, decoder_name, shots).errors == failures.sum() > 0
+
+
+@pytest.mark.parametrize("decoder_name", ["matching", "pymatching", "bposd"])
+def test_certain_fault_with_postselection_and_no_boundary(decoder_name):
+    text = "X_ERROR(1) 0\nE(0.3) X0 X1\nX_ERROR(0.2) 2\nM 0 1 2\nOBSERVABLE_INCLUDE(0) rec[-2]\n"
+    text += "DETECTOR rec[-3]\nDETECTOR rec[-2]\nDETECTOR rec[-1]"
+    shots = sample_shots(text, 500)
+    tally = tally_shots(text, decoder_name, shots, (2,))
+    assert (tally.errors, tally.discards) == (0, shots.detectors[:, 2].sum())
+
+
+def test_bposd_decodes_a_model_that_is_too_wide_for_the_combination_sweep():
+    text = generate_memory(distance=7, rounds=12, noise=0.002)
+    assert len(create_model(text, "bposd")["column_probabilities"]) > MAX_SWEEP_COLUMNS
+    shots = sample_shots(text, 50)
+    assert tally_shots(text, "bposd", shots).errors <= 1 < shots.observables.sum()
 
 
 def test_correlated_matching_equals_pymatching():

@@ -35,7 +35,11 @@ def sample_noiseless(text):
 @pytest.mark.parametrize("kind", SAMPLE_KINDS)
 @pytest.mark.parametrize("shot_count", [1, 64, 1001])
 def test_samples_equal_stims(kind, shot_count):
-    text = "X 0 1 3\n" + generate_memory(noise=0.02) + "\nX 50\nM 50\nDETECTOR\nDETECTOR rec[-1]"
+    text = (
+        "X 0 1 3\n"
+        + generate_memory(rounds=20, noise=0.02)
+        + "\nX 50\nM 50\nDETECTOR\nDETECTOR rec[-1]"
+    )
     shots = sample_shots(text, shot_count)
     readout, reference = create_readout(text), stim.Circuit(text).reference_sample()
     samples = extract_samples(readout, shots.records, shot_count, kind, reference)

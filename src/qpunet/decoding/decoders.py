@@ -10,7 +10,7 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import decode_text
 from qpunet.decoding.matching import Matcher
-from qpunet.decoding.packed_rows import convert_to_bytes, list_defects
+from qpunet.decoding.packed_rows import convert_to_bytes, convert_to_words, list_defects
 from qpunet.decoding.plugins import find_plugin
 from qpunet.decoding.set_table import SetTable
 from qpunet.decoding.syndrome_cache import MAX_NODE_COUNT, SyndromeCache
@@ -26,9 +26,10 @@ BPOSD_OPTIONS = {
     "ms_scaling_factor": 0.625,
     "schedule": "serial",
     "max_iter": 10,
-    "osd_method": "OSD_CS",
 }
 BPOSD_ORDER = 7
+MAX_SWEEP_COLUMNS = 1 << 13
+"""ldpc's combination sweep (OSD-CS) takes memory and time quadratic in the number of columns."""
 
 
 def load_decoder(model: ArrayBundle, observable_count: int) -> Predict | None:
@@ -50,12 +51,6 @@ def _count_words(bit_count: int) -> int:
     return -(-bit_count // 64)
 
 
-def _convert_to_words(packed: Array, observable_count: int) -> Array:
-    words = np.zeros((len(packed), _count_words(observable_count)), np.uint64)
-    words.view(np.uint8)[:, : packed.shape[1]] = packed
-    return words
-
-
 def _load_error_model(model: ArrayBundle) -> Any:
     import stim
 
@@ -75,7 +70,7 @@ def _wrap_pymatching(matching: Any, observable_count: int, *, is_correlated: boo
             bit_packed_predictions=True,
             enable_correlations=is_correlated,
         )
-        return _convert_to_words(flips, observable_count)
+        return convert_to_words(flips, observable_count)
 
     return predict
 
@@ -116,6 +111,7 @@ def _load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
     decoder = BpOsdDecoder(
         columns.to_matrix(node_count).T,
         error_channel=model["column_probabilities"].tolist(),
+        osd_method="OSD_CS" if columns.set_count <= MAX_SWEEP_COLUMNS else "OSD_E",
         # The order counts columns outside a basis, and ldpc does not check that it has so many.
         osd_order=min(BPOSD_ORDER, max(columns.set_count - node_count, 0)),
         **BPOSD_OPTIONS,
@@ -147,7 +143,7 @@ def _load_plugin(name: str, model: ArrayBundle, observable_count: int) -> Predic
                 f"decoder plug-in {name!r} returned {output.dtype} of shape {output.shape}, "
                 f"expected uint8 of shape {shapes[0]}"
             )
-        flips = _convert_to_words(output[:, :byte_count], observable_count)
+        flips = convert_to_words(output[:, :byte_count], observable_count)
         return np.column_stack((flips, output[:, byte_count:]))
 
     return predict

@@ -84,7 +84,7 @@ def _index_edges(model: ErrorModel, detectors: SetTable, hyperedges: Array) -> _
     is_relevant = np.zeros(model.detector_count, np.bool_)
     is_relevant[detectors.select(hyperedges).elements] = True
     sizes = detectors.sizes
-    has_relevant_ends = detectors.sum_rows(is_relevant[detectors.elements]) == sizes
+    has_relevant_ends = detectors.count_marked(is_relevant[detectors.elements]) == sizes
     faults = np.flatnonzero(has_relevant_ends & (sizes > 0) & (sizes <= 2))
     edges: _Edges = {}
     for fault in faults[np.argsort(-model.probabilities[faults], kind="stable")].tolist():

@@ -18,12 +18,15 @@ from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.decoding.decoders import compile_correlated_matching
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
-from qpunet.decoding.error_model import build_error_model, propagate_deterministic
+from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.configuration import DECODER_NAMES, PLUGIN_PREFIX
+
+MAX_BPOSD_ENTRY_COUNT = 1 << 23
+"""Every decoder node holds its own copy of ldpc's matrix, at about 64 bytes an entry."""
 
 
 def build_decoder_model(
@@ -74,22 +77,37 @@ def _create_refusal(decoder_name: str, error: Exception) -> RefusalError:
 def _build_native_arrays(decoder_name: str, circuit: Circuit) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
     if decoder_name == "bposd":
-        model, flips = remove_likely_faults(build_error_model(circuit, should_decompose=False))
-        return decoder_name, {"target_flips": flips, **build_check_matrix(model)}
+        return decoder_name, _build_bposd_arrays(circuit)
     is_auto = decoder_name == "auto"
     model = build_error_model(circuit, should_decompose=True)
     try:
         model, flips = remove_likely_faults(split_hyperedges(model))
     except HyperedgeError as error:
-        if is_auto:
-            return _build_native_arrays("bposd", circuit)
-        raise _create_refusal(decoder_name, error) from error
+        if not is_auto:
+            raise _create_refusal(decoder_name, error) from error
+        _check_bposd_size(model)
+        return "bposd", _build_bposd_arrays(circuit)
     decoder_name = "matching" if is_auto else decoder_name
     arrays = {"target_flips": flips, **build_matching_graph(model)}
     if decoder_name == "matching" and (node_count := len(arrays["node_detectors"])):
         edges = [arrays.pop(key) for key in ("edge_nodes", "edge_weights", "edge_observables")]
         arrays |= build_matching_tables(node_count, *edges)
     return decoder_name, arrays
+
+
+def _check_bposd_size(model: ErrorModel) -> None:
+    if (entry_count := len(model.faults.elements)) > MAX_BPOSD_ENTRY_COUNT:
+        raise RefusalError(
+            f"the error model has at least {entry_count:,} entries, and the limit for "
+            f'decoder "bposd" is {MAX_BPOSD_ENTRY_COUNT:,}; use decoder = "none"'
+        )
+
+
+def _build_bposd_arrays(circuit: Circuit) -> dict[str, Array]:
+    model = build_error_model(circuit, should_decompose=False)
+    _check_bposd_size(model)
+    model, flips = remove_likely_faults(model)
+    return {"target_flips": flips, **build_check_matrix(model)}
 
 
 def _build_stim_arrays(decoder_name: str, circuit: Circuit, text: str) -> dict[str, Array]:

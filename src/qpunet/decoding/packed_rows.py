@@ -8,7 +8,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import VECTOR_LANES, count_trailing_zeros, load, store
+from qpunet.engine.simd import VECTOR_LANES, broadcast, count_trailing_zeros, load, store
 from qpunet.jit import inline_kernel, leaf_kernel
 
 _ONE = np.uint64(1)
@@ -22,15 +22,24 @@ def create_shot_mask(shot_count: int) -> Array:
     return mask
 
 
+def unpack_mask(mask: Array, shot_count: int) -> Array:
+    """Return the first `shot_count` shots of a packed row, as bool."""
+    return np.unpackbits(mask.view(np.uint8), count=shot_count, bitorder="little").view(np.bool_)
+
+
+def _check_width(records: Array, word_count: int) -> None:
+    if word_count > records.shape[1] or not records.flags.c_contiguous:
+        raise ValueError(
+            f"records has shape {records.shape} and strides {records.strides}, "
+            f"expected C order and at least {word_count} words a row"
+        )
+
+
 def evaluate_parities(
     records: Array, parities: SetTable, first_word: int, word_count: int
 ) -> Array:
     """Return one packed row for each set of record rows, over `word_count` words."""
-    if first_word + word_count > records.shape[1] or not records.flags.c_contiguous:
-        raise ValueError(
-            f"records has shape {records.shape} and strides {records.strides}, "
-            f"expected C order and at least {first_word + word_count} words a row"
-        )
+    _check_width(records, first_word + word_count)
     rows = np.empty((parities.set_count, word_count), np.uint64)
     _xor_rows(records, parities.offsets, parities.elements, first_word, rows)
     return rows
@@ -39,19 +48,22 @@ def evaluate_parities(
 @leaf_kernel
 def _xor_rows(records: Array, offsets: Array, members: Array, first_word: int, rows: Array) -> None:
     stride, word_count = records.shape[1], rows.shape[1]
-    for index in range(len(rows)):
-        start, end = np.uint64(offsets[index]), np.uint64(offsets[index + 1])
-        vector_end = word_count - word_count % VECTOR_LANES if start < end else 0
+    vector_end = word_count - word_count % VECTOR_LANES
+    for index in range(len(rows) if vector_end else 0):
         for word in range(0, vector_end, VECTOR_LANES):
-            vector = load(records, members[start] * stride + first_word + word)
-            for member in range(start + _ONE, end):
+            vector = broadcast(np.uint64(0))
+            for member in range(offsets[index], offsets[index + 1]):
                 vector ^= load(records, members[member] * stride + first_word + word)
             store(rows, index * word_count + word, vector)
-        for word in range(vector_end, word_count):
+    for word in range(vector_end, word_count):
+        column, position = np.uint64(first_word + word), np.uint64(offsets[0])
+        for index in range(len(rows)):
             bits = np.uint64(0)
-            for member in range(start, end):
-                bits ^= records[np.uint64(members[member]), np.uint64(first_word + word)]
-            rows[index, np.uint64(word)] = bits
+            # Sets are too short to repay the unrolling that LLVM gives a counted loop.
+            while position < np.uint64(offsets[index + 1]):
+                bits ^= records[np.uint32(members[position]), column]
+                position += _ONE
+            rows[index, word] = bits
 
 
 def count_rows(rows: Array, mask: Array) -> Array:
@@ -80,19 +92,61 @@ def _count_rows(rows: Array, mask: Array, counts: Array) -> None:
         counts[index] = count
 
 
+def sum_by_group(counts: Array, groups: Array, group_count: int) -> Array:
+    """Return the sum of `counts` for each of the int32 `groups`, faster than `np.bincount`."""
+    totals = np.zeros(group_count, np.int64)
+    _add_by_group(counts, groups, totals)
+    return totals
+
+
+@leaf_kernel
+def _add_by_group(counts: Array, groups: Array, totals: Array) -> None:
+    for index in range(len(counts)):
+        totals[np.uint32(groups[index])] += counts[index]
+
+
 def count_any(rows: Array, mask: Array) -> int:
     """Return the number of shots of `mask` that are set in at least one row."""
     return int(np.bitwise_count(np.bitwise_or.reduce(rows) & mask).sum())
 
 
-def transpose_rows(rows: Array, indices: Array, mask: Array) -> Array:
-    """Return the syndromes of the rows with the int32 `indices`, 64 for each word of `mask`.
+def scan_parities(
+    records: Array, parities: SetTable, first_word: int, mask: Array, transposed_count: int
+) -> tuple[Array, Array]:
+    """Evaluate `parities` over the words of `mask`, 64 rows at a time, without keeping the rows.
 
-    Shots outside `mask` are all zero.
+    Returns:
+        The number of shots of `mask` in which each parity is odd, and the first `transposed_count`
+        parities as syndromes, 64 for each word of `mask`.
     """
-    syndromes = np.empty((64 * len(mask), -(-len(indices) // 64)), np.uint64)
-    _transpose_rows(rows, indices, mask, np.empty(64, np.uint64), syndromes)
-    return syndromes
+    _check_width(records, first_word + len(mask))
+    counts = np.empty(parities.set_count, np.int64)
+    syndromes = np.empty((64 * len(mask), -(-transposed_count // 64)), np.uint64)
+    scratch = np.empty((64, len(mask)), np.uint64), np.empty(64, np.uint64)
+    _scan_parities(
+        records, parities, first_word, mask, transposed_count, scratch, counts, syndromes
+    )
+    return counts, syndromes
+
+
+@leaf_kernel
+def _scan_parities(
+    records: Array,
+    parities: SetTable,
+    first_word: int,
+    mask: Array,
+    transposed_count: int,
+    scratch: tuple[Array, Array],
+    counts: Array,
+    syndromes: Array,
+) -> None:
+    tile, block = scratch
+    for first in range(0, len(counts), 64):
+        rows = tile[: len(counts) - first]
+        _xor_rows(records, parities.offsets[first:], parities.elements, first_word, rows)
+        _count_rows(rows, mask, counts[first:])
+        if first < transposed_count:
+            _transpose_rows(rows[: transposed_count - first], block, syndromes, first // 64)
 
 
 @inline_kernel
@@ -108,22 +162,29 @@ def _swap_quadrants(block: Array, width: int) -> None:
 
 
 @leaf_kernel
-def _transpose_rows(rows: Array, indices: Array, mask: Array, block: Array, out: Array) -> None:
-    for column in range(out.shape[1]):
-        for word in range(len(mask)):
-            for row in range(64):
-                block[row] = 0
-            for row in range(min(64, len(indices) - 64 * column)):
-                block[row] = rows[np.uint64(indices[64 * column + row]), word] & mask[word]
-            # Constant widths let LLVM unroll and vectorize each stage.
-            _swap_quadrants(block, 32)
-            _swap_quadrants(block, 16)
-            _swap_quadrants(block, 8)
-            _swap_quadrants(block, 4)
-            _swap_quadrants(block, 2)
-            _swap_quadrants(block, 1)
-            for shot in range(64):
-                out[64 * word + shot, column] = block[shot]
+def _transpose_rows(rows: Array, block: Array, syndromes: Array, column: int) -> None:
+    """Write up to 64 `rows` to one `column` of `syndromes`."""
+    for word in range(rows.shape[1]):
+        for row in range(64):
+            block[row] = 0
+        for row in range(len(rows)):
+            block[row] = rows[row, word]
+        # Constant widths let LLVM unroll and vectorize each stage.
+        _swap_quadrants(block, 32)
+        _swap_quadrants(block, 16)
+        _swap_quadrants(block, 8)
+        _swap_quadrants(block, 4)
+        _swap_quadrants(block, 2)
+        _swap_quadrants(block, 1)
+        for shot in range(64):
+            syndromes[64 * word + shot, column] = block[shot]
+
+
+def convert_to_words(packed: Array, bit_count: int) -> Array:
+    """Return b8 shots (uint8, shape (shot_count, at most ceil(bit_count / 8))) as syndromes."""
+    words = np.zeros((len(packed), -(-bit_count // 64)), np.uint64)
+    words.view(np.uint8)[:, : packed.shape[1]] = packed
+    return words
 
 
 def convert_to_bytes(syndromes: Array, bit_count: int) -> Array:

@@ -49,7 +49,7 @@ def find_parity_checks(circuit: Circuit) -> SetTable:
     qubit_count, operations = circuit.qubit_count, circuit.operations
     gauges = _Gauges(
         np.zeros((2 * qubit_count + 3, qubit_count // 64 + 1), np.uint64),
-        np.zeros((circuit.record_count, 2), np.int64),
+        np.zeros((circuit.record_count, 2), np.int32),
         np.zeros(1, np.int32),
         np.zeros(circuit.record_count, np.bool_),
         np.zeros(qubit_count + len(operations), np.int32),

@@ -20,8 +20,7 @@ from qpunet.decoding.bundles import check_version, create_bundle
 from qpunet.decoding.packed_rows import (
     convert_to_bytes,
     create_shot_mask,
-    evaluate_parities,
-    transpose_rows,
+    scan_parities,
 )
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError
@@ -124,12 +123,9 @@ def extract_samples(
     """
     if kind not in SAMPLE_KINDS:
         raise InvalidInputError(f"kind is {kind!r}, expected one of {SAMPLE_KINDS}")
-    mask = create_shot_mask(shot_count)
-    rows = evaluate_parities(
-        np.ascontiguousarray(records), get_parities(readout, kind), 0, len(mask)
-    )
-    shots = transpose_rows(rows, np.arange(len(rows), dtype=np.int32), mask)[:shot_count]
-    samples = convert_to_bytes(shots, len(rows))
+    parities, mask = get_parities(readout, kind), create_shot_mask(shot_count)
+    _, shots = scan_parities(np.ascontiguousarray(records), parities, 0, mask, parities.set_count)
+    samples = convert_to_bytes(shots[:shot_count], parities.set_count)
     if kind == "measurements":
         reference = readout["reference_sample"] if reference_sample is None else reference_sample
         samples ^= np.packbits(reference, bitorder="little")

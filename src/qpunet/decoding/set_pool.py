@@ -15,7 +15,7 @@ from qpunet.errors import RefusalError
 from qpunet.jit import int64_kernel, leaf_kernel
 
 EMPTY_SET = 0
-MAX_ELEMENT_COUNT = 1 << 28
+MAX_ELEMENT_COUNT = 1 << 27
 
 _SETS_PER_STEP = 32
 """An upper bound on the sets that a kernel adds between two `has_room` checks."""

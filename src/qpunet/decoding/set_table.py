@@ -8,6 +8,12 @@ import numpy as np
 from qpunet.arrays import Array
 
 
+def _accumulate(sizes: Array) -> Array:
+    offsets = np.zeros(len(sizes) + 1, np.int32)
+    np.cumsum(sizes, dtype=np.int32, out=offsets[1:])
+    return offsets
+
+
 class SetTable(NamedTuple):
     """Set i is `elements[offsets[i]:offsets[i + 1]]`. Both arrays are int32."""
 
@@ -17,9 +23,7 @@ class SetTable(NamedTuple):
     @classmethod
     def from_sizes(cls, sizes: Array, elements: Array) -> "SetTable":
         """Return the table that cuts `elements` into consecutive sets of `sizes`."""
-        offsets = np.zeros(len(sizes) + 1, np.int32)
-        np.cumsum(sizes, out=offsets[1:])
-        return cls(offsets, elements.astype(np.int32, copy=False))
+        return cls(_accumulate(sizes), elements.astype(np.int32, copy=False))
 
     @property
     def set_count(self) -> int:
@@ -38,20 +42,21 @@ class SetTable(NamedTuple):
         """Return the set index of each entry of `elements`."""
         return np.repeat(np.arange(self.set_count, dtype=np.int32), self.sizes)
 
-    def sum_rows(self, values: Array) -> Array:
-        """Return each set's sum of the integer `values`, which has one entry per element."""
-        return np.diff(np.concatenate(([0], np.cumsum(values)))[self.offsets])
+    def count_marked(self, is_marked: Array) -> Array:
+        """Return how many of each set's entries of `elements` are true in `is_marked`."""
+        return np.diff(_accumulate(is_marked)[self.offsets])
 
     def select(self, indices: Array) -> "SetTable":
         """Return the sets with the given `indices`, in that order."""
         starts = self.offsets[indices]
         sizes = self.offsets[indices + 1] - starts
-        shifts = np.repeat(starts - (np.cumsum(sizes) - sizes), sizes)
-        return SetTable.from_sizes(sizes, self.elements[np.arange(len(shifts)) + shifts])
+        positions = np.repeat(starts + sizes - np.cumsum(sizes, dtype=np.int32), sizes)
+        positions += np.arange(len(positions), dtype=np.int32)
+        return SetTable.from_sizes(sizes, self.elements[positions])
 
     def keep_elements(self, is_kept: Array) -> "SetTable":
         """Return the same sets with only the entries of `elements` for which `is_kept` is true."""
-        return SetTable.from_sizes(self.sum_rows(is_kept), self.elements[is_kept])
+        return SetTable.from_sizes(self.count_marked(is_kept), self.elements[is_kept])
 
     def append(self, sets: list[list[int]]) -> "SetTable":
         """Return this table followed by `sets`."""

@@ -9,15 +9,15 @@ from qpunet.decoding import packed_rows
 from qpunet.decoding.bundles import check_version, create_bundle, encode_text
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.matching import build_matching_tables
-from qpunet.decoding.readout import get_parities
+from qpunet.decoding.readout import get_bit_count, get_parities
 from qpunet.engine.simd import VECTOR_LANES
 from qpunet.spec.batches import Tally
 
 MAX_OUTCOME_BITS = 16
 """Circuits without observables count whole outcomes up to this many measurements."""
 
-_CHUNK_BYTES = 1 << 19
-_MAX_CHUNK_WORDS = 512
+_CHUNK_BYTES = 1 << 20
+"""A chunk of shots should fit in the L2 cache, unless that leaves less than one vector a row."""
 
 
 class Tallier:
@@ -31,19 +31,19 @@ class Tallier:
         """Load the arrays of `readout.bin` and `decoder.bin`."""
         check_version(model)
         self._readout = readout
-        self._detectors = get_parities(readout, "detectors")
+        detectors, node_detectors = get_parities(readout, "detectors"), model["node_detectors"]
+        # The decoder's nodes come first, so that one scan counts events and builds syndromes.
+        order = np.append(node_detectors, np.delete(np.arange(detectors.set_count), node_detectors))
+        self._detectors = detectors.select(order)
+        self._detector_qpus = readout["detector_qpus"][order]
+        self._postselected = detectors.select(readout["postselected_detectors"])
         self._observables = get_parities(readout, "observables")
-        self._node_detectors = model["node_detectors"]
-        detector_flips, observable_flips = np.split(
-            model["target_flips"], [self._detectors.set_count]
-        )
-        self._inverted_detectors = np.flatnonzero(detector_flips)
-        self._inverted_observables = np.flatnonzero(observable_flips)
+        self._node_count = len(node_detectors)
+        node_flips = np.packbits(model["target_flips"][node_detectors], bitorder="little")
+        self._node_flips = packed_rows.convert_to_words(node_flips[None], self._node_count)
+        self._inverted_observables = np.flatnonzero(model["target_flips"][detectors.set_count :])
         self._predict = load_decoder(model, self._observables.set_count)
-        chunk_words = _CHUNK_BYTES // (8 * max(self._detectors.set_count, 1))
-        self._chunk_shots = 64 * min(
-            max(chunk_words - chunk_words % VECTOR_LANES, VECTOR_LANES), _MAX_CHUNK_WORDS
-        )
+        self._chunk_shots = 64 * self._choose_chunk_words()
 
     def tally(self, records: Array, shot_count: int) -> Tally:
         """Count the first `shot_count` shots of `records`.
@@ -58,62 +58,73 @@ class Tallier:
         )
         return functools.reduce(Tally.merge, tallies, Tally())
 
+    def _choose_chunk_words(self) -> int:
+        # Besides the rows, each shot has a word in the scan's tile and a few while it is decoded.
+        bit_count = 64 + self._postselected.set_count + self._observables.set_count
+        if not self._observables.set_count:
+            bit_count += get_bit_count(self._readout, "checks")
+        elif self._predict is not None:
+            bit_count += self._node_count + 3 * 64
+        return VECTOR_LANES * max(_CHUNK_BYTES // (8 * VECTOR_LANES * bit_count), 1)
+
     def _tally_chunk(self, records: Array, first_word: int, shot_count: int) -> Tally:
         kept = packed_rows.create_shot_mask(shot_count)
-        evaluate = functools.partial(
-            packed_rows.evaluate_parities, records, first_word=first_word, word_count=len(kept)
+        event_counts, syndromes = packed_rows.scan_parities(
+            records, self._detectors, first_word, kept, self._node_count
         )
-        events = evaluate(self._detectors)
-        event_counts = packed_rows.count_rows(events, kept)
-        qpu_events = np.bincount(
-            self._readout["detector_qpus"], event_counts, int(self._readout["qpu_count"][0])
-        )
-        kept &= ~np.bitwise_or.reduce(events[self._readout["postselected_detectors"]])
+        qpu_count = int(self._readout["qpu_count"][0])
+        qpu_events = packed_rows.sum_by_group(event_counts, self._detector_qpus, qpu_count)
+        events = packed_rows.evaluate_parities(records, self._postselected, first_word, len(kept))
+        kept &= ~np.bitwise_or.reduce(events)
         if self._observables.set_count:
-            mistakes = evaluate(self._observables)
-            mistakes[self._inverted_observables] ^= ~np.uint64(0)
-            self._apply_predictions(events, shot_count, kept, mistakes)
-            counts = Tally(
-                errors=packed_rows.count_any(mistakes, kept),
-                observable_errors=packed_rows.count_rows(mistakes, kept).tolist(),
-            )
+            counts = self._count_errors(records, first_word, kept, syndromes[:shot_count])
         else:
-            counts = self._count_outcomes(
-                evaluate(get_parities(self._readout, "measurements")),
-                evaluate(get_parities(self._readout, "checks")),
-                kept,
-            )
+            counts = self._count_outcomes(records, first_word, kept)
         return Tally(
             shot_count=shot_count,
             discards=shot_count - int(np.bitwise_count(kept).sum()),
-            qpu_detection_events=qpu_events.astype(np.int64).tolist(),
+            qpu_detection_events=qpu_events.tolist(),
         ).merge(counts)
 
-    def _apply_predictions(
-        self, events: Array, shot_count: int, kept: Array, observables: Array
-    ) -> None:
-        """Add the decoder's flips to `observables`, and clear the shots it discards in `kept`."""
-        if self._predict is None:
-            return
-        events[self._inverted_detectors] ^= ~np.uint64(0)
-        syndromes = packed_rows.transpose_rows(events, self._node_detectors, kept)
-        flips = self._predict(syndromes[:shot_count])
-        packed_rows.apply_flips(observables, flips)
-        if 64 * (flips.shape[1] - 1) >= len(observables):
-            discards = np.packbits(flips[:, -1] != 0, bitorder="little")
-            kept.view(np.uint8)[: len(discards)] &= ~discards
+    def _count_errors(
+        self, records: Array, first_word: int, kept: Array, syndromes: Array
+    ) -> Tally:
+        """Decode the shots of `kept`, and clear in it those that the decoder discards."""
+        mistakes = packed_rows.evaluate_parities(records, self._observables, first_word, len(kept))
+        mistakes[self._inverted_observables] ^= ~np.uint64(0)
+        if self._predict is not None:
+            if self._node_flips.any():
+                syndromes ^= self._node_flips
+            if self._postselected.set_count:
+                syndromes *= packed_rows.unpack_mask(kept, len(syndromes))[:, None]
+            flips = self._predict(syndromes)
+            packed_rows.apply_flips(mistakes, flips)
+            if 64 * (flips.shape[1] - 1) >= len(mistakes):
+                discards = np.packbits(flips[:, -1] != 0, bitorder="little")
+                kept.view(np.uint8)[: len(discards)] &= ~discards
+        return Tally(
+            errors=packed_rows.count_any(mistakes, kept),
+            observable_errors=packed_rows.count_rows(mistakes, kept).tolist(),
+        )
 
-    def _count_outcomes(self, results: Array, violations: Array, kept: Array) -> Tally:
-        results[self._readout["reference_sample"] != 0] ^= ~np.uint64(0)
+    def _count_outcomes(self, records: Array, first_word: int, kept: Array) -> Tally:
+        checks, reference = get_parities(self._readout, "checks"), self._readout["reference_sample"]
+        violations = packed_rows.evaluate_parities(records, checks, first_word, len(kept))
         impossible_shots = packed_rows.count_any(violations, kept)
-        if len(results) > MAX_OUTCOME_BITS:
-            measurement_counts = packed_rows.count_rows(results, kept).tolist()
-            return Tally(measurement_counts=measurement_counts, impossible_shots=impossible_shots)
-        shots = packed_rows.transpose_rows(results, np.arange(len(results), dtype=np.int32), kept)
-        counts = np.bincount(shots.sum(axis=1, dtype=np.int64))
-        counts[0] -= len(shots) - int(np.bitwise_count(kept).sum())  # Masked shots read as zero.
-        values = np.flatnonzero(counts)
-        outcome_counts = dict(zip(values.tolist(), counts[values].tolist(), strict=True))
+        measurements = get_parities(self._readout, "measurements")
+        outcome_bits = len(reference) if len(reference) <= MAX_OUTCOME_BITS else 0
+        flip_counts, flips = packed_rows.scan_parities(
+            records, measurements, first_word, kept, outcome_bits
+        )
+        if len(reference) > MAX_OUTCOME_BITS:
+            kept_count = int(np.bitwise_count(kept).sum())
+            one_counts = np.where(reference, kept_count - flip_counts, flip_counts)
+            return Tally(measurement_counts=one_counts.tolist(), impossible_shots=impossible_shots)
+        patterns = flips.sum(axis=1, dtype=np.int64)[packed_rows.unpack_mask(kept, len(flips))]
+        counts = np.bincount(patterns)
+        seen = np.flatnonzero(counts)
+        outcomes = seen ^ (reference.astype(np.int64) << np.arange(outcome_bits)).sum()
+        outcome_counts = dict(zip(outcomes.tolist(), counts[seen].tolist(), strict=True))
         return Tally(outcome_counts=outcome_counts, impossible_shots=impossible_shots)
 
 
