@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 
 import numpy as np
 import pytest
@@ -17,7 +18,11 @@ from tests.support.distributions import (
     assert_same_support,
     sample_measurements,
 )
-from tests.support.random_circuits import generate_mirror_circuit, generate_random_circuit
+from tests.support.random_circuits import (
+    generate_mirror_circuit,
+    generate_random_circuit,
+    generate_reuse_circuit,
+)
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 QUBIT_COUNT = 8
@@ -71,6 +76,7 @@ def test_every_plan_is_exact_without_random_noise(partition, style, network):
         generate_random_circuit(seed, QUBIT_COUNT, 100, "none"),
         generate_random_circuit(seed, QUBIT_COUNT, 100, "certain"),
         generate_mirror_circuit(seed, QUBIT_COUNT, 15, "certain"),
+        generate_reuse_circuit(seed, QUBIT_COUNT, 60, "certain"),
     ):
         compiled = compile_text(text, IDEAL_NETWORK, sections)
         assert compiled.summary["ebits_per_shot"] > 0
@@ -89,6 +95,22 @@ def test_every_style_keeps_the_noisy_distribution(style, network):
     text = generate_mirror_circuit(seed, QUBIT_COUNT, 15)
     batch = simulate_batch(compile_text(text, IDEAL_NETWORK, sections), 20_000)
     assert_same_detection_events(text, batch)
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+@each_style
+def test_pauli_observables_keep_their_distribution(style, network):
+    """The final measurements are replaced by observables on Pauli targets."""
+    text = generate_mirror_circuit(f"{style} {network}", QUBIT_COUNT, 10)
+    indices = itertools.count()
+    text, replaced_count = re.subn(
+        r"M([XYZ]) (\d+)\nDETECTOR rec\[-1\]",
+        lambda match: f"OBSERVABLE_INCLUDE({next(indices)}) {match[1]}{match[2]}",
+        text.removesuffix("OBSERVABLE_INCLUDE(0) rec[-1]\n"),
+    )
+    assert replaced_count == QUBIT_COUNT
+    compiled = compile_text(text, IDEAL_NETWORK, {"network": NETWORKS[network], "plan": style})
+    assert_same_detection_events(text, simulate_batch(compiled, 20_000))
 
 
 @pytest.mark.parametrize("generator", ["surface_code:rotated_memory_x", "color_code:memory_xyz"])
@@ -161,7 +183,8 @@ def count_sufficient_comm_qubits(sections):
 @pytest.mark.parametrize("seed", range(150))
 def test_random_network_is_exact_or_lacks_communication_qubits(seed):
     sections = draw_sections(random.Random(seed))
-    text = generate_random_circuit(seed, QUBIT_COUNT, 100, "certain")
+    generate_circuit = generate_reuse_circuit if seed % 2 else generate_random_circuit
+    text = generate_circuit(seed, QUBIT_COUNT, 100, "certain")
     try:
         compiled = compile_text(text, IDEAL_NETWORK, sections)
     except RefusalError as error:

@@ -130,3 +130,12 @@ def generate_mirror_circuit(
     for qubit, basis in reversed(bases.items()):
         lines += [f"M{basis} {qubit}", "DETECTOR rec[-1]"]
     return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]) + "\n"
+
+
+def generate_reuse_circuit(seed, qubit_count=8, instruction_count=60, noise="certain"):
+    """Return mostly commuting gates between resets, which plans can pack and relocate for free."""
+    source = InstructionSource(seed, qubit_count, noise)
+    names = ["CX", "CZ", "CZ", "CZ", "CY", "S", "H", "X", "C_XYZ", "MR", "MRX", "R", "M", "MZZ"]
+    names += ["Y_ERROR", "PAULI_CHANNEL_2", "E", "HERALDED_PAULI_CHANNEL_1"]
+    lines = map(source.draw_operation, source.random.choices(names, k=instruction_count))
+    return "\n".join([*lines, f"M {' '.join(map(str, source.qubits))}"]) + "\n"
