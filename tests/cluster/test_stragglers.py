@@ -1,20 +1,27 @@
 import pytest
 
-from qpunet.cluster.stragglers import SPIN_NS, TICK_S, NodeHealth, ProcessSample, find_slow_nodes
+from qpunet.cluster.stragglers import (
+    SPIN_NS,
+    TICK_S,
+    NodeHealth,
+    ProcessSample,
+    Usage,
+    find_slow_nodes,
+)
 
 TICK_NS = int(TICK_S * 1e9)
 TICKS_IN_3_S = int(3 / TICK_S)
 
 
 def simulate_ticks(usages, tick_count=TICKS_IN_3_S):
-    """Return nodes that have answered every probe. A usage is (busy fraction, CPU fraction)."""
+    """Return nodes that have answered every probe. A usage is (busy, CPU, queued) fractions."""
     nodes = [NodeHealth() for _ in usages]
     for tick in range(1, tick_count):
         now_ns = tick * TICK_NS
-        for node, (busy, cpu) in zip(nodes, usages, strict=True):
+        for node, fractions in zip(nodes, usages, strict=True):
             if node.state == "running":
                 node.start_probe(now_ns, has_tasks=True)
-                node.record_status(now_ns, int(busy * now_ns), int(cpu * now_ns))
+                node.record_status(Usage(now_ns, *(int(part * now_ns) for part in fractions)))
         find_slow_nodes(nodes)
     return nodes
 
@@ -22,14 +29,15 @@ def simulate_ticks(usages, tick_count=TICKS_IN_3_S):
 @pytest.mark.parametrize(
     ("usages", "expected_slow"),
     [
-        ([(1, 0.1), (1, 1), (1, 0.9)], [0]),
-        ([(0.1, 0.09), (1, 0.1)], [1]),
-        ([(1, 0.03), (1, 0.3), (1, 0.25), (1, 0.35)], [0]),
-        ([(1, 0.05), (1, 0.1), (1, 0.08), (1, 0.12)], []),
-        ([(0.02, 0.001), (1, 1), (1, 1)], []),
-        ([(1, 0.01)], []),
+        pytest.param([(1, 0.1, 0), (1, 1, 0), (1, 0.9, 0.1)], [0], id="stopped"),
+        pytest.param([(0.1, 0.09, 0), (1, 0.1, 0)], [1], id="idle-peer"),
+        pytest.param([(1, 0.03, 0.07), (1, 0.3, 0.7), (1, 0.2, 0.8)], [0], id="stopped-overload"),
+        pytest.param([(1, 0.05, 0.95), (1, 0.8, 0.2), (1, 0.7, 0.3)], [0], id="starved"),
+        pytest.param([(1, 0.02, 0.98), (1, 0.1, 0.9), (1, 0.08, 0.92)], [], id="overload"),
+        pytest.param([(1, 0.2, 0.8), (1, 1, 0), (1, 1, 0)], [], id="uneven-overload"),
+        pytest.param([(0.02, 0.001, 0), (1, 1, 0), (1, 1, 0)], [], id="nearly-idle"),
+        pytest.param([(1, 0.01, 0)], [], id="only-node"),
     ],
-    ids=["slow", "idle-peer", "slow-on-overload", "overload", "nearly-idle", "only-node"],
 )
 def test_only_a_node_far_behind_its_peers_is_slow(usages, expected_slow):
     nodes = simulate_ticks(usages)
@@ -53,16 +61,16 @@ def test_silence_is_a_stall_only_without_cpu_use(get_sample, expected):
     for tick in range(1, TICKS_IN_3_S):
         node.record_silence(tick * TICK_NS, get_sample(tick))
     assert node.state == expected
-    node.record_status(TICKS_IN_3_S * TICK_NS, 0, 0)
+    node.record_status(Usage(TICKS_IN_3_S * TICK_NS, 0, 0, 0))
     assert node.state == "running"
 
 
 @pytest.mark.parametrize(("slowdown", "expected"), [(10, "slow"), (1.2, "running")])
 def test_a_slow_node_returns_only_after_a_fast_test(slowdown, expected):
-    nodes = simulate_ticks([(1, 0.1), (1, 1), (1, 1)])
+    nodes = simulate_ticks([(1, 0.1, 0), (1, 1, 0), (1, 1, 0)])
     now_ns = 10**10
     spins_ns = (nodes[0].start_probe(now_ns, has_tasks=False) for _ in range(100))
     assert SPIN_NS in spins_ns
-    nodes[0].record_status(now_ns + int(slowdown * SPIN_NS), 0, 0)
+    nodes[0].record_status(Usage(now_ns + int(slowdown * SPIN_NS), 0, 0, 0))
     find_slow_nodes(nodes)
     assert nodes[0].state == expected

@@ -121,6 +121,7 @@ class NodeDirectory:
                 _probe_node(node, now_ns)
                 if node.health.state not in ("running", previous_state):
                     _logger.warning("node %s is %s", node.address.id, node.health.state)
+                if node.health.check_eviction():
                     node.fail_attempts(f"is {node.health.state}")
 
     def close(self, dead_socket_names: list[str]) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from typing import Protocol, cast
 
-from qpunet.cluster.stragglers import NodeHealth
+from qpunet.cluster.stragglers import NodeHealth, Usage
 from qpunet.nodes import messages
 from qpunet.nodes.messages import FRAME_HEADER, NodeAddress, Report
 
@@ -102,7 +102,8 @@ class NodeHandle(asyncio.Protocol):
                 if attempt := self.attempts.get(reply.attempt_id):
                     attempt.handle_report(self, reply)
             case messages.Status():
-                self.health.record_status(time.monotonic_ns(), reply.busy_ns, reply.cpu_ns)
+                clocks = (reply.busy_ns, reply.cpu_ns, reply.queued_ns)
+                self.health.record_status(Usage(time.monotonic_ns(), *clocks))
                 for attempt_id in reply.active_attempts:
                     if attempt := self.attempts.get(attempt_id):
                         attempt.handle_activity()

@@ -26,7 +26,7 @@ from qpunet.spec.batches import BatchResult
 _POLL_INTERVAL_S = 0.05
 _MAX_START_FAILURES = 2
 _COST_MODEL_CAPACITY = 1024
-_IN_FLIGHT_BYTES_PER_CORE = 192 << 20
+_IN_FLIGHT_MEMORY_FRACTION = 0.25
 _MIN_TARGET_BATCH_COUNT = 2
 _LOCAL_ONLY_INTERVAL_S = 30.0
 """How long gangs stay on this machine after frames were lost between machines."""
@@ -65,9 +65,7 @@ class NodePool:
         self._background_tasks: list[asyncio.Task[None]] = []
         self._memory_limit_bytes = options.get_memory_limit()
         self._machine_core_count = count_cores()
-        self._in_flight_bytes = min(
-            _IN_FLIGHT_BYTES_PER_CORE * self._machine_core_count, get_memory_bytes() // 4
-        )
+        self._in_flight_bytes = int(_IN_FLIGHT_MEMORY_FRACTION * get_memory_bytes())
         self._local_only_until_s = 0.0
 
     @property

@@ -1,8 +1,9 @@
 """Tells paused and slow nodes from the nodes that wait for them. No I/O, and no clock.
 
 A node is judged only by its own behaviour. It is *stalled* if it neither answers a probe nor uses
-any CPU time. It is *slow* if it spends most of its time with work but without a CPU, and several
-times more so than the other nodes of its role: an overloaded machine delays them all alike.
+any CPU time. It is *slow* if it loses much of its time while it has work, and several times more
+than is typical for its role. Time in the kernel's run queue has a higher threshold than time spent
+stopped or throttled, because an overloaded machine delays healthy nodes unevenly.
 
 Timeouts count ticks of the coordinator's monitor, so a paused coordinator blames nobody.
 """
@@ -18,12 +19,14 @@ SPIN_NS = 200_000_000
 
 _STALL_TICKS = 7
 _REMOTE_STALL_TICKS = 12
-_WINDOW_NS = 1_400_000_000
-_MIN_LOST_FRACTION = 0.4
-_MIN_RELATIVE_SLOWDOWN = 4.0
-_MAX_RECOVERED_SLOWDOWN = 2.0
-_MIN_RETEST_TICKS = 10
-_MAX_RETEST_TICKS = 150
+_GRACE_TICKS = 5
+"""How long a slow node may go on with the tasks that it has. Short ones end sooner than a retry."""
+
+_WINDOW_NS = 1_200_000_000
+_MIN_STOPPED_FRACTION, _MIN_STOP_SLOWDOWN = 0.4, 4.0
+_MIN_LOST_FRACTION, _MIN_SLOWDOWN = 0.7, 8.0
+_MAX_RECOVERED_SLOWDOWN = 3.0
+_MIN_RETEST_TICKS, _MAX_RETEST_TICKS = 10, 150
 
 NodeState = Literal["running", "slow", "stalled"]
 
@@ -36,31 +39,56 @@ class ProcessSample(NamedTuple):
     is_stopped: bool
 
 
-class _Sample(NamedTuple):
-    time_ns: int
-    busy_ns: int
-    cpu_ns: int
+class Usage(NamedTuple):
+    """A node's clocks in ns, or their differences over a window.
+
+    Attributes:
+        busy: wall time with work. It includes `cpu` and `queued`; the rest was spent stopped.
+        queued: time in the run queue.
+    """
+
+    elapsed: int
+    busy: int
+    cpu: int
+    queued: int
+
+    @property
+    def slowdown(self) -> float:
+        return max(self.busy / max(self.cpu, 1), 1.0)
+
+    @property
+    def stop_slowdown(self) -> float:
+        return max(self.busy / max(self.cpu + self.queued, 1), 1.0)
+
+
+def _append_to_window(samples: deque[Usage], sample: Usage) -> Usage | None:
+    """Return the differences over the latest window, once `samples` span one."""
+    samples.append(sample)
+    while len(samples) > 2 and sample.elapsed - samples[1].elapsed >= _WINDOW_NS:
+        samples.popleft()
+    usage = Usage(*(new - old for new, old in zip(sample, samples[0], strict=True)))
+    return usage if usage.elapsed >= _WINDOW_NS else None
 
 
 class NodeHealth:
     """The state machine of one node.
 
     Attributes:
-        slowdown: busy time divided by CPU time over the latest window.
+        usage: the latest whole window, if any.
         silent_ticks: ticks since the unanswered probe, or None if there is none.
     """
 
     def __init__(self) -> None:
         self.state: NodeState = "running"
-        self.slowdown = 1.0
+        self.usage: Usage | None = None
         self.silent_ticks: int | None = None
-        self._lost_fraction = 0.0
-        self._samples: deque[_Sample] = deque()
-        self._silent_cpu_ns = -1
+        self._reported_samples: deque[Usage] = deque()
+        self._observed_samples: deque[Usage] = deque()  # Of the current silence.
         self._motionless_ticks = 0
+        self._ticks_until_eviction: int | None = None
         self._retest_interval = _MIN_RETEST_TICKS
         self._ticks_until_retest = 0
-        self._spin_start_ns = 0
+        self._spin_start_ns: int | None = None
         self._spin_slowdown: float | None = None
 
     @property
@@ -82,82 +110,89 @@ class NodeHealth:
         self.silent_ticks = 0
         return 0
 
-    def record_status(self, now_ns: int, busy_ns: int, cpu_ns: int) -> None:
+    def record_status(self, sample: Usage) -> None:
+        """Take the answer to a probe. `sample.elapsed` is the coordinator's clock."""
         self.silent_ticks = None
         self._motionless_ticks = 0
-        if self._spin_start_ns:
-            self._spin_slowdown = (now_ns - self._spin_start_ns) / SPIN_NS
-            self._spin_start_ns = 0
+        self._observed_samples.clear()
+        if self._spin_start_ns is not None:
+            self._spin_slowdown = (sample.elapsed - self._spin_start_ns) / SPIN_NS
+            self._spin_start_ns = None
         if self.state == "stalled":
             self._set_state("running" if self._spin_slowdown is None else "slow")
-        self._add_sample(_Sample(now_ns, busy_ns, cpu_ns))
+        self.usage = _append_to_window(self._reported_samples, sample) or self.usage
 
     def record_silence(self, now_ns: int, process: ProcessSample | None) -> None:
         """Count a tick without an answer. `process` is None for a node on another machine."""
         self.silent_ticks = (self.silent_ticks or 0) + 1
         self._motionless_ticks += 1
         if process is not None:
-            has_run = process.cpu_ns != self._silent_cpu_ns and self.silent_ticks > 1
-            self._silent_cpu_ns = process.cpu_ns
-            if has_run or process.is_runnable:
-                self._motionless_ticks = 0
-            if process.is_runnable or process.is_stopped:
-                self._add_busy_tick(now_ns, process.cpu_ns)
+            self._observe_process(now_ns, process)
         if self._motionless_ticks >= (_STALL_TICKS if process else _REMOTE_STALL_TICKS):
             self._set_state("stalled")
+            self._ticks_until_eviction = 1
 
-    def compare_with_peers(self, peer_slowdown: float) -> None:
-        """Apply the test for a slow node, given the typical slowdown of its role."""
-        if self.state == "running":
-            is_far_behind = self.slowdown > _MIN_RELATIVE_SLOWDOWN * peer_slowdown
-            if is_far_behind and self._lost_fraction > _MIN_LOST_FRACTION:
+    def compare_with_peers(self, typical_slowdown: float, typical_stop_slowdown: float) -> None:
+        """Apply the test for a slow node, or for its recovery."""
+        if self.state == "running" and (usage := self.usage) is not None:
+            lost_ns = usage.busy - usage.cpu
+            is_starved = (
+                lost_ns > _MIN_LOST_FRACTION * usage.elapsed
+                and usage.slowdown > _MIN_SLOWDOWN * typical_slowdown
+            )
+            is_throttled = (
+                lost_ns - usage.queued > _MIN_STOPPED_FRACTION * usage.elapsed
+                and usage.stop_slowdown > _MIN_STOP_SLOWDOWN * typical_stop_slowdown
+            )
+            if is_starved or is_throttled:
                 self._set_state("slow")
-                self._postpone_retest()
-        elif self._spin_slowdown is not None:
-            if self._spin_slowdown < _MAX_RECOVERED_SLOWDOWN * peer_slowdown:
+                self._ticks_until_eviction = _GRACE_TICKS
+                self._ticks_until_retest = self._retest_interval
+        elif self.state == "slow" and self._spin_slowdown is not None:
+            if self._spin_slowdown < _MAX_RECOVERED_SLOWDOWN * typical_slowdown:
                 self._set_state("running")
-                # A node that is slow again soon waits longer for its next test.
+                # A node that is slow again later waits longer for its tests.
                 self._retest_interval = min(2 * self._retest_interval, _MAX_RETEST_TICKS)
-            self._postpone_retest()
+            self._ticks_until_retest, self._spin_slowdown = self._retest_interval, None
 
-    def _postpone_retest(self) -> None:
-        self._ticks_until_retest = self._retest_interval
-        self._spin_slowdown = None
+    def check_eviction(self) -> bool:
+        """Return whether this is the tick on which the node's attempts must start again."""
+        if self._ticks_until_eviction is None:
+            return False
+        self._ticks_until_eviction -= 1
+        return self._ticks_until_eviction == 0
 
     def _set_state(self, state: NodeState) -> None:
         self.state = state
-        self.slowdown, self._lost_fraction = 1.0, 0.0
-        self._samples.clear()
+        self.usage = self._ticks_until_eviction = None
+        self._reported_samples.clear()
 
-    def _add_busy_tick(self, now_ns: int, cpu_ns: int) -> None:
-        """Continue the samples from outside while the node is in one long step."""
-        busy_ns = self._samples[-1].busy_ns + int(TICK_S * 1e9) if self._samples else None
-        if busy_ns is not None:
-            self._add_sample(_Sample(now_ns, busy_ns, cpu_ns))
-
-    def _add_sample(self, sample: _Sample) -> None:
-        samples = self._samples
-        samples.append(sample)
-        while len(samples) > 2 and sample.time_ns - samples[1].time_ns >= _WINDOW_NS:
-            samples.popleft()
-        elapsed_ns, busy_ns, cpu_ns = (
-            new - old for new, old in zip(sample, samples[0], strict=True)
-        )
-        if cpu_ns > 0:
-            self.slowdown = max(busy_ns / cpu_ns, 1.0)
-        is_full_window = elapsed_ns >= _WINDOW_NS
-        self._lost_fraction = (busy_ns - cpu_ns) / elapsed_ns if is_full_window else 0.0
+    def _observe_process(self, now_ns: int, process: ProcessSample) -> None:
+        """Measure from outside while the node is in one long step, or paused."""
+        samples = self._observed_samples
+        last = samples[-1] if samples else Usage(now_ns, 0, process.cpu_ns, 0)
+        elapsed_ns, cpu_ns = now_ns - last.elapsed, process.cpu_ns - last.cpu
+        if cpu_ns or process.is_runnable:
+            self._motionless_ticks = 0
+        busy_ns = elapsed_ns if process.is_runnable or process.is_stopped else cpu_ns
+        queued_ns = 0 if process.is_stopped else max(busy_ns - cpu_ns, 0)
+        sample = Usage(now_ns, last.busy + busy_ns, process.cpu_ns, last.queued + queued_ns)
+        usage = _append_to_window(samples, sample)
+        if usage is not None and usage.cpu + usage.queued > 0:
+            self.usage = usage
 
 
 def find_slow_nodes(nodes: Sequence[NodeHealth]) -> None:
     """Update the state of `nodes`, which are those of one role on one machine.
 
-    The reference is the lower median, so at most half of the running nodes become slow at once.
+    The reference is the lower median, so at most half of the running nodes become slow at once,
+    and never the last one.
     """
-    slowdowns = [node.slowdown for node in nodes if node.state == "running" and node.slowdown > 1]
-    if len(slowdowns) < 2:
-        running_count = sum(node.state == "running" for node in nodes)
-        slowdowns = [1.0] if running_count != 1 else slowdowns or [1.0]
-    peer_slowdown = statistics.median_low(slowdowns)
+    running_nodes = [node for node in nodes if node.state == "running"]
+    usages = [node.usage for node in running_nodes if node.usage is not None]
+    if len(usages) < min(len(running_nodes), 2) or not usages:
+        usages.append(Usage(1, 1, 1, 0))
+    typical_slowdown = statistics.median_low(usage.slowdown for usage in usages)
+    typical_stop_slowdown = statistics.median_low(usage.stop_slowdown for usage in usages)
     for node in nodes:
-        node.compare_with_peers(peer_slowdown)
+        node.compare_with_peers(typical_slowdown, typical_stop_slowdown)

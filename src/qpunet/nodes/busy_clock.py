@@ -9,12 +9,21 @@ import resource
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 _HEARTBEAT_INTERVAL_S = 0.25
 
 
 def _count_sleeps() -> int:
     return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+
+
+def get_queued_ns() -> int:
+    """Return how long this process has been runnable without a CPU, or 0 if that is unknown."""
+    try:
+        return int(Path("/proc/self/schedstat").read_bytes().split()[1])
+    except OSError:
+        return 0
 
 
 class BusyClock:

@@ -16,6 +16,8 @@ from qpunet.nodes.task import LoadedProgram, ProgramCache, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
 
+_STEP_RECORD_BYTES = 4 << 20
+_CACHE_LINE_SHOTS = 512
 _REPORT_INTERVAL_S = 0.5
 """Bounds the work that is lost when an attempt is cancelled."""
 
@@ -31,6 +33,12 @@ class RecordSlice:
     def add_records(self, qpu: int, data: Array) -> None:
         word_count = -(-self.shots.shot_count // WORD_SHOTS)
         self.qpu_records[qpu] = data.view(np.uint64).reshape(-1, word_count)
+
+    def count_cached_shots(self) -> int:
+        """Return how many shots' records stay in the cache between their copy and their use."""
+        row_count = sum(len(records) for records in self.qpu_records.values())
+        block_count = _STEP_RECORD_BYTES * 8 // (max(row_count, 1) * _CACHE_LINE_SHOTS)
+        return max(block_count, 1) * _CACHE_LINE_SHOTS
 
     def take_records(self, max_shot_count: int) -> tuple[Array, int]:
         """Return the next shots' records, stacked in QPU order, and the number of those shots.
@@ -103,7 +111,8 @@ class DecoderTask(Task):
         with self._clock.allow_sleep():
             tallier, step_sizer = self._loaded.program, self._loaded.step_sizer
             start_ns = time.monotonic_ns()
-            records, shot_count = record_slice.take_records(step_sizer.unit_count)
+            max_shot_count = min(step_sizer.unit_count, record_slice.count_cached_shots())
+            records, shot_count = record_slice.take_records(max_shot_count)
             tally = tallier.tally(records, shot_count)
         step_sizer.record_step(shot_count, time.monotonic_ns() - start_ns)
         self._unreported_tally = self._unreported_tally.merge(tally)

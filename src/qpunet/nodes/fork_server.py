@@ -27,7 +27,7 @@ from qpunet.paths import get_cache_directory
 from qpunet.processes import exit_with_parent
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
-_NICENESS = 5
+_NICENESS = 3
 """Agents, etcd and compilation get the CPU first on a saturated machine."""
 
 _MIN_RESTART_INTERVAL_S = 0.5

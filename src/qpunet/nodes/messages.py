@@ -162,12 +162,14 @@ class Status(_Message, frozen=True):
     Attributes:
         busy_ns: total wall time during which the node had work, whether or not it had a CPU.
         cpu_ns: total CPU time.
+        queued_ns: total time in the kernel's run queue.
         active_attempts: the coordinator's attempts that have progressed since its last probe or
             that are waiting for the CPU.
     """
 
     busy_ns: int
     cpu_ns: int
+    queued_ns: int
     active_attempts: list[int]
 
 

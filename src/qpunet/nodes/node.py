@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from qpunet.arrays import Array
 from qpunet.engine.streams import ENGINE_VERSION
 from qpunet.nodes import messages
-from qpunet.nodes.busy_clock import BusyClock
+from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
 from qpunet.nodes.link_task import LinkTask
@@ -26,7 +26,7 @@ _FLUSH_INTERVAL_NS = 1_000_000
 _DRAIN_TIMEOUT_S = 0.005
 """How long a link node delays its next step, a long one, for output that has not left yet."""
 
-_CLEANUP_INTERVAL_S = 10.0
+_CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
 _COORDINATOR_TIMEOUT_S = 3.0
 _ENDED_ATTEMPT_CAPACITY = 4096
@@ -103,6 +103,7 @@ class Node:
         """Serve until the process is killed."""
         while True:
             self._wait_for_input()
+            self._transport.flush()
             self._run_steps()
             self._transport.flush()
             if self._queue and self._address.role == "link":
@@ -249,8 +250,8 @@ class Node:
             if task.has_progressed or task in self._queue:
                 active_attempts.append(attempt_id)
             task.has_progressed = False
-        status = messages.Status(self._clock.get_busy_ns(), time.process_time_ns(), active_attempts)
-        self._reply(coordinator, status)
+        clocks = (self._clock.get_busy_ns(), time.process_time_ns(), get_queued_ns())
+        self._reply(coordinator, messages.Status(*clocks, active_attempts))
 
     def _start_task(self, coordinator: _Coordinator, request: messages.TaskRequest) -> None:
         task: Task

@@ -100,6 +100,7 @@ class Transport:
         deadline = time.monotonic() + timeout_s
         while self._blocked and (remaining_s := deadline - time.monotonic()) > 0:
             self.poll(remaining_s)
+            self.flush()
 
     def has_output(self, attempt_id: int) -> bool:
         """Return whether the last `flush` left frames of `attempt_id` in this process."""
