@@ -16,6 +16,11 @@ from tests.support.random_circuits import generate_random_circuit
 
 QASM2_HEADER = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\ncreg a[1];\ncreg b[2];\n'
 QASM3_HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\nqubit[3] q;\nbit[1] a;\nbit[2] b;\n'
+DOUBLING_GATES = (
+    "gate g0 r { h r; }"
+    + "".join(f"gate g{i + 1} r {{ g{i} r; g{i} r; }}" for i in range(40))
+    + "g40 q[0];"
+)
 
 
 def assert_same_unitary(text, matrix, endian):
@@ -86,6 +91,9 @@ def test_qasm_measurements_and_feedback(program, expected):
     ("program", "message"),
     [
         (QASM2_HEADER + "h q[0]; t q[1];", r"instruction 1, on qubits \[1\]: t is not a Clifford"),
+        (QASM3_HEADER + "for int i in [1:999] {" * 3 + "x q[0];}}}", "imported operations"),
+        (QASM2_HEADER + DOUBLING_GATES, "imported operations"),
+        (QASM3_HEADER + DOUBLING_GATES, "imported operations"),
         ("// empty", "no statements"),
         (QASM2_HEADER + "rz(0.3) q[0];", r"rz\(0.3\) is not a Clifford"),
         (QASM2_HEADER + "rz(1e-7) q[0];", r"rz\(1e-07\) is not a Clifford"),
@@ -148,6 +156,14 @@ def test_cirq_measurements_and_feedback_match_its_simulator():
     results = cirq.Simulator(seed=0).run(circuit, repetitions=100).measurements
     expected = np.hstack([results[key] for key in sorted(results)]).astype(bool)
     assert_same_support(sample_measurements(convert_circuit_object(circuit), 100), expected)
+
+
+def test_nested_cirq_repetitions_are_refused_before_expansion():
+    operation = cirq.H(cirq.LineQubit(0))
+    for _ in range(3):
+        operation = cirq.CircuitOperation(cirq.FrozenCircuit(operation), repetitions=1000)
+    with pytest.raises(InvalidInputError, match="1,000,000,000 or more imported operations"):
+        convert_circuit_object(cirq.Circuit(operation))
 
 
 def test_cirq_pauli_channels():

@@ -99,7 +99,6 @@ class TextBuilder:
 
     def add_instruction(self, header: str, targets: Sequence[object]) -> None:
         """Append `header`, a name with any arguments, on `targets`."""
-        check_operation_count(len(self._parts) + 1)
         is_merged = header == self._last_header and len(targets) > 0
         self._parts.append(" ".join(["" if is_merged else f"\n{header}", *map(str, targets)]))
         self._last_header = header

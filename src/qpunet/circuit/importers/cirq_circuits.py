@@ -1,6 +1,7 @@
 """Cirq circuits to Stim text. Needs the `cirq` extra."""
 
 from collections.abc import Hashable
+from numbers import Integral
 from typing import Any
 
 import cirq
@@ -35,6 +36,21 @@ def _convert_mixture(operation: Any) -> Gates:
         row[0, entry] += probability if entry else 0
     names = channels.ONE_QUBIT_CHANNELS if qubit_count == 1 else channels.TWO_QUBIT_CHANNELS
     return [(channels.format_channels(names, row)[0], tuple(range(qubit_count)))]
+
+
+def _count_operations(circuit: Any) -> int:
+    """Return the size of `circuit` with its subcircuits, without expanding them."""
+    count = 0
+    for index, moment in enumerate(circuit):
+        for operation in (tagged.untagged for tagged in moment):
+            if not isinstance(operation, cirq.CircuitOperation):
+                count += 1
+            elif operation.repeat_until is None and isinstance(operation.repetitions, Integral):
+                count += abs(int(operation.repetitions)) * _count_operations(operation.circuit)
+            else:
+                raise InvalidInputError(f"moment {index}: a subcircuit has no fixed repetitions")
+            check_operation_count(count)
+    return max(count, 1)
 
 
 class _Converter:
@@ -108,9 +124,6 @@ class _Converter:
         operation = operation.untagged
         gate, qubits = operation.gate, [self.qubit_indices[qubit] for qubit in operation.qubits]
         if isinstance(operation, cirq.CircuitOperation):
-            if operation.repeat_until is not None or not isinstance(operation.repetitions, int):
-                raise UnsupportedOperationError("has no fixed number of repetitions")
-            check_operation_count(abs(operation.repetitions) * max(len(operation.circuit), 1))
             self.add_circuit(operation.mapped_circuit(), "in a subcircuit, moment")
         elif isinstance(operation, cirq.ClassicallyControlledOperation):
             self._add_conditional(operation, qubits)
@@ -136,6 +149,7 @@ def convert_cirq_circuit(circuit: Any) -> str:
     Raises:
         InvalidInputError: an operation is not Clifford or not supported.
     """
+    check_operation_count(_count_operations(circuit))
     qubits = sorted(circuit.all_qubits())
     for qubit in qubits:
         if qubit.dimension != 2:

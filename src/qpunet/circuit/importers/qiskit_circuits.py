@@ -24,6 +24,7 @@ from qpunet.errors import InvalidInputError
 _STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
 _WITHOUT_EFFECT = ("barrier", "delay", "global_phase")
 _COMMENT = re.compile(r"//.*|/\*(?s:.*?)(?:\*/|\Z)")
+_GATE_DEFINITION = re.compile(r"\bgate\s+(\w+)[^{};]*+\{([^{}]*+)")
 _REGISTER = re.compile(r"\b(?:[qc]reg\s+\w+|(?:qu)?bit)\s*\[\s*([0-9]{1,30})")
 
 
@@ -43,6 +44,10 @@ def _describe_operation(operation: Any) -> str:
     return f"{operation.name}{angles}"
 
 
+def _is_standard(operation: Any) -> bool:
+    return getattr(operation, "base_class", None) in _STANDARD_CLASSES
+
+
 class _Converter:
     """Writes operations to `builder`. `qubits` and `bits` index the outermost circuit's."""
 
@@ -51,6 +56,24 @@ class _Converter:
         self.are_names_unique = are_names_unique
         self.gates_by_key: dict[Hashable, Gates] = {}
         self.records_by_bit: dict[int, int] = {}
+        self.sizes_by_name: dict[str, int] = {}
+
+    def count_operations(self, operation: Any) -> int:
+        """Return the size of `operation` with its definitions and loops, without expanding them."""
+        if self.are_names_unique and operation.name in self.sizes_by_name:
+            return self.sizes_by_name[operation.name]
+        bodies = getattr(operation, "blocks", None)
+        if bodies is None and not (_is_standard(operation) or isinstance(operation, UnitaryGate)):
+            bodies = filter(None, [getattr(operation, "definition", None)])
+        size = 0
+        for body in bodies or ():
+            for instruction in body.data:
+                size += self.count_operations(instruction.operation)
+                check_operation_count(size)
+        size = max(size, 1) * (len(operation.params[0]) if operation.name == "for_loop" else 1)
+        if isinstance(operation, Gate):
+            self.sizes_by_name[operation.name] = size
+        return size
 
     def _convert_body(self, circuit: Any) -> Gates:
         gates: Gates = []
@@ -60,7 +83,6 @@ class _Converter:
             except UnsupportedOperationError as error:
                 description = _describe_operation(operation)
                 raise UnsupportedOperationError(f"contains {description}, which {error}") from None
-            check_operation_count(len(gates) + len(inner_gates))
             gates += [(name, tuple(qubits[i] for i in operands)) for name, operands in inner_gates]
         return gates
 
@@ -70,7 +92,7 @@ class _Converter:
             return []
         if isinstance(operation, Clifford):
             return self._convert_body(operation.to_circuit())
-        is_standard = getattr(operation, "base_class", None) in _STANDARD_CLASSES
+        is_standard = _is_standard(operation)
         if not isinstance(operation, Gate) or not (is_standard or self.are_names_unique):
             return self._expand_gate(operation, is_standard)
         key = (operation.name, operation.num_qubits, *operation.params)
@@ -133,7 +155,6 @@ class _Converter:
             self._add_branches(operation, qubits, scope)
         elif name == "for_loop":
             values, parameter, body = operation.params
-            check_operation_count(len(values) * max(len(body.data), 1))
             for value in values:
                 is_used = parameter in body.parameters
                 bound_body = body.assign_parameters({parameter: value}) if is_used else body
@@ -156,6 +177,9 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
         InvalidInputError: an instruction is not Clifford or not supported.
     """
     converter = _Converter(are_names_unique)
+    with locate_errors("the circuit", circuit.name):
+        operations = (instruction.operation for instruction in circuit.data)
+        check_operation_count(sum(map(converter.count_operations, operations)))
     scope = {bit: index for index, bit in enumerate(circuit.clbits)}
     for index, (operation, qubits, bits) in enumerate(_list_instructions(circuit)):
         with locate_errors(
@@ -165,6 +189,18 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
     return converter.builder.build_text()
 
 
+def _check_declarations(code: str) -> None:
+    """Qiskit allocates registers, and in OpenQASM 3 expands gate definitions, while it parses."""
+    if not code.strip():
+        raise InvalidInputError("the OpenQASM program has no statements")
+    bit_count = sum(map(int, _REGISTER.findall(code)))
+    limits.check_limit(bit_count, limits.MAX_IMPORTED_BIT_COUNT, "declared qubits and bits")
+    sizes: dict[str, int] = {}
+    for name, body in _GATE_DEFINITION.findall(code):
+        sizes[name] = body.count(";") + sum(sizes.get(word, 0) for word in re.findall(r"\w+", body))
+        check_operation_count(sizes[name])
+
+
 def convert_qasm_text(text: str) -> str:
     """Return the Stim text of an OpenQASM 2 or 3 program. It can include only standard gates.
 
@@ -172,10 +208,7 @@ def convert_qasm_text(text: str) -> str:
         InvalidInputError: `text` is malformed, too large or not Clifford.
     """
     code = _COMMENT.sub(" ", text)
-    if not code.strip():
-        raise InvalidInputError("the OpenQASM program has no statements")
-    bit_count = sum(map(int, _REGISTER.findall(code)))
-    limits.check_limit(bit_count, limits.MAX_IMPORTED_BIT_COUNT, "declared qubits and bits")
+    _check_declarations(code)
     is_version_2 = re.match(r"\s*OPENQASM\s+2", code) or '"qelib1.inc"' in code
     try:
         if is_version_2:
@@ -195,7 +228,7 @@ def convert_qasm_text(text: str) -> str:
 
 def _select_legacy_gates(code: str) -> list[Any]:
     """Return the gates that Qiskit's exporter assumes, except those that `code` defines itself."""
-    defined_names = set(re.findall(r"\bgate\s+(\w+)", code))
+    defined_names = {name for name, _ in _GATE_DEFINITION.findall(code)}
     return [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
 
 
