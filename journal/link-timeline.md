@@ -52,3 +52,10 @@ far the two are the same process, and the distribution gives each pair's fidelit
 Times are int32. The tick is the smallest power of ten at which a shot in which every draw takes its
 maximum still fits, so decimal inputs are exact unless the bound forces a coarser tick. 64-bit clocks
 would halve the lanes.
+
+## Order of requests in the link program
+
+With 1,000 QPUs the clocks of one lane group take 11 MB, and every colour of a wave swept through all of
+them. Finishing a wave region by region keeps each QPU's own order, so no simulated time changes. On a
+distance-99 code with 10 rounds it took the link time from 1,230 to 630-700 us a shot (best of four, two
+alternations, busy machine); at 64 QPUs the difference was within the noise.

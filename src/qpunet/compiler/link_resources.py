@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.schedule import Schedule
@@ -44,16 +45,10 @@ class Routes(NamedTuple):
         return np.diff(self.offsets) - 1
 
 
-def _enumerate_runs(lengths: Array) -> tuple[Array, Array]:
-    """Return the run, and the position within it, of each element of consecutive runs."""
-    runs = np.repeat(np.arange(len(lengths)), lengths)
-    return runs, np.arange(len(runs)) - (np.cumsum(lengths) - lengths)[runs]
-
-
 def order_routes(distributed: DistributedCircuit, pairs: Array, hardware: Hardware) -> Routes:
     """Return the routes of the pairs with the indices `pairs`."""
     lengths = np.diff(distributed.route_offsets)[pairs]
-    requests, positions = _enumerate_runs(lengths)
+    requests, positions = enumerate_members(lengths)
     qpus = distributed.route_qpus[distributed.route_offsets[pairs][requests] + positions]
     hop_ends = np.flatnonzero(positions)
     first, second = np.sort([qpus[hop_ends - 1], qpus[hop_ends]], axis=0)
@@ -186,7 +181,7 @@ def build_claims(
     sizes = np.concatenate([slot_pool_sizes, attempt_pool_sizes])
     addresses = first_address + (np.cumsum(sizes) - sizes) * LANE_COUNT
 
-    runs, ranks = _enumerate_runs(np.stack([slot_counts, attempt_counts], axis=1).ravel())
+    runs, ranks = enumerate_members(np.stack([slot_counts, attempt_counts], axis=1).ravel())
     entries, is_attempt = np.divmod(runs, 2)
     pools = routes.qpus[entries] + is_attempt * qpu_count
     entry_hold_times = np.zeros(len(requests), np.int64)

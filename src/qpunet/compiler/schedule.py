@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import breadth_first_order
 
 from qpunet.arrays import Array
 from qpunet.compiler.protocols import DistributedCircuit
@@ -126,6 +128,43 @@ def _order_requests(graph: TaskGraph, stages: Array, qpu_count: int) -> Array:
     return remote[order[np.argsort(colours, kind="stable")]]
 
 
+@kernel
+def _rank_by_locality(
+    pairs: Array, waves: Array, offsets: Array, qpus: Array, ranks: Array
+) -> Array:
+    """Return for each request the lowest rank of a QPU that waits for it within its wave."""
+    keys = np.empty(len(pairs), np.int64)
+    qpu_keys, qpu_waves = ranks.copy(), np.full(len(ranks), -1)
+    for request in range(len(pairs) - 1, -1, -1):
+        route = qpus[offsets[pairs[request]] : offsets[pairs[request] + 1]]
+        key = 2 * len(ranks)
+        for qpu in route:
+            key = min(key, qpu_keys[qpu] if qpu_waves[qpu] == waves[request] else ranks[qpu])
+        keys[request] = key
+        for qpu in route:
+            qpu_keys[qpu], qpu_waves[qpu] = key, waves[request]
+    return keys
+
+
+def _group_by_locality(
+    tasks: Array, waves: Array, distributed: DistributedCircuit, qpu_count: int
+) -> Array:
+    """Return an order of requests that finishes each wave one region of the network at a time.
+
+    Every QPU keeps its own order, so no simulated time changes, but the link program's clocks stay
+    in the processor's cache.
+    """
+    ends = tuple(tasks["qpus"].T)
+    links = csr_array((np.ones(len(tasks), bool), ends), (qpu_count, qpu_count))
+    # SciPy's bandwidth ordering breaks ties with an unstable sort, which differs by processor.
+    start = int(tasks["qpus"].min(initial=qpu_count - 1))
+    reached = breadth_first_order(links, start, directed=False, return_predecessors=False)
+    ranks = np.arange(qpu_count) + qpu_count
+    ranks[reached] = np.arange(len(reached))
+    offsets, qpus = distributed.route_offsets, distributed.route_qpus
+    return np.lexsort((_rank_by_locality(tasks["pair"].copy(), waves, offsets, qpus, ranks), waves))
+
+
 @leaf_kernel
 def _copy_time(source: Array, target: Array) -> None:
     target[0], target[1] = source[0], source[1]
@@ -175,6 +214,9 @@ def schedule_tasks(graph: TaskGraph, distributed: DistributedCircuit, qpu_count:
     tasks = graph.tasks
     stages = assign_stages(graph, distributed, qpu_count)
     request_tasks = _order_requests(graph, stages, qpu_count)
+    request_tasks = request_tasks[
+        _group_by_locality(tasks[request_tasks], stages[request_tasks], distributed, qpu_count)
+    ]
     schedule = Schedule(
         stages,
         np.zeros((len(tasks), 2), np.int64),

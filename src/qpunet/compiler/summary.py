@@ -14,6 +14,7 @@ from qpunet.spec.batches import INFIDELITY_SCALE
 
 Document = dict[str, Any]
 
+MAX_LISTED_QUBIT_INDEX_COUNT = 1 << 18
 _TIME_BIN_COUNT = 64
 _AGE_BIN_COUNT = 20
 
@@ -127,6 +128,15 @@ def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
     }
 
 
+def _list_partition(qubit_labels: Array, placement: Array) -> list[int | None] | None:
+    """Return the QPU of each Stim qubit index, unless the indices are too sparse to list."""
+    index_count = int(qubit_labels.max(initial=-1)) + 1
+    if index_count > MAX_LISTED_QUBIT_INDEX_COUNT:
+        return None
+    qpus = dict(zip(qubit_labels.tolist(), placement.tolist(), strict=True))
+    return [qpus.get(index) for index in range(index_count)]
+
+
 def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
     """Return the summary of a plan for the input `circuit`."""
     hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
@@ -146,8 +156,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "detector_count": np.bincount(detector_qpus, minlength=qpu_count).tolist(),
         "pairs_per_shot": pair_counts.tolist(),
     }
-    partition = np.full(circuit.qubit_labels.max(initial=-1) + 1, None)
-    partition[circuit.qubit_labels] = placement.tolist()
     summary = {
         "tick_s": pilot.tick_s,
         "qubit_count": circuit.qubit_count,
@@ -171,6 +179,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
             {"qpus": qpus, "pairs_per_shot": count}
             for qpus, count in zip(routes.links.tolist(), link_pair_counts.tolist(), strict=True)
         ],
-        "partition": partition.tolist(),
+        "partition": _list_partition(circuit.qubit_labels, placement),
     }
     return summary | ({"timeline": _summarize_timeline(evaluation)} if len(routes.links) else {})
