@@ -10,7 +10,7 @@ from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 
 _ATTEMPT_BITS = 16
 _MAX_FAULTS = 3
-_MAX_KILLS = 25
+_MAX_KILLS = 12
 _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 1.0
 _COST_NAMES = (

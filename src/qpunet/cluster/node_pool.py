@@ -19,7 +19,7 @@ from qpunet.cluster.node_options import NodeOptions, count_cores, get_memory_byt
 from qpunet.cluster.stragglers import TICK_S
 from qpunet.cluster.supervision import NodeSupervisor
 from qpunet.errors import QpunetError
-from qpunet.nodes.messages import Crash, NodeAddress
+from qpunet.nodes.messages import ROLES, Crash, NodeAddress
 from qpunet.nodes.sockets import raise_descriptor_limit
 from qpunet.spec.batches import BatchResult
 
@@ -72,6 +72,11 @@ class NodePool:
     def core_count(self) -> int:
         """The number of cores that the machine's nodes can keep busy."""
         return max(min(self._directory.count_local_nodes("decoder"), self._machine_core_count), 1)
+
+    @property
+    def can_run_batches(self) -> bool:
+        """Whether the machine has a usable node of every role."""
+        return all(self._directory.list_usable_nodes(role) for role in ROLES)
 
     async def start(self) -> None:
         """Start this host's nodes in the background."""

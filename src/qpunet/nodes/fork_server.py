@@ -31,7 +31,7 @@ _NICENESS = 3
 """Agents, etcd and compilation get the CPU first on a saturated machine."""
 
 _MIN_RESTART_INTERVAL_S = 0.5
-_OPERATOR_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
+_EXTERNAL_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _AWAITED_SIGNALS = {signal.SIGCHLD, signal.SIGTERM}
 _logger = logging.getLogger(__name__)
 
@@ -91,7 +91,6 @@ class ForkServer:
             for role, count in settings.node_counts.items()
             for index in range(count)
         ]
-        self._oom_kill_count = process.count_oom_kills()
 
     def run(self) -> None:
         """Keep every node running until SIGTERM, and then end them all."""
@@ -130,21 +129,19 @@ class ForkServer:
             if pid == 0:
                 return
             slot = self._running.pop(pid)
-            cause, is_fault = self._describe_exit(os.waitstatus_to_exitcode(wait_status))
+            cause, is_fault = _describe_exit(os.waitstatus_to_exitcode(wait_status))
             _logger.warning("node %s (pid %d) ended with %s", slot.identity.id, pid, cause)
             description = f"a {slot.identity.role} node ended with {cause}"
             slot.crash = Crash(slot.current_attempt[0], description, is_fault)
             self._stopped.append(slot)
 
-    def _describe_exit(self, exit_code: int) -> tuple[str, bool]:
-        """Return the cause of an exit, and whether the node's own work can have caused it."""
-        if exit_code >= 0:
-            return f"exit code {exit_code}", True
-        previous_count, self._oom_kill_count = self._oom_kill_count, process.count_oom_kills()
-        if exit_code == -signal.SIGKILL and self._oom_kill_count > previous_count:
-            return "SIGKILL while the machine was out of memory", True
-        cause = f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
-        return cause, -exit_code not in _OPERATOR_SIGNALS
+
+def _describe_exit(exit_code: int) -> tuple[str, bool]:
+    """Return the cause of an exit, and whether only the node's own work can have caused it."""
+    if exit_code >= 0:
+        return f"exit code {exit_code}", True
+    cause = f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
+    return cause, -exit_code not in _EXTERNAL_SIGNALS
 
 
 def main() -> None:

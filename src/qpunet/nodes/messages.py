@@ -135,7 +135,7 @@ class Probe(_Message, frozen=True):
 class Crash(msgspec.Struct, frozen=True):
     """How a node ended while it executed `attempt_id`.
 
-    `is_fault` is false for a signal that an operator may have sent.
+    `is_fault` is false for a signal that an operator or the OOM killer may have sent.
     """
 
     attempt_id: int

@@ -18,6 +18,9 @@ NODE_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
 }
 
+_OOM_SCORE_ADJUSTMENT = 20
+"""The OOM killer takes a node before an agent or etcd, but after a process with 2% more memory."""
+
 _PR_SET_NAME = 15
 _libc = ctypes.CDLL(None)
 
@@ -39,24 +42,15 @@ def set_process_name(name: str) -> None:
 
 
 def limit_memory(limit_bytes: int) -> None:
-    """Make allocations fail beyond `limit_bytes` more than now, and be the OOM killer's choice."""
+    """Make allocations fail beyond `limit_bytes` more than this process has now."""
     data_size = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
     with contextlib.suppress(ValueError):  # The hard limit is lower already.
         resource.setrlimit(resource.RLIMIT_DATA, (data_size + limit_bytes, hard_limit))
     with contextlib.suppress(OSError):
-        Path("/proc/self/oom_score_adj").write_text("900")
+        Path("/proc/self/oom_score_adj").write_text(str(_OOM_SCORE_ADJUSTMENT))
 
 
 def release_free_memory() -> None:
     if hasattr(_libc, "malloc_trim"):
         _libc.malloc_trim(0)
-
-
-def count_oom_kills() -> int:
-    """Return how many processes the kernel has killed for lack of memory since it started."""
-    with contextlib.suppress(OSError):
-        for line in Path("/proc/vmstat").read_text().splitlines():
-            if line.startswith("oom_kill "):
-                return int(line.split()[1])
-    return 0
