@@ -22,7 +22,7 @@ class LocalCluster:
     Args:
         data_directory: where sweeps and results are kept. A later cluster resumes from it. By
             default, a temporary directory that `close` removes.
-        hosts: the number of agents.
+        hosts: the number of agents. By default 3, or as many as the directory has.
         qpu_nodes: the number of QPU processes. By default, two per core and at most 64.
         qpus_per_node: simulated QPUs in one process. By default one, if there are enough nodes.
         cores: the cores to size the cluster for. By default, all.
@@ -38,7 +38,7 @@ class LocalCluster:
         self,
         data_directory: str | os.PathLike[str] | None = None,
         *,
-        hosts: int = 3,
+        hosts: int | None = None,
         qpu_nodes: int | None = None,
         qpus_per_node: int | None = None,
         cores: int | None = None,

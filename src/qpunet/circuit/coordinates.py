@@ -5,7 +5,7 @@ import re
 from qpunet.arrays import Array
 
 _DECLARATION = re.compile(
-    r"^[ \t]*+(qubit|shift)_coords(?:\[[^\]\n]*+\])?+\(([^)\n]*+)\)([ \t0-9]*+)",
+    r"^[ \t]*+(qubit|shift)_coords(?:\[[^\]\n]*+\])?\(([^)\n]*+)\)([ \t0-9]*+)",
     re.IGNORECASE | re.MULTILINE,
 )
 

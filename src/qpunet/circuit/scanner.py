@@ -43,11 +43,13 @@ _TYPE_BY_PREFIX = np.zeros(256, np.uint8)
 _TYPE_BY_PREFIX[list(b"xyz-[")] = PAULI_X, PAULI_Y, PAULI_Z, RECORD_TARGET, SWEEP_TARGET
 _KEEP_DIGITS = bytes(byte if byte in b"0123456789" else ord(" ") for byte in range(256))
 
-_TAG = r"(?:\[[^\]\n]*+\])?+"
+# Groups are atomic rather than possessive: before Python 3.11.5, a possessive group that fails
+# partway leaves the position corrupt, and `split` then allocates without end.
+_TAG = r"(?>\[[^\]\n]*+\]|)"
 _DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
-    rf"^((?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*+)[ \t]*+"
-    rf"([a-z][a-z0-9_]*+(?={_TAG}(?!\[))|)(?:(?<=\w){_TAG})?+((?:\([^)\n]*+\))?+)([^#\n]*+).*+",
+    rf"^((?>(?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*))[ \t]*+"
+    rf"([a-z][a-z0-9_]*+(?={_TAG}(?!\[))|)(?>(?<=\w){_TAG}|)((?>\([^)\n]*+\)|))([^#\n]*+).*+",
     re.MULTILINE,
 )
 """Block delimiters, name, parenthesized arguments and targets. It matches every line."""

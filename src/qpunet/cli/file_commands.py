@@ -34,8 +34,6 @@ from qpunet.errors import InvalidInputError
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
 
-_DEFAULT_HOST_COUNT = 3
-
 
 @contextlib.contextmanager
 def _connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
@@ -65,7 +63,7 @@ def run_sweep(
             "--output", "-o", file_okay=False, help="For results.json, results.csv and report.html."
         ),
     ],
-    hosts: HostsOption = _DEFAULT_HOST_COUNT,
+    hosts: HostsOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
     cores: CoresOption = None,
@@ -81,7 +79,7 @@ def run_sweep(
     sweep = qpunet.Sweep.from_file(sweep_file)
     output.mkdir(parents=True, exist_ok=True)
     options = {
-        "hosts": None if hosts == _DEFAULT_HOST_COUNT else hosts,
+        "hosts": hosts,
         "qpu_nodes": qpu_nodes,
         "qpus_per_node": qpus_per_node,
         "cores": cores,
@@ -138,6 +136,10 @@ def plan_sweep(
     if output_format == Format.JSON or not is_single:
         print_results(plans, output_format)
     if write_partition and (plan := plans.configurations[0]["plan"]):
+        if plan["partition"] is None:
+            raise InvalidInputError(
+                "the circuit's qubit indices are too large for a partition file"
+            )
         write_partition_file(write_partition, plan["partition"])
     exit_with_verdict(plans.configurations)
 

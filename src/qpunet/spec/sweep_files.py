@@ -12,7 +12,7 @@ MAX_SWEEP_FILE_BYTES = 1 << 20
 MAX_KEY_PART_COUNT = 16
 
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
-_KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
 _OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
 
 

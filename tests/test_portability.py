@@ -1,0 +1,12 @@
+import re
+from pathlib import Path
+
+import qpunet
+
+
+def test_no_pattern_has_a_possessive_group():
+    """They match wrongly before Python 3.11.5, and Debian 12 has 3.11.2. Atomic groups work."""
+    paths = Path(qpunet.__file__).parent.rglob("*.py")
+    sources = {path.name: path.read_text(encoding="utf-8") for path in paths}
+    assert "scanner.py" in sources
+    assert [name for name in sources if re.search(r"(?<!\\)\)[*+?]\+", sources[name])] == []
