@@ -5,7 +5,6 @@ Readout is `Tallier.tally` without the time inside the matcher, which `decoder.p
 
 import argparse
 import cProfile
-import pstats
 import tempfile
 import time
 from collections.abc import Callable
@@ -22,8 +21,8 @@ from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.spec.configuration import Configuration
 
-CASES = {3: (3, 2, 1 << 20), 5: (5, 4, 1 << 19), 11: (11, 6, 1 << 15), 31: (54, 48, 1 << 10)}
-"""Rounds, QPUs and shots, by distance."""
+CASES = {3: (3, 2, 1 << 20), 5: (5, 4, 1 << 17), 11: (11, 6, 1 << 13), 31: (54, 48, 256)}
+"""By distance: rounds, QPUs, and about as many shots as a decoder node takes in one step."""
 
 
 def compile_memory(distance: int) -> CompiledConfiguration:
@@ -47,8 +46,8 @@ def measure_seconds(function: Callable[[], object]) -> float:
 def measure_readout_seconds(tallier: Tallier, records: Array, shot_count: int) -> float:
     profile = cProfile.Profile()
     total_s = measure_seconds(lambda: profile.runcall(tallier.tally, records, shot_count))
-    matcher = pstats.Stats(profile).get_stats_profile().func_profiles[Matcher.decode.__name__]
-    return total_s - matcher.cumtime
+    code = Matcher.decode.__code__
+    return total_s - sum(entry.totaltime for entry in profile.getstats() if entry.code is code)
 
 
 def measure_case(distance: int, repeat_count: int, directory: Path) -> list[str]:

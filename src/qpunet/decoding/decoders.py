@@ -76,18 +76,10 @@ def _wrap_pymatching(matching: Any, observable_count: int, *, is_correlated: boo
 
 
 def _load_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
-    import pymatching
+    from qpunet.decoding.matching.fallback import build_pymatching
 
-    is_node = model["edge_nodes"] >= 0
-    edges = SetTable.from_sizes(is_node.sum(axis=1), model["edge_nodes"][is_node])
-    masks = model["edge_observables"].view(np.uint8)
-    matching = pymatching.Matching.from_check_matrix(
-        edges.to_matrix(len(model["node_detectors"])).T,
-        # PyMatching uses weights that are all integers as they are.
-        weights=model["edge_weights"].astype(np.float64),
-        faults_matrix=np.unpackbits(masks, axis=1, count=observable_count, bitorder="little").T,
-        use_virtual_boundary_node=True,
-    )
+    edges = model["edge_nodes"], model["edge_weights"], model["edge_observables"]
+    matching = build_pymatching(len(model["node_detectors"]), *edges)
     return _wrap_pymatching(matching, observable_count, is_correlated=False)
 
 

@@ -25,8 +25,8 @@ from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.configuration import DECODER_NAMES, PLUGIN_PREFIX
 
-MAX_BPOSD_ENTRY_COUNT = 1 << 23
-"""Every decoder node holds its own copy of ldpc's matrix, at about 64 bytes an entry."""
+MAX_BPOSD_ENTRY_COUNT = 1 << 22
+"""Every decoder node holds its own copy of ldpc's matrix, at about 200 bytes an entry."""
 
 
 def build_decoder_model(

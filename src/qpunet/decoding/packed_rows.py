@@ -181,7 +181,7 @@ def _transpose_rows(rows: Array, block: Array, syndromes: Array, column: int) ->
 
 
 def convert_to_words(packed: Array, bit_count: int) -> Array:
-    """Return b8 shots (uint8, shape (shot_count, at most ceil(bit_count / 8))) as syndromes."""
+    """Return b8 shots, padded with zeros to the uint64 words that hold `bit_count` bits."""
     words = np.zeros((len(packed), -(-bit_count // 64)), np.uint64)
     words.view(np.uint8)[:, : packed.shape[1]] = packed
     return words
