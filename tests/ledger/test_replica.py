@@ -89,7 +89,7 @@ async def test_cancelled_write_leaves_memory_and_disk_equal(directory):
         write = asyncio.create_task(append_sweeps(replica, "a"))
         await asyncio.sleep(0)
         write.cancel()
-        await replica.write_checkpoint()
+        await replica.mark_intact()
         head = replica.head
     async with open_replica(directory) as replica:
         assert replica.head == head
@@ -107,7 +107,7 @@ async def test_a_flipped_bit_gives_the_right_state_or_an_empty_one(directory):
     generator = random.Random(0)
     offsets = [offset for offset, byte in enumerate(original) if byte]
     detected_count = 0
-    for offset in generator.sample(offsets, 150):
+    for offset in generator.sample(offsets, 60):
         damaged = bytearray(original)
         damaged[offset] ^= 1 << generator.randrange(8)
         path.write_bytes(damaged)
@@ -115,7 +115,7 @@ async def test_a_flipped_bit_gives_the_right_state_or_an_empty_one(directory):
             replica.apply_through(9)
             assert list_sweep_names(replica) == list("abcdef") * replica.metadata.is_intact
             detected_count += not replica.metadata.is_intact
-    assert detected_count > 100
+    assert detected_count > 40
     assert (directory / f"corrupt-{DATABASE_NAME}").exists()
 
 

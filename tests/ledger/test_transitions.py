@@ -10,6 +10,7 @@ from qpunet.ledger.entries import AddUser, CancelSweep, EndConfiguration, Revoke
 from qpunet.ledger.model import ConfigurationKey, Position, hash_token
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
+from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
 from qpunet.spec.batches import Tally, combine_digests
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
@@ -35,8 +36,8 @@ class Ledger:
         return get_key(sweep)
 
     def reload(self):
-        changes = {table.name: table.changes for table in self.state.tables}
-        self.database.write_checkpoint(changes, self.state.position, 0)
+        groups = Checkpoint(self.state.tables).encode_groups()
+        self.database.write_checkpoint(groups, self.state.position, 0)
         self.state = LedgerState(self.database, self.state.position)
 
 

@@ -1,9 +1,11 @@
 """A replica's SQLite file: the log's tail, a checkpoint of the state, and metadata."""
 
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
-from itertools import pairwise
+from functools import reduce
+from itertools import chain, pairwise
+from operator import xor
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +18,7 @@ from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, Unavaila
 from qpunet.ledger.files import sync_path
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
-from qpunet.ledger.tables import encode_value
+from qpunet.ledger.tables import RowGroup
 
 FORMAT_VERSION = 1
 
@@ -38,8 +40,6 @@ PRAGMA synchronous = FULL;
 PRAGMA journal_size_limit = 4194304;
 """
 _METADATA_TABLE = "metadata"
-
-TableChanges = Mapping[str, Mapping[str, object]]
 
 
 class Metadata(msgspec.Struct, frozen=True):
@@ -194,37 +194,45 @@ class Database:
             rows = [(record.position.index, record.encode()) for record in records]
             self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
 
-    def _write_row(self, table_name: str, key: str, value: bytes | None) -> int:
-        """Replace or delete a row, and return the XOR of its old and new checksums."""
-        where = "FROM rows WHERE table_name = ? AND key = ?"
-        old_row = self._writer.execute(f"SELECT checksum {where}", (table_name, key)).fetchone()
-        checksum = 0
-        if value is None:
-            self._writer.execute(f"DELETE {where}", (table_name, key))
-        else:
-            checksum = _compute_checksum(table_name, key, value)
-            row = (table_name, key, checksum, value)
-            self._writer.execute("REPLACE INTO rows VALUES (?, ?, ?, ?)", row)
-        return checksum ^ (int(old_row[0]) if old_row else 0)
+    def _write_rows(self, table_name: str, rows: Mapping[str, bytes | None]) -> int:
+        """Replace or delete `rows`, and return the XOR of their old and new checksums.
+
+        Each statement covers all rows, because a thread competes for the GIL after each step.
+        """
+        where = f"FROM rows WHERE table_name = ? AND key IN ({','.join('?' * len(rows))})"
+        (old_checksums,) = self._writer.execute(
+            f"SELECT json_group_array(checksum) {where}", (table_name, *rows)
+        ).fetchone()
+        self._writer.execute(f"DELETE {where}", (table_name, *rows))
+        new_rows = [
+            (table_name, key, _compute_checksum(table_name, key, value), value)
+            for key, value in rows.items()
+            if value is not None
+        ]
+        if new_rows:
+            placeholders = ",".join(["(?, ?, ?, ?)"] * len(new_rows))
+            self._writer.execute(f"INSERT INTO rows VALUES {placeholders}", [*chain(*new_rows)])
+        checksums = msgspec.json.decode(old_checksums, type=list[int])
+        return reduce(xor, [*checksums, *(row[2] for row in new_rows)], 0)
 
     def update_metadata(self, **values: object) -> None:
         """Change fields of `metadata` durably."""
-        self._commit({}, replace(self.metadata, **values), 0)
+        self._commit([], replace(self.metadata, **values), 0)
 
-    def write_checkpoint(self, changes: TableChanges, position: Position, trim_index: int) -> None:
-        """Store the state's `changes` up to `position`, and trim the log below `trim_index`."""
+    def write_checkpoint(
+        self, groups: Iterable[RowGroup], position: Position, trim_index: int
+    ) -> None:
+        """Store the state's changes up to `position`, and trim the log below `trim_index`."""
         trim_index = min(trim_index, position.index)
-        self._commit(changes, replace(self.metadata, position=position), trim_index)
+        self._commit(groups, replace(self.metadata, position=position), trim_index)
 
-    def _commit(self, changes: TableChanges, metadata: Metadata, trim_index: int) -> None:
+    def _commit(self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int) -> None:
         row_checksum = metadata.row_checksum
         with self._transact():
-            for table_name, rows in changes.items():
-                for key, value in rows.items():
-                    data = None if value is None else encode_value(value)
-                    row_checksum ^= self._write_row(table_name, key, data)
+            for table_name, rows in groups:
+                row_checksum ^= self._write_rows(table_name, rows)
             metadata = replace(metadata, row_checksum=row_checksum)
-            self._write_row(_METADATA_TABLE, "", msgspec.json.encode(metadata))
+            self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)})
             self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
         self.metadata = metadata
 

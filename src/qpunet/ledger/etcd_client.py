@@ -13,7 +13,9 @@ from qpunet.ledger.errors import UnavailableError
 
 _ATTEMPT_TIMEOUT_S = 0.6
 _RETRY_DELAY_S = 0.05
-_MIN_ATTEMPT_COUNT = 4
+_MIN_ATTEMPT_COUNT = 3
+_REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
+"""Makes a member that has no leader refuse a request at once, instead of holding it."""
 
 Reply = dict[str, Any]
 
@@ -35,7 +37,9 @@ class EtcdClient:
     ) -> None:
         self.list_endpoints = list_endpoints
         self._timeout = timeout
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context), headers=_REQUIRE_LEADER_HEADERS
+        )
         self._failure_times: dict[str, float] = {}
 
     async def close(self) -> None:

@@ -14,6 +14,7 @@ from qpunet.ledger.files import create_private_directory, replace_durably
 from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
+from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
 
 Result = TypeVar("Result")
@@ -43,6 +44,7 @@ class Replica:
         self.is_damaged = False
         self._path = directory / DATABASE_NAME
         self._lock = asyncio.Lock()
+        self._checkpoint_lock = asyncio.Lock()
         self._trim_index = 0
         self._is_open = False
 
@@ -235,16 +237,23 @@ class Replica:
         """Store the state's buffered changes, and trim the applied records below `trim_index`."""
 
         async def write() -> None:
-            position, tables = self.state.position, self.state.tables
+            if state is not self.state:
+                raise UnavailableError("the replica was reloaded during a checkpoint")
+            await asyncio.to_thread(self._database.write_checkpoint, groups, position, trim_index)
+            self._trim_index = min(trim_index, position.index)
+            checkpoint.release_buffers()
+
+        async with self._checkpoint_lock:
+            state, position = self.state, self.state.position
             if position == self.metadata.position and trim_index <= self._trim_index:
                 return
-            changes = {table.name: dict(table.changes) for table in tables}
-            await asyncio.to_thread(self._database.write_checkpoint, changes, position, trim_index)
-            self._trim_index = min(trim_index, position.index)
-            for table in tables:
-                table.discard_saved_changes(changes[table.name])
-
-        await self._write(write)
+            # Encoding takes longer than writing, so it does not hold up the log.
+            checkpoint = Checkpoint(state.tables)
+            groups = []
+            for group in checkpoint.encode_groups():
+                groups.append(group)
+                await asyncio.sleep(0)
+            await self._write(write)
 
     async def write_snapshot(self, target: Path) -> None:
         """Copy the current state and the log to the new file `target`."""

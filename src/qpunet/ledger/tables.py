@@ -1,6 +1,7 @@
 """Typed tables that buffer their changes in memory, over a source of stored rows."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
@@ -8,12 +9,37 @@ import zstandard
 
 Value = TypeVar("Value")
 
+RowGroup = tuple[str, dict[str, bytes | None]]
+"""A table's name, and some of its changed rows in their stored form; None deletes a row."""
+
 _CACHED_ROW_COUNT = 2048
+_GROUP_ROW_COUNT = 200
 
 
 def encode_value(value: object) -> bytes:
     """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
     return zstandard.compress(msgspec.json.encode(value), 1)
+
+
+class Checkpoint:
+    """The changes that `tables` have buffered at the moment of construction."""
+
+    def __init__(self, tables: "Iterable[Table[Any]]") -> None:
+        self._changes = {table: dict(table.changes) for table in tables}
+
+    def encode_groups(self) -> Iterator[RowGroup]:
+        """Yield the changes in their stored form."""
+        for table, changes in self._changes.items():
+            items = iter(changes.items())
+            while group := list(islice(items, _GROUP_ROW_COUNT)):
+                yield table.name, {k: None if v is None else encode_value(v) for k, v in group}
+
+    def release_buffers(self) -> None:
+        """Once the changes are stored, drop those from the tables that did not change again."""
+        for table, changes in self._changes.items():
+            for key, value in changes.items():
+                if key in table.changes and table.changes[key] is value:
+                    del table.changes[key]
 
 
 class RowSource(Protocol):
@@ -68,12 +94,6 @@ class Table(Generic[Value]):
 
     def __delitem__(self, key: str) -> None:
         self[key] = None
-
-    def discard_saved_changes(self, saved: dict[str, Any]) -> None:
-        """Drop the buffered rows that a checkpoint stored as `saved` and that did not change."""
-        for key, value in saved.items():
-            if self.changes[key] is value:
-                del self.changes[key]
 
 
 class ResidentTable(Table[Value]):

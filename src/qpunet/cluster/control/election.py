@@ -136,7 +136,7 @@ class Election:
             rank = sum(name < self._name for name in self._replica.members)
             await asyncio.sleep(RETRY_DELAY_S * (1 + rank) * random.uniform(1, 1.5))
             if self._has_other_leader():
-                self._vacancy_time = None
+                self._vacancy_time = self._failed_etcd_epoch = None
                 self.obstacle = "the leader does not answer"
                 if self._participant.admission == "admitted":
                     self._forced_deadline = 0.0
@@ -209,7 +209,7 @@ class Election:
         epoch = poll.best.head.position.epoch
         endpoints = list_etcd_endpoints(poll.reports.values(), epoch)
         if (
-            endpoints
+            len(endpoints) > get_etcd_size(poll.members) // 2
             and poll.has_admitted_majority
             and epoch != self._failed_etcd_epoch
             and all(report.promised_epoch <= epoch for report in poll.reports.values())
@@ -307,15 +307,17 @@ class Election:
         try:
             await self._participant.catch_up(promises.best.member, epoch)
             hosts = await self._found_etcd(promises, epoch)
+            peers = [host.member for host in hosts]
             async with self._open_log(
                 epoch, [get_client_url(host.member) for host in hosts]
             ) as log:
                 await log.client.wait_until_available(_ETCD_STARTUP_TIMEOUT_S)
+                reports = await self._rpc.call_all(peers, protocol.REPORT, None, _POLL_TIMEOUT_S)
                 record = await self._write_first_record(log)
                 renewal.cancel()
                 self._forced_deadline = 0.0
                 founders = [report.incarnation for report in promises.reports.values()]
-                await self._lead(log, record, promises.reports, founders)
+                await self._lead(log, record, reports, founders)
         finally:
             renewal.cancel()
 
@@ -329,6 +331,7 @@ class Election:
             await leader.run(
                 [
                     etcd.trim_log,
+                    etcd.monitor_quorum,
                     etcd.reconcile_members,
                     etcd.defragment_members,
                     membership.promote_hosts,

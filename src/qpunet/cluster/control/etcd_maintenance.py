@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from typing import Any
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.etcd_member import get_client_url, get_peer_url
@@ -13,17 +12,18 @@ from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.protocol import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
+    RETRY_DELAY_S,
     TRANSFER_TIMEOUT_S,
     Report,
     StartEtcdRequest,
     list_voters,
 )
 from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.etcd_client import EtcdUnavailableError
 from qpunet.ledger.model import Member
 
 _TRIM_INTERVAL_S = 0.5
-_STARTUP_GRACE_S = 1.0
-_UNREACHABLE_TIMEOUT_S = 10.0
+_REPLACEMENT_DELAY_S = 10.0
 _PROMOTION_TIMEOUT_S = 10.0
 _DEFRAGMENTATION_INTERVAL_S = 60.0
 _MAX_UNUSED_BYTES = 64 << 20
@@ -61,9 +61,10 @@ class EtcdMaintenance:
         self._client = leader.log.client
         self._client.list_endpoints = self._list_endpoints
         self._learner_url: str | None = None
+        self._voter_urls: set[str] = set()
 
     def _list_endpoints(self) -> list[str]:
-        reports = self._leader.list_reports(_UNREACHABLE_TIMEOUT_S).values()
+        reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
         urls = list_etcd_endpoints(reports, self._leader.term.epoch)
         return [url for url in urls if url != self._learner_url]
 
@@ -90,44 +91,62 @@ class EtcdMaintenance:
                     if int(status["dbSize"]) - int(status["dbSizeInUse"]) > _MAX_UNUSED_BYTES:
                         await call(url, "maintenance/defragment", {}, TRANSFER_TIMEOUT_S)
 
+    async def monitor_quorum(self) -> None:
+        """Give up on etcd as soon as the hosts' reports show that it has no quorum."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
+            stopped_urls = {get_peer_url(r.member) for r in reports if not self._runs_member(r)}
+            if self._voter_urls and 2 * len(self._voter_urls - stopped_urls) <= len(
+                self._voter_urls
+            ):
+                raise EtcdUnavailableError("half of etcd's members have stopped")
+
     async def reconcile_members(self) -> None:
         """Make etcd's membership follow the hosts'."""
-        await asyncio.sleep(_STARTUP_GRACE_S)
         while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             try:
-                if self._leader.is_established:
-                    await self._make_one_change()
+                while self._leader.is_established and await self._make_one_change():
+                    pass
             except UnavailableError as error:
                 _logger.info("cannot change etcd's members yet: %s", error)
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
-    async def _make_one_change(self) -> None:
-        etcd_members = (await self._client.call_once("cluster/member/list", {}))["members"]
-        by_url = {etcd_member["peerURLs"][0]: etcd_member for etcd_member in etcd_members}
-        members = self._replica.members
-        reports = self._leader.list_reports(_UNREACHABLE_TIMEOUT_S)
-        candidates = {
-            get_peer_url(r.member): r for r in list_etcd_candidates(members, reports.values())
-        }
-        responsive_names = self._leader.list_reports(LEADER_TIMEOUT_S).keys()
-        spares = [
-            report
-            for url, report in candidates.items()
-            if url not in by_url and report.has_space and report.member.name in responsive_names
-        ]
-        for url, etcd_member in by_url.items():
-            is_running = url in candidates and candidates[url].etcd.epoch == self._leader.term.epoch
-            if etcd_member.get("isLearner") or (not is_running and len(by_url) > 1):
-                await self._remove_member(etcd_member)
-                return
-        if len(by_url) > get_etcd_size(members):
-            await self._remove_member(by_url[[url for url in candidates if url in by_url][-1]])
-        elif spares and (len(by_url) < get_etcd_size(members) or by_url.keys() - candidates):
+    def _runs_member(self, host: Report) -> bool:
+        return host.etcd.epoch == self._leader.term.epoch
+
+    async def _make_one_change(self) -> bool:
+        """Remove or add one member, and return whether there was a reason to."""
+        reply = await self._client.call_once("cluster/member/list", {})
+        member_ids = {m["peerURLs"][0]: m["ID"] for m in reply["members"]}
+        self._voter_urls = {m["peerURLs"][0] for m in reply["members"] if not m.get("isLearner")}
+        members, size = self._replica.members, get_etcd_size(self._replica.members)
+        answering = list_etcd_candidates(
+            members, self._leader.list_reports(LEADER_TIMEOUT_S).values()
+        )
+        hosts = {get_peer_url(report.member): report for report in answering}
+        spares = [host for url, host in hosts.items() if url not in member_ids and host.has_space]
+        # A silent host keeps its member for a while, and for good unless another can replace it.
+        has_substitute = bool(spares) or len(member_ids) > size
+        silent_names = (
+            self._leader.list_silent_hosts(_REPLACEMENT_DELAY_S) if has_substitute else []
+        )
+        kept_urls = {get_peer_url(v) for v in list_voters(members) if v.name not in silent_names}
+        kept_urls -= {url for url, host in hosts.items() if not self._runs_member(host)}
+        obsolete_urls = [url for url in member_ids if url not in kept_urls & self._voter_urls]
+        if len(member_ids) > size:
+            obsolete_urls += sorted(member_ids, key=lambda url: url in hosts)
+        if obsolete_urls and len(member_ids) > 1:
+            _logger.info("removing the etcd member at %s", obsolete_urls[0])
+            self._voter_urls.discard(obsolete_urls[0])
+            await self._client.call_once(
+                "cluster/member/remove", {"ID": member_ids[obsolete_urls[0]]}
+            )
+        elif spares and (obsolete_urls or len(member_ids) < size):
             await self._add_member(spares[0])
-
-    async def _remove_member(self, etcd_member: dict[str, Any]) -> None:
-        _logger.info("removing the etcd member at %s", etcd_member["peerURLs"][0])
-        await self._client.call_once("cluster/member/remove", {"ID": etcd_member["ID"]})
+        else:
+            return False
+        return True
 
     async def _add_member(self, host: Report) -> None:
         """Add an empty member as a learner, which has no vote until it has caught up."""
@@ -145,19 +164,23 @@ class EtcdMaintenance:
         try:
             rpc = self._leader.participant.rpc
             await rpc.call(host.member, protocol.START_ETCD, start, TRANSFER_TIMEOUT_S)
-            await self._promote_member(host.member.name, reply["member"]["ID"])
+            await self._promote_member(host, reply["member"]["ID"])
         finally:
             self._learner_url = None
 
-    async def _promote_member(self, host_name: str, member_id: str) -> None:
+    async def _promote_member(self, host: Report, member_id: str) -> None:
+        """Give the new member its vote, once the host's reports show it and it has caught up."""
+        host_name, start_token = host.member.name, host.etcd.start_token
         deadline = time.monotonic() + _PROMOTION_TIMEOUT_S
         while time.monotonic() < deadline:
-            # The pause also lets the host's report show the new process.
-            await asyncio.sleep(2 * HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(2 * RETRY_DELAY_S)
             report = self._leader.list_reports(LEADER_TIMEOUT_S).get(host_name)
-            if report is None or report.etcd.epoch != self._leader.term.epoch:
+            if report is None or (
+                report.etcd.start_token != start_token and not self._runs_member(report)
+            ):
                 break
-            with suppress(UnavailableError):
-                await self._client.call_once("cluster/member/promote", {"ID": member_id})
-                return
+            if report.etcd.start_token != start_token:
+                with suppress(UnavailableError):
+                    await self._client.call_once("cluster/member/promote", {"ID": member_id})
+                    return
         raise UnavailableError(f"the etcd member on host {host_name} did not catch up")

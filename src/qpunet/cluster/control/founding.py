@@ -13,6 +13,7 @@ from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
+from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
 
 
@@ -50,8 +51,8 @@ def _append_founding_record(path: Path, entries: Sequence[Entry]) -> None:
         first = Record.create_first_of_term(previous, database.metadata.promised_epoch, "", entries)
         database.write_records(first.position.index, [first])
         apply_record(state, first)
-        changes = {table.name: table.changes for table in state.tables}
-        database.write_checkpoint(changes, first.position, first.position.index)
+        groups = Checkpoint(state.tables).encode_groups()
+        database.write_checkpoint(groups, first.position, first.position.index)
         database.update_metadata(is_intact=True)
 
 

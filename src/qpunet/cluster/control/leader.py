@@ -160,6 +160,11 @@ class Leader:
         reports = [self.participant.get_report(), *(link.report for link in links if link.report)]
         return {report.member.name: report for report in reports}
 
+    def list_silent_hosts(self, duration_s: float) -> list[str]:
+        """Return the names of the hosts that have not answered this leader for `duration_s`."""
+        oldest_time = time.monotonic() - duration_s
+        return [name for name, link in self.links.items() if link.answer_time < oldest_time]
+
     def _get_majority_value(self, own_value: int, get_value: Callable[[FollowerLink], int]) -> int:
         """Return the highest value that a majority of the voters has reached."""
         members = self._replica.members

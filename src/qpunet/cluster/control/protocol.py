@@ -14,7 +14,7 @@ from qpunet.ledger.records import Record, RecordId
 HEARTBEAT_INTERVAL_S = 0.25
 LEADER_TIMEOUT_S = 1.25
 """Silence after which a follower considers its leader lost."""
-ETCD_TIMEOUT_S = 2.5
+ETCD_TIMEOUT_S = 2.0
 """Time without an answer after which etcd is replaced. Its own election takes 0.6 to 1.2 s."""
 RETRY_DELAY_S = 0.05
 TRANSFER_TIMEOUT_S = 5.0
