@@ -37,6 +37,12 @@ The guess was 45 us. The fused loop was bound by a dependency chain of about 200
 expected to hide that and did not: the accumulators and constants no longer fitted 32 registers, and the
 spills were unaligned.
 
+A pair that is heralded after it is needed has no age, and without prefetching that is every pair.
+Skipping the expiry and ageing passes when no lane is early took the time on 64 QPUs from 91 to 76 us
+without prefetching, and left it at 100 us with it (best of four, two alternations). Of the 76 us, 23 are
+the idle groups, and the pairs cost 1.4 ns each. The next step would be to test one envelope interval per
+step and thin its hits, which might save 15 us.
+
 ## Swapping
 
 The first version swapped when every hop of a route held a pair at once. A test with 30 hops and a cutoff

@@ -66,14 +66,14 @@ def compute_error_probabilities(
 
 @inline_kernel
 def write_error_masks(
-    masks: Array, site: int, lane: int, uniform: Vector, probabilities: tuple[Vector, Vector]
+    site_masks: Array, lane: int, uniform: Vector, probabilities: tuple[Vector, Vector]
 ) -> None:
     """Draw Paulis for the lanes from `lane` on, and store their X and Z bits in a packed site."""
     x_probability, z_probability = probabilities
     flip_probability = x_probability + x_probability
     has_z = (uniform >= x_probability) & (uniform < flip_probability + z_probability)
-    masks[site, lane // VECTOR_LANES] = pack_mask(uniform < flip_probability)
-    masks[site, MASK_WORDS + lane // VECTOR_LANES] = pack_mask(has_z)
+    site_masks[np.uint64(lane // VECTOR_LANES)] = pack_mask(uniform < flip_probability)
+    site_masks[np.uint64(MASK_WORDS + lane // VECTOR_LANES)] = pack_mask(has_z)
 
 
 @inline_kernel
@@ -101,7 +101,7 @@ def sample_packed_group(
         z_total += probabilities[1]
         for site in sites:
             bits = draw_bits(key, get_lane_indices(np.uint64) + (site * LANE_COUNT + lane))
-            write_error_masks(masks, site, lane, to_uniform(bits), probabilities)
+            write_error_masks(masks[site], lane, to_uniform(bits), probabilities)
     return sum_lanes(x_total) / LANE_COUNT, sum_lanes(z_total) / LANE_COUNT
 
 

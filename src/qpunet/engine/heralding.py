@@ -1,7 +1,8 @@
 """Generation, expiry and ageing of one direct pair in every lane.
 
 The work is a chain of short passes over scratch registers. One fused loop needs more vector
-registers than exist, and its long dependency chain leaves the arithmetic units idle.
+registers than exist, and its long dependency chain leaves the arithmetic units idle. Most requests
+have no early pair in any lane, and skip the passes for expiry and ageing.
 """
 
 from typing import Any
@@ -14,10 +15,12 @@ from qpunet.engine.simd import (
     SHORT_LANES,
     VECTOR_LANES,
     Vector,
+    broadcast,
     broadcast_short,
     convert,
     count_trailing_zeros,
     get_lane,
+    get_lane_indices,
     get_short_lane_indices,
     load,
     load_short,
@@ -61,22 +64,34 @@ def _regenerate_pair(registers: Array, hop: Row, key: Any, lane: int) -> int:
 
 
 @leaf_kernel
-def herald_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
-    """Fill `HERALD`. Returns the pairs that expired in the first `shot_count` lanes."""
-    scale, ticks, cutoff = hop.attempt_scale, hop.attempt_ticks, hop.cutoff
-    for lane in range(0, LANE_COUNT, SHORT_LANES):
-        bits = draw_bits(key, get_short_lane_indices(np.uint64) + lane)
+def herald_pairs(registers: Array, hop: Row, key: Any, site_masks: Array) -> bool:
+    """Fill `HERALD`, and draw each pair's error as if it were consumed at once.
+
+    Returns whether any pair is heralded before it is needed.
+    """
+    scale, ticks, is_early = hop.attempt_scale, hop.attempt_ticks, False
+    probability = hop.depolarization * np.float32(0.25)
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        bits = draw_bits(key, get_lane_indices(np.uint64) + lane)
         store(registers, _ATTEMPTS + lane, convert(bits >> 32, np.int32))
         store(registers, _ERROR_BITS + lane, convert(bits, np.int32))
+        write_error_masks(site_masks, lane, to_uniform(bits), (probability, probability))
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         attempts, elapsed = _draw_attempts(load(registers, _ATTEMPTS + lane), scale, ticks)
+        herald = load(registers, START + lane) + elapsed
         store(registers, _ATTEMPTS + lane, attempts)
-        store(registers, HERALD + lane, load(registers, START + lane) + elapsed)
+        store(registers, HERALD + lane, herald)
+        is_early |= pack_mask(herald < load(registers, NEED + lane)) != 0
+    return is_early
+
+
+@leaf_kernel
+def expire_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
+    """Replace the pairs that outlive the cutoff. Returns how many, in `shot_count` lanes."""
     expired_count = 0
     for block in range(0, LANE_COUNT, VECTOR_LANES):
-        expired = pack_mask(
-            cutoff < load(registers, NEED + block) - load(registers, HERALD + block)
-        )
+        age = load(registers, NEED + block) - load(registers, HERALD + block)
+        expired = pack_mask(hop.cutoff < age)
         while expired:
             lane = block + count_trailing_zeros(expired)
             expired_count += _regenerate_pair(registers, hop, key, lane) * (lane < shot_count)
@@ -85,61 +100,50 @@ def herald_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
 
 
 @leaf_kernel
-def consume_pairs(registers: Array, request: Row, hop: Row, parameters: Row, masks: Array) -> None:
-    """Write the consumption times, and draw each pair's error from its age. Both halves decay."""
-    site, consume_address, depolarization = (
-        request.site,
-        request.consume_address,
-        hop.depolarization,
-    )
+def age_pairs(registers: Array, hop: Row, parameters: Row, site_masks: Array) -> None:
+    """Redraw each pair's error from the same bits, at its age. Both of its halves decay."""
+    depolarization = hop.depolarization
     relaxation_rate = parameters.relaxation_rates[1] * np.float32(2)
     dephasing_rate = parameters.dephasing_rates[1] * np.float32(2)
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        herald = load(registers, HERALD + lane)
-        consume = max(herald, load(registers, NEED + lane))
-        store(registers, consume_address + lane, consume)
-        store(registers, _AGE + lane, consume - herald)
-        probabilities = compute_error_probabilities(
-            convert(consume - herald, np.float32), relaxation_rate, dephasing_rate, depolarization
+        age = max(load(registers, NEED + lane) - load(registers, HERALD + lane), 0)
+        store(registers, _AGE + lane, age)
+        x, z = compute_error_probabilities(
+            convert(age, np.float32), relaxation_rate, dephasing_rate, depolarization
         )
-        store(registers, _X_PROBABILITY + lane, reinterpret(probabilities[0], np.int32))
-        store(registers, _Z_PROBABILITY + lane, reinterpret(probabilities[1], np.int32))
+        store(registers, _X_PROBABILITY + lane, reinterpret(x, np.int32))
+        store(registers, _Z_PROBABILITY + lane, reinterpret(z, np.int32))
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         x = reinterpret(load(registers, _X_PROBABILITY + lane), np.float32)
         z = reinterpret(load(registers, _Z_PROBABILITY + lane), np.float32)
-        write_error_masks(
-            masks, site, lane, to_uniform(load(registers, _ERROR_BITS + lane)), (x, z)
-        )
+        write_error_masks(site_masks, lane, to_uniform(load(registers, _ERROR_BITS + lane)), (x, z))
+
+
+@inline_kernel
+def sum_attempts(registers: Array, shot_count: int) -> float:
+    """Return the attempts of the first `shot_count` lanes."""
+    total = broadcast(np.float32(0))
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        is_counted = get_lane_indices(np.int32) < shot_count - lane
+        total += convert(select(is_counted, load(registers, _ATTEMPTS + lane), 0), np.float32)
+    return float(sum_lanes(total))
 
 
 @leaf_kernel
-def sum_pairs(registers: Array, shot_count: int) -> tuple[float, ...]:
-    """Reduce the first `shot_count` lanes.
+def sum_ageing(registers: Array, shot_count: int) -> tuple[float, float, float, int, float]:
+    """Reduce the results of `age_pairs` over the first `shot_count` lanes.
 
     Returns:
-        Attempts, time from start to consumption, age, the highest age, the probabilities of X and
-        of Z, and the highest infidelity.
+        The age, the probabilities of X and of Z, the highest age and the highest infidelity.
     """
-    attempts = generation = age = max_age = x = z = max_infidelity = broadcast_short(np.float32(0))
+    age = x = z = max_infidelity = broadcast_short(np.float32(0))
+    max_age = broadcast_short(np.int32(0))
     for lane in range(0, shot_count, SHORT_LANES):
         is_counted = get_short_lane_indices(np.int32) < shot_count - lane
-        elapsed = load_short(registers, HERALD + lane) - load_short(registers, START + lane)
-        generation += convert(select(is_counted, elapsed, 0), np.float32)
-        attempts += convert(
-            select(is_counted, load_short(registers, _ATTEMPTS + lane), 0), np.float32
-        )
-        lane_age = convert(select(is_counted, load_short(registers, _AGE + lane), 0), np.float32)
+        lane_age = select(is_counted, load_short(registers, _AGE + lane), 0)
         lane_x = reinterpret(load_short(registers, _X_PROBABILITY + lane), np.float32)
         lane_z = reinterpret(load_short(registers, _Z_PROBABILITY + lane), np.float32)
         lane_x, lane_z = select(is_counted, lane_x, 0), select(is_counted, lane_z, 0)
-        age, x, z = age + lane_age, x + lane_x, z + lane_z
+        age, x, z = age + convert(lane_age, np.float32), x + lane_x, z + lane_z
         max_age, max_infidelity = max(max_age, lane_age), max(max_infidelity, 2 * lane_x + lane_z)
-    return (
-        sum_lanes(attempts),
-        sum_lanes(generation + age),
-        sum_lanes(age),
-        max_lanes(max_age),
-        sum_lanes(x),
-        sum_lanes(z),
-        max_lanes(max_infidelity),
-    )
+    return sum_lanes(age), sum_lanes(x), sum_lanes(z), max_lanes(max_age), max_lanes(max_infidelity)

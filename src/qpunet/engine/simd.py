@@ -212,11 +212,10 @@ def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
 
 
 def _define_convert(_context: Any, value: Any, element: Any) -> Any:
-    """Truncate integer lanes to int32, or convert between int32 and float32 (towards zero)."""
+    """Convert lanes to int32 (truncating), or int32 lanes to float32 or int64."""
     vector = VectorType(element.dtype, value.lane_count)
     instruction = "fptosi" if value.element == types.float32 else "trunc"
-    if element.dtype == types.float32:
-        instruction = "sitofp"
+    instruction = {types.float32: "sitofp", types.int64: "sext"}.get(element.dtype, instruction)
     return vector(value, element), lambda context, builder, _signature, values: getattr(
         builder, instruction
     )(values[0], context.get_value_type(vector))

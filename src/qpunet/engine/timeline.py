@@ -17,9 +17,11 @@ from qpunet.engine.heralding import (
     HERALD,
     NEED,
     START,
-    consume_pairs,
+    age_pairs,
+    expire_pairs,
     herald_pairs,
-    sum_pairs,
+    sum_ageing,
+    sum_attempts,
 )
 from qpunet.engine.repeaters import (
     SHOT_STATE,
@@ -56,7 +58,7 @@ from qpunet.engine.timeline_format import (
     Timeline,
     Totals,
 )
-from qpunet.jit import inline_kernel, int64_kernel, leaf_kernel
+from qpunet.jit import inline_kernel, leaf_kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 
@@ -95,7 +97,7 @@ def _load_later_time(registers: Array, addresses: Array, offsets: Array, lane: i
     return max(source, load(registers, addresses[1] + lane) + offsets[1])
 
 
-@inline_kernel
+@leaf_kernel
 def _wait_for_slots(registers: Array, request: Row, claims: Array) -> None:
     """Compute when the request starts and when both ends have begun its step."""
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
@@ -103,47 +105,42 @@ def _wait_for_slots(registers: Array, request: Row, claims: Array) -> None:
         start = _load_later_time(
             registers, request.trigger_addresses, request.trigger_offsets, lane
         )
+        for claim in claims:
+            start = max(start, load(registers, claim.address + claim.rank * LANE_COUNT + lane))
         store(registers, NEED + lane, need)
         store(registers, START + lane, start)
-    for claim in claims:
-        address = claim.address + claim.rank * LANE_COUNT
-        for lane in range(0, LANE_COUNT, VECTOR_LANES):
-            start = max(load(registers, START + lane), load(registers, address + lane))
-            store(registers, START + lane, start)
-
-
-@int64_kernel
-def _insert_into_pool(registers: Array, pool: Row, time: tuple[int, int], skip: int) -> None:
-    """Insert the time (address, offset) in sorted position, in place of the first entry if `skip`
-    is 1 and of the last if it is 0."""
-    first = pool.address
-    last = first + (pool.size - 1) * LANE_COUNT
-    for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        value = load(registers, time[0] + lane) + time[1]
-        for address in range(first + lane, last + lane, LANE_COUNT):
-            entry = load(registers, address + skip * LANE_COUNT)
-            store(registers, address, min(value, entry))
-            value = max(value, entry)
-        store(registers, last + lane, value)
 
 
 @inline_kernel
-def _finish_request(registers: Array, request: Row, claims: Array) -> None:
+def _insert_into_pool(registers: Array, pool: Row, lane: int, time: Vector, skip: int) -> None:
+    """Insert `time` in sorted position, in place of the first entry (`skip` 1) or the last (0)."""
+    address = pool.address + lane
+    last = address + (pool.size - 1) * LANE_COUNT
+    while address < last:
+        entry = load(registers, address + skip * LANE_COUNT)
+        store(registers, address, min(time, entry))
+        time = max(time, entry)
+        address += LANE_COUNT
+    store(registers, last, time)
+
+
+@leaf_kernel
+def _consume_pairs(registers: Array, request: Row, claims: Array) -> None:
     """Extend the step at both ends, and return the claimed slots to their pools."""
-    consume_address = request.consume_address
-    for side in range(2):
-        previous_address = request.previous_end_addresses[side]
-        previous_offset = request.previous_end_offsets[side]
-        end_address, duration = request.end_addresses[side], request.durations[side]
-        for lane in range(0, LANE_COUNT, VECTOR_LANES):
-            previous = load(registers, previous_address + lane) + previous_offset
-            end = max(previous, load(registers, consume_address + lane) + duration)
-            store(registers, end_address + lane, end)
-    for claim in claims:
-        if claim.hold_time < 0:
-            _insert_into_pool(registers, claim, (0, NEVER), 1)
-        else:
-            _insert_into_pool(registers, claim, (consume_address, claim.hold_time), 1)
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        consume = max(load(registers, HERALD + lane), load(registers, NEED + lane))
+        store(registers, request.consume_address + lane, consume)
+        for side in range(2):
+            previous = load(registers, request.previous_end_addresses[side] + lane)
+            end = max(
+                previous + request.previous_end_offsets[side], consume + request.durations[side]
+            )
+            store(registers, request.end_addresses[side] + lane, end)
+        for claim in claims:
+            free_time = consume + claim.hold_time
+            if claim.hold_time < 0:
+                free_time = broadcast(np.int32(NEVER))
+            _insert_into_pool(registers, claim, lane, free_time, 1)
 
 
 @inline_kernel
@@ -152,21 +149,26 @@ def _serve_direct_request(
     registers: Array,
     indices: tuple[int, int],
     stream: tuple[Any, int],
-    masks: Array,
+    site_masks: Array,
     totals: Totals,
 ) -> None:
     """Deliver a one-hop pair without purification in every lane, and add it to the totals."""
     (index, hop_index), (key, shot_count) = indices, stream
-    request, hop = timeline.requests[index], timeline.hops[hop_index]
-    expired_count = herald_pairs(registers, hop, key, shot_count)
-    consume_pairs(registers, request, hop, timeline.parameters[0], masks)
-    attempts, slot_time, age, max_age, x, z, max_infidelity = sum_pairs(registers, shot_count)
+    hop, expired_count = timeline.hops[hop_index], 0
+    fresh_error = hop.depolarization * 0.25
+    age, x, z = 0.0, fresh_error * shot_count, fresh_error * shot_count
+    max_age, max_infidelity = 0, 3 * fresh_error
+    if herald_pairs(registers, hop, key, site_masks):
+        expired_count = expire_pairs(registers, hop, key, shot_count)
+        age_pairs(registers, hop, timeline.parameters[0], site_masks)
+        age, x, z, max_age, max_infidelity = sum_ageing(registers, shot_count)
+    attempts = sum_attempts(registers, shot_count)
     row = totals.requests[index]
     row[columns.X_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
     row[columns.Y_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
     row[columns.Z_ERRORS] += int(z * INFIDELITY_SCALE + 0.5)
     row[columns.AGE] += int(age)
-    row[columns.SLOT_TIME] += int(slot_time)
+    row[columns.SLOT_TIME] += int(attempts * hop.attempt_ticks + expired_count * hop.cutoff + age)
     totals.hops[hop_index, columns.EBITS] += shot_count
     totals.hops[hop_index, columns.ATTEMPTS] += int(attempts)
     totals.hops[hop_index, columns.EXPIRED] += expired_count
@@ -183,14 +185,13 @@ def _update_maximum(totals: Totals, column: int, value: float) -> None:
 def _serve_repeated_request(
     route: Route,
     registers: Array,
-    request: Row,
     stream: tuple[Any, int],
-    masks: Array,
+    site_masks: Array,
     totals: tuple[Totals, int],
 ) -> bool:
     """Deliver a swapped or purified pair in every lane. Returns False if a lane is abandoned."""
     (key, shot_count), (sums, index) = stream, totals
-    state, site_masks, row = route.state[0], masks[request.site], sums.requests[index]
+    state, row = route.state[0], sums.requests[index]
     for word in range(2 * MASK_WORDS):
         site_masks[word] = 0
     for lane in range(LANE_COUNT):
@@ -200,7 +201,6 @@ def _serve_repeated_request(
         if is_abandoned(route, consume):
             _update_maximum(sums, columns.MAX_DURATION, consume)
             return False
-        registers[request.consume_address + lane] = consume
         registers[HERALD + lane] = consume - age
         x, z, y = compute_pauli_probabilities(pair)
         uniform = draw_sample(route)[1]
@@ -226,10 +226,10 @@ def _release_slot(registers: Array, release: Row, shot_count: int, totals: Total
         hold_time = select(is_counted, measure_interval(registers, release, lane), 0)
         total += convert(hold_time, np.float32)
         maximum = max(maximum, hold_time)
+        free_time = load(registers, release.stop_address + lane) + release.offset
+        _insert_into_pool(registers, release, lane, free_time, 0)
     totals.hold_times[release.qpu] += int(sum_lanes(total))
     _update_maximum(totals, columns.MAX_HOLD, max_lanes(maximum))
-    time = (release.stop_address, release.offset)
-    _insert_into_pool(registers, release, time, 0)
 
 
 @inline_kernel
@@ -244,14 +244,16 @@ def _trace_times(
 
 @leaf_kernel
 def _add_durations(finish_times: Array, registers: Array, shot_count: int, totals: Totals) -> None:
-    for lane in range(shot_count):
-        duration = 0
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        is_counted = get_lane_indices(np.int32) < shot_count - lane
+        duration = broadcast(np.int32(0))
         for qpu in range(len(finish_times)):
-            time = registers[finish_times[qpu, 0] + lane] + finish_times[qpu, 1]
-            totals.finish_times[qpu] += time
+            time = load(registers, finish_times[qpu, 0] + lane) + finish_times[qpu, 1]
+            time = select(is_counted, time, 0)
+            totals.finish_times[qpu] += sum_lanes(convert(time, np.int64))
             duration = max(duration, time)
-        totals.scalars[columns.DURATION] += duration
-        _update_maximum(totals, columns.MAX_DURATION, duration)
+        totals.scalars[columns.DURATION] += sum_lanes(convert(duration, np.int64))
+        _update_maximum(totals, columns.MAX_DURATION, max_lanes(duration))
 
 
 @leaf_kernel
@@ -281,7 +283,7 @@ def simulate_lane_group(
     claim_start = hop_start = release_start = idle_start = site_start = 0
     for index, request in enumerate(timeline.requests):
         claims = timeline.claims[claim_start : request.claim_stop]
-        stream = (derive_key(pair_key, index), shot_count)
+        stream, site_masks = (derive_key(pair_key, index), shot_count), masks[request.site]
         # The tables are far larger than the cache, and too many for the hardware prefetcher.
         prefetch(timeline.requests, index + 4)
         prefetch(timeline.claims, claim_start + 8)
@@ -294,7 +296,9 @@ def simulate_lane_group(
         prefetch(masks, request.site * 2 * MASK_WORDS)
         _wait_for_slots(registers, request, claims)
         if request.hop_stop == hop_start + 1 and parameters.purification_rounds == 0:
-            _serve_direct_request(timeline, registers, (index, hop_start), stream, masks, totals)
+            _serve_direct_request(
+                timeline, registers, (index, hop_start), stream, site_masks, totals
+            )
         else:
             route = Route(
                 timeline.parameters,
@@ -304,12 +308,10 @@ def simulate_lane_group(
                 workspace.hop_pairs,
                 workspace.shot_state,
             )
-            if not _serve_repeated_request(
-                route, registers, request, stream, masks, (totals, index)
-            ):
+            if not _serve_repeated_request(route, registers, stream, site_masks, (totals, index)):
                 totals.scalars[columns.ABANDONED] = index + 1
                 return
-        _finish_request(registers, request, claims)
+        _consume_pairs(registers, request, claims)
         _trace_times(totals.trace[index], registers, (START, HERALD, request.consume_address), 0)
         for release_index in range(release_start, request.release_stop):
             release, row = timeline.releases[release_index], len(timeline.requests) + release_index
