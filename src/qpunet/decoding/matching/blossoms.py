@@ -8,9 +8,10 @@ from qpunet.decoding.matching.events import (
     set_event,
     set_rate,
 )
-from qpunet.decoding.matching.intrinsics import keep_code_compact
+from qpunet.decoding.matching.intrinsics import keep_code_compact, select_value
 from qpunet.decoding.matching.state import (
     INNER,
+    LOW_HALF,
     NEUTRAL,
     NEVER,
     NO_SLOT,
@@ -50,6 +51,8 @@ def _label_any_region(state: State, index: int, rate: int, time: int) -> None:
         set_rate(state, index, rate, time)
         set_event(state, index, state.regions[index].radius if rate == INNER else NEVER)
     vertex, last = _get_vertex_range(state, index)
+    if state.regions[vertex].rate == rate:
+        return  # An inner child of an expanded blossom.
     while True:
         set_rate(state, vertex, rate, time)
         if rate == OUTER:
@@ -58,7 +61,7 @@ def _label_any_region(state: State, index: int, rate: int, time: int) -> None:
             notify_outer_neighbors(state, vertex)
         if vertex == last:
             return
-        vertex = state.regions[vertex].next_vertex
+        vertex = state.nesting[vertex].next_vertex
 
 
 @inline_int64_kernel
@@ -73,13 +76,13 @@ def label_region(state: State, index: int, rate: int, time: int) -> None:
 
 
 @inline_int64_kernel
-def _make_top_level(state: State, index: int) -> None:
+def _set_leader(state: State, index: int, leader: int) -> None:
+    """Set the leader of every vertex of a region."""
     vertex, last = _get_vertex_range(state, index)
-    state.regions[index].top = index
     while vertex != last:
-        state.regions[vertex].top = index
-        vertex = state.regions[vertex].next_vertex
-    state.regions[last].top = index
+        state.regions[vertex].leader = leader
+        vertex = state.nesting[vertex].next_vertex
+    state.regions[last].leader = leader
 
 
 @inline_int64_kernel
@@ -144,19 +147,24 @@ def _allocate_blossom(state: State) -> int:
 
 
 @inline_int64_kernel
-def _adopt_cycle(state: State, index: int, first_child: int) -> None:
-    """Make blossom `index` the parent of a linked cycle, and join the children's vertex lists."""
+def _adopt_cycle(state: State, index: int, child: int) -> None:
+    """Make blossom `index` the parent of the linked cycle of `child`."""
     nesting = state.nesting[index]
-    nesting.first_child = first_child
-    nesting.first_vertex, last = _get_vertex_range(state, first_child)
-    state.regions[first_child].top = index
-    child = _get_sibling(state, first_child)
-    while child != first_child:
-        state.regions[last].next_vertex, last = _get_vertex_range(state, child)
-        state.regions[child].top = index
+    start, largest, total_size = child, 0, 0
+    while total_size == 0 or child != start:
+        size = select_value(child < state.counters.vertex_count, 1, state.nesting[child].size)
+        largest = max(largest, size << 32 | child)
+        total_size += size
         child = _get_sibling(state, child)
-    nesting.last_vertex = last
-    _make_top_level(state, index)
+    nesting.first_child, nesting.size = largest & LOW_HALF, total_size
+    leader, last = _get_vertex_range(state, nesting.first_child)
+    child = _get_sibling(state, nesting.first_child)
+    while child != nesting.first_child:
+        state.nesting[last].next_vertex, last = _get_vertex_range(state, child)
+        _set_leader(state, child, leader)
+        child = _get_sibling(state, child)
+    nesting.first_vertex, nesting.last_vertex = leader, last
+    state.regions[leader].top = index
 
 
 @int64_kernel
@@ -184,12 +192,14 @@ def _dissolve_blossom(state: State, index: int) -> None:
     """Free a matched top-level blossom. One child inherits its match, and the others pair up."""
     keep_code_compact()
     regions, nesting = state.regions, state.nesting
-    child = nesting[index].first_child
-    while True:
-        _make_top_level(state, child)
+    first_child = nesting[index].first_child
+    regions[nesting[index].first_vertex].top = first_child
+    child = _get_sibling(state, first_child)
+    while child != first_child:
+        leader = _get_vertex_range(state, child)[0]
+        _set_leader(state, child, leader)
+        regions[leader].top = child
         child = _get_sibling(state, child)
-        if child == nesting[index].first_child:
-            break
     base = get_top(state, regions[index].match.source)
     store_edge(regions[base].match, load_edge(regions[index].match))
     child = _get_sibling(state, base)
@@ -198,7 +208,6 @@ def _dissolve_blossom(state: State, index: int) -> None:
         store_edge(regions[child].match, edge)
         store_edge(regions[mate].match, reverse_edge(edge))
         child = _get_sibling(state, mate)
-    regions[index].top = NO_REGION
     nesting[index].sibling = state.counters.free_blossom
     state.counters.free_blossom = index
 
@@ -243,13 +252,13 @@ def expand_blossom(state: State, index: int, time: int) -> None:
 def dissolve_blossoms(state: State) -> None:
     """Give every vertex its own match, once all top-level regions are matched."""
     for index in range(state.counters.vertex_count, state.counters.region_count):
-        if state.regions[index].top != index:
-            continue
         vertex, last = _get_vertex_range(state, index)
+        if get_top(state, vertex) != index:
+            continue
         while True:
             if get_top(state, vertex) != vertex:
                 _dissolve_blossom(state, get_top(state, vertex))
             elif vertex == last:
                 break
             else:
-                vertex = state.regions[vertex].next_vertex
+                vertex = state.nesting[vertex].next_vertex

@@ -10,47 +10,46 @@ from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, LABEL_BITS, NO_NODE, find_nearest
 from qpunet.decoding.matching.state import (
     BASE_CANDIDATE_BUDGET,
-    BLOCK_SIZE,
     CANDIDATE_BUDGET_PER_VERTEX,
-    LIST_STRIDE,
+    LIST_CAPACITY,
     NEVER,
     State,
     Syndrome,
 )
 from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
+from qpunet.engine.simd import count_trailing_zeros
 from qpunet.jit import inline_int64_kernel, leaf_kernel
 
-_INITIAL_CAPACITY = min(16, LIST_STRIDE)
 _PREFETCH_DISTANCE = 24
 _COLUMN_BITS = 4
+_MASKS_PER_WORD = 64 >> _COLUMN_BITS
 
 
 @leaf_kernel
 def _grow_list(candidates: Any, counters: Any, span: Any) -> None:
-    """Move a full list to twice the space. Capacities are powers of two."""
+    """Move a list to twice the space if it is full. Capacities are powers of two."""
     keep_code_compact()
-    if span.count & (span.count - 1):
+    count, start = span.stop - span.start, counters.candidate_count
+    if count & (count - 1):
         return
-    start = counters.candidate_count
     budget = BASE_CANDIDATE_BUDGET + CANDIDATE_BUDGET_PER_VERTEX * counters.vertex_count
-    if start + 2 * span.count > budget:
+    if start + 2 * count > budget:
         counters.search_budget = -1
-        span.count = 0
+        span.stop = span.start
         return
-    for index in range(span.count):
+    for index in range(count):
         candidates[start + index] = candidates[span.start + index]
-    span.start = start
-    counters.candidate_count += 2 * span.count
+    span.start, span.stop = start, start + count
+    counters.candidate_count += 2 * count
 
 
 @inline_int64_kernel
 def _append_candidate(state: State, vertex: int, candidate: int) -> None:
     span = state.lists[vertex]
-    count = span.count + 1
-    span.nearest = min(span.nearest, candidate)
-    state.candidates[span.start + count - 1] = candidate
-    span.count = count
-    if count % _INITIAL_CAPACITY == 0:
+    index = span.stop
+    span.stop, span.nearest = index + 1, min(span.nearest, candidate)
+    state.candidates[index] = candidate
+    if (index + 1) % LIST_CAPACITY == 0:
         _grow_list(state.candidates, state.counters, span)
 
 
@@ -61,46 +60,46 @@ def _add_edge(state: State, source: int, target: int, path: int) -> None:
 
 
 @inline_int64_kernel
-def _scan_row(syndrome: Syndrome, row: Any, node: int, row_number: int, hit_count: int) -> int:
-    """Append `row_number << _COLUMN_BITS | column` to the hits for each defect in `row`."""
-    for column in range(ROW_SIZE):
-        syndrome.hits[hit_count] = (row_number << _COLUMN_BITS) + column
-        hit_count += syndrome.is_defect[node + row.offsets[column]]
-    hit_count -= row.padding_count  # The padding points to `node`, which is a defect.
-    return hit_count
+def _scan_row(syndrome: Syndrome, row: Any, node: int) -> int:
+    """Return a mask of the columns of `row` that are defects."""
+    mask = 0
+    for column in range(ROW_SIZE - 1, -1, -1):
+        mask = 2 * mask + syndrome.is_defect[node + row.offsets[column]]
+    column_mask: int = row.column_mask
+    return mask & column_mask
 
 
 @inline_int64_kernel
-def _split_hit(hit: int) -> tuple[int, int]:
-    return hit >> _COLUMN_BITS, hit & (1 << _COLUMN_BITS) - 1
+def _pop_hit(hits: int) -> tuple[int, int, int]:
+    """Return the row number and column of the first bit of joined masks, and the other bits."""
+    bit = count_trailing_zeros(hits)
+    return bit >> _COLUMN_BITS, bit & (1 << _COLUMN_BITS) - 1, hits & hits - 1
 
 
 @leaf_kernel
 def collect_candidates(state: State, syndrome: Syndrome) -> None:
     """Set each vertex's list, nearest candidate, reach and boundary path from the near rows."""
     keep_code_compact()
-    vertex_count, nodes, rows = (
-        state.counters.vertex_count,
-        syndrome.nodes,
-        syndrome.tables.near_rows,
-    )
-    state.counters.candidate_count = vertex_count * LIST_STRIDE
+    vertex_count = state.counters.vertex_count
+    nodes, rows = syndrome.nodes, syndrome.tables.near_rows
+    state.counters.candidate_count = vertex_count * LIST_CAPACITY
     for vertex in range(vertex_count):
         span = state.lists[vertex]
-        span.start, span.count, span.nearest = vertex * LIST_STRIDE, 0, NEVER << 32 | vertex
-    for first in range(0, vertex_count, BLOCK_SIZE):
-        hit_count = 0
-        for vertex in range(first, min(first + BLOCK_SIZE, vertex_count)):
+        span.start = span.stop = vertex * LIST_CAPACITY
+        span.nearest = NEVER << 32 | vertex
+    for first in range(0, vertex_count, _MASKS_PER_WORD):
+        hits = 0
+        for vertex in range(first, min(first + _MASKS_PER_WORD, vertex_count)):
             prefetch_item(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
-            node = nodes[vertex]
-            state.regions[vertex].reach = rows[node].reach
-            state.regions[vertex].boundary_path = rows[node].boundary_path
-            hit_count = _scan_row(syndrome, rows[node], node, vertex, hit_count)
-        for index in range(hit_count):
-            vertex, column = _split_hit(syndrome.hits[index])
             row = rows[nodes[vertex]]
-            target = syndrome.vertices[nodes[vertex] + row.offsets[column]]
-            _add_edge(state, vertex, target, row.paths[column])
+            state.regions[vertex].reach = row.reach
+            state.regions[vertex].boundary_path = row.boundary_path
+            hits |= _scan_row(syndrome, row, nodes[vertex]) << (vertex - first << _COLUMN_BITS)
+        while hits:
+            number, column, hits = _pop_hit(hits)
+            node = nodes[first + number]
+            target = syndrome.vertices[node + rows[node].offsets[column]]
+            _add_edge(state, first + number, target, rows[node].paths[column])
 
 
 @inline_int64_kernel
@@ -130,11 +129,11 @@ def _add_far_edge(state: State, syndrome: Syndrome, vertex: int, node: int, path
 def _extend_by_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
     node, rows = syndrome.nodes[vertex], syndrome.tables.far_rows
     first_row = _get_first_far_row(state, syndrome, vertex)
-    hit_count = 0
+    hits = 0
     for number in range(ROWS_PER_LEVEL):
-        hit_count = _scan_row(syndrome, rows[first_row + number], node, number, hit_count)
-    for index in range(hit_count):
-        number, column = _split_hit(syndrome.hits[index])
+        hits |= _scan_row(syndrome, rows[first_row + number], node) << (number << _COLUMN_BITS)
+    while hits:
+        number, column, hits = _pop_hit(hits)
         row = rows[first_row + number]
         _add_far_edge(state, syndrome, vertex, node + row.offsets[column], row.paths[column])
     state.regions[vertex].reach = rows[first_row + ROWS_PER_LEVEL - 1].reach

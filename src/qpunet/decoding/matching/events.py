@@ -11,7 +11,7 @@ when its time comes, but every edge that will become tight has an outer end whos
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import keep_code_compact, select_value
+from qpunet.decoding.matching.intrinsics import keep_code_compact, keep_loops_scalar, select_value
 from qpunet.decoding.matching.state import (
     INITIAL_SLOT_COUNT,
     INNER,
@@ -42,6 +42,7 @@ def start_tree(state: State) -> None:
 @inline_int64_kernel
 def finish_tree(state: State, time: int) -> None:
     """Fix the radii of all members at `time`."""
+    keep_loops_scalar()
     for slot in range(state.counters.member_count):
         region = state.regions[state.members[slot]]
         region.radius += region.rate * time
@@ -96,15 +97,16 @@ def schedule_vertex(state: State, vertex: int) -> None:
     Edge lengths are even and tree edges tight, so all outer radii have the same parity, and two of
     them meet at an integer time.
     """
+    keep_loops_scalar()
     region, span = state.regions[vertex], state.lists[vertex]
-    radius, top = region.radius, region.top
+    radius, leader = region.radius, region.leader
     first = (get_max_radius(region) - radius) << 32 | MAX_RADIUS_EVENT & LOW_HALF
-    for index in range(span.start, span.start + span.count):
+    for index in range(span.start, span.stop):
         candidate = state.candidates[index]
         other = state.regions[candidate & LOW_HALF]
         slack = get_length(candidate >> 32) - radius - other.radius
         key = select_value(other.rate == INNER, _NO_EVENT, slack << 32 >> (other.rate & 1) | index)
-        first = min(first, select_value(other.top == top, _NO_EVENT, key))
+        first = min(first, select_value(other.leader == leader, _NO_EVENT, key))
     region.event = first & LOW_HALF
     set_event(state, vertex, first >> 32)
 
@@ -112,8 +114,9 @@ def schedule_vertex(state: State, vertex: int) -> None:
 @inline_int64_kernel
 def notify_outer_neighbors(state: State, vertex: int) -> None:
     """Advance the events of outer vertices that will now meet `vertex`, which was inner."""
+    keep_loops_scalar()
     span = state.lists[vertex]
-    for index in range(span.start, span.start + span.count):
+    for index in range(span.start, span.stop):
         target = state.candidates[index] & LOW_HALF
         other = state.regions[target]
         if other.rate == OUTER:

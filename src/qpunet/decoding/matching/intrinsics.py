@@ -92,19 +92,21 @@ def select_value(_: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
     return types.int64(types.boolean, types.int64, types.int64), generate
 
 
-@intrinsic
-def keep_code_compact(_: Any) -> Any:
-    """Stop LLVM from inlining the calling kernel, and from unrolling its variable-length loops.
-
-    These loops run about five times, so a remainder loop would only add a mispredicted branch.
-    """
+def _create_hint(*attributes: str) -> Any:
+    """Return an intrinsic that adds LLVM function attributes to the kernel that calls it."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        builder.function.attributes.add("optsize")
-        builder.function.attributes.add("noinline")
+        for attribute in attributes:
+            builder.function.attributes.add(attribute)
         return context.get_dummy_value()
 
-    return types.none(), generate
+    return intrinsic(lambda _: (types.none(), generate))
+
+
+keep_loops_scalar = _create_hint("optsize")
+"""For loops of about five iterations, to which vectors and unrolling only add mispredictions."""
+keep_code_compact = _create_hint("optsize", "noinline")
+"""`keep_loops_scalar` for a large kernel, which LLVM would also compile again in each caller."""
 
 
 @intrinsic

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item
+from qpunet.decoding.matching.intrinsics import keep_code_compact, keep_loops_scalar, prefetch_item
 from qpunet.jit import inline_int64_kernel, int64_kernel
 
 LABEL_BITS = 4
@@ -72,6 +72,7 @@ def _push_node(search: Search, index: int, node: int, path: int) -> None:
 @inline_int64_kernel
 def _relax_arcs(graph: Graph, search: Search, node: int, path: int, pushed_count: int) -> int:
     """Queue the neighbours that `path` brings closer, and return the new `pushed_count`."""
+    keep_loops_scalar()
     distance = path >> LABEL_BITS
     # Filtering first replaces an unpredictable branch per arc with one per node.
     shorter_count = 0

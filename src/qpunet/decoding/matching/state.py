@@ -27,7 +27,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.matching.paths import LABEL_BITS, Graph, Search
-from qpunet.decoding.matching.tables import ROW_SIZE, Tables
+from qpunet.decoding.matching.tables import Tables
 from qpunet.engine.simd import allocate_aligned
 from qpunet.jit import inline_int64_kernel
 
@@ -39,12 +39,13 @@ NO_SLOT = -1
 NEVER = 1 << 30
 LOW_HALF = (1 << 32) - 1
 
-LIST_STRIDE = 24
-"""Candidates between the starts of two lists. Three cache lines, so that all cache sets fill."""
+
+LIST_CAPACITY = 16
+"""The initial capacity of a vertex's list of candidates."""
 BASE_CANDIDATE_BUDGET = 1 << 16
 CANDIDATE_BUDGET_PER_VERTEX = 256
-BLOCK_SIZE = 64
-INITIAL_SLOT_COUNT = 32
+
+INITIAL_SLOT_COUNT = 16
 
 Edge = tuple[int, int, int]
 """A source vertex, a target vertex or BOUNDARY, and the path between them."""
@@ -54,30 +55,32 @@ _REGION = np.dtype(
     [
         ("radius", "i4"),
         ("rate", "i4"),
-        ("top", "i4"),  # a vertex's top-level region; a blossom's own index only if top-level
         ("slot", "i4"),  # the index in `members` and in the event queue, or NO_SLOT
         ("match", _EDGE),  # top-level regions: the source is inside; the target may be UNMATCHED
         ("parent", _EDGE),  # inner regions: the edge to the outer region above
         ("mark", "i4"),
         # Only vertices have the following fields.
+        ("leader", "i4"),  # the first vertex of the top-level region
+        ("top", "i4"),  # leaders: the top-level region
         ("reach", "i4"),
         ("level", "i4"),  # how often the reach has been extended
         ("boundary_path", "i4"),
         ("event", "i4"),  # an index into `candidates`, or a negative code of the events module
-        ("next_vertex", "i4"),  # a blossom's vertices are consecutive in this linked list
     ]
 )
 _NESTING = np.dtype(
     [
         ("sibling", "i4"),  # the next region in the parent's cycle, or the next free blossom
         ("sibling_edge", _EDGE),
+        ("next_vertex", "i4"),  # vertices: a linked list in which each blossom is consecutive
         # Only blossoms have the following fields.
-        ("first_child", "i4"),
+        ("first_child", "i4"),  # the largest, so that most vertices keep their leader
+        ("size", "i4"),
         ("first_vertex", "i4"),
         ("last_vertex", "i4"),
     ]
 )
-_LIST = np.dtype([("start", "i4"), ("count", "i4"), ("nearest", "i8")])
+_LIST = np.dtype([("start", "i4"), ("stop", "i4"), ("nearest", "i8")])
 _COUNTERS = np.dtype(
     [
         ("node_count", "i8"),
@@ -111,7 +114,6 @@ class Syndrome(NamedTuple):
     nodes: Array  # int32, by vertex
     vertices: Array  # int32, by node; valid for defects
     is_defect: Array  # uint8, by node; zero between shots
-    hits: Array  # int32: row entries that are defects
     graph: Graph
     search: Search
     tables: Tables
@@ -141,7 +143,6 @@ def allocate_syndrome(graph: Graph, search: Search, tables: Tables) -> Syndrome:
         nodes=np.empty(node_count, np.int32),
         vertices=np.empty(node_count, np.int32),
         is_defect=np.zeros(node_count, np.uint8),
-        hits=np.empty(BLOCK_SIZE * ROW_SIZE + 1, np.int32),
         graph=graph,
         search=search,
         tables=tables,
@@ -178,5 +179,5 @@ def get_max_radius(vertex_region: Any) -> int:
 @inline_int64_kernel
 def get_top(state: State, vertex: int) -> int:
     """Return the top-level region that contains `vertex`."""
-    top: int = state.regions[vertex].top
+    top: int = state.regions[state.regions[vertex].leader].top
     return top

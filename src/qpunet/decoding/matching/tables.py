@@ -32,17 +32,18 @@ from qpunet.jit import int64_kernel, leaf_kernel
 FORMAT_VERSION = 1
 ROW_SIZE = 14
 ROWS_PER_LEVEL = 2
+
 LEVEL_COUNT = 8
 TABULATED_COUNT = (2 + ROWS_PER_LEVEL * LEVEL_COUNT) * ROW_SIZE + 16
 """How many neighbours are searched to fill a node's rows, which omit some."""
 
 _ROW = np.dtype(
     [
-        ("offsets", "i2", (ROW_SIZE,)),  # neighbour - node; 0 in the padding at the end
+        ("offsets", "i2", (ROW_SIZE,)),  # neighbour - node; 0 in unused columns
         ("paths", "u2", (ROW_SIZE,)),
         ("boundary_path", "i4"),
         ("reach", "u2"),
-        ("padding_count", "u2"),
+        ("column_mask", "u2"),  # a bit for each column in use
     ]
 )
 _MAX_ROW_OFFSET = np.iinfo(np.int16).max
@@ -166,7 +167,7 @@ def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, co
             size += 1
         cursor += 1
     row.reach = reach
-    row.padding_count = ROW_SIZE - size
+    row.column_mask = (1 << size) - 1
     return cursor
 
 

@@ -39,8 +39,10 @@ from qpunet.decoding.matching.state import (
 )
 from qpunet.jit import inline_int64_kernel, leaf_kernel
 
-_PASS_LIMITS = np.array([(0, 8), (1, 32), (3, 128), (8, 512), (NEVER, NEVER)])
-"""For each pass, the level beyond which no reach is extended, and a tree's most members."""
+_PASS_LIMITS = np.array(
+    [(0, 8), (1, 32), (3, 128), (8, 512), (9, 2048), (10, 8192), (NEVER, NEVER)]
+)
+"""For each pass: the level at which a reach is no longer extended, and the most members."""
 
 
 @leaf_kernel
@@ -60,7 +62,7 @@ def _match_mutual_neighbors(state: State, roots: Array) -> int:
         is_tight = distance <= min(max_radius, get_max_radius(state.regions[target]))
         is_matched = is_tight & (state.lists[target].nearest & LOW_HALF == vertex)
         region.radius, region.rate = min(distance, max_radius), NEUTRAL
-        region.top, region.slot = vertex, NO_SLOT
+        region.leader, region.top, region.slot = vertex, vertex, NO_SLOT
         region.level = region.mark = 0
         store_edge(region.match, (vertex, select_value(is_matched, target, UNMATCHED), path))
         roots[root_count] = vertex
@@ -87,7 +89,7 @@ def _handle_edge(state: State, edge: Edge, time: int) -> bool:
     """Handle the event of an edge from an outer vertex, and return whether it matched the root."""
     region, other = state.regions[edge[0]], state.regions[edge[1]]
     slack = get_length(edge[2]) - region.radius - other.radius - (OUTER + other.rate) * time
-    if (slack != 0) | (other.rate == INNER) | (other.top == region.top):
+    if (slack != 0) | (other.rate == INNER) | (other.leader == region.leader):
         return False
     if other.rate == OUTER:
         form_blossom(state, edge, time)
