@@ -1,5 +1,6 @@
 """Starting and stopping clusters through the command line."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -101,6 +102,19 @@ def test_down_refuses_a_directory_without_a_cluster(tmp_path):
     assert "holds no cluster" in process.stderr
 
 
+@contextlib.contextmanager
+def pause_busy_decoder(client):
+    """Pause the only decoder node of a machine that has batches to decode."""
+    rows = client.get_cluster_status()["processes"]
+    decoders = [psutil.Process(row["pid"]) for row in rows if row["role"] == "decoder"]
+    running = wait_until(lambda: [d for d in decoders if d.status() == psutil.STATUS_RUNNING])
+    running[0].suspend()
+    try:
+        yield
+    finally:
+        running[0].resume()
+
+
 @pytest.mark.xdist_group("shared_cluster")
 def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_cluster, tmp_path):
     first, second = create_directory(), create_directory()
@@ -120,7 +134,11 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
 
     sweep = create_sweep(shots=2_000_000, batch_size=8192)
     with Client(user_file) as client:
-        assert get_outcomes(client.run(sweep)) == get_outcomes(shared_cluster.client.run(sweep))
+        expected_outcomes = get_outcomes(shared_cluster.client.run(sweep))
+        assert get_outcomes(client.run(sweep)) == expected_outcomes
+        sweep_id = client.submit(sweep)
+        with pause_busy_decoder(client):
+            assert get_outcomes(client.wait_for_results(sweep_id)) == expected_outcomes
 
     run_qpunet("user", "revoke", "ada", config=client_file)
     assert "revoked" in run_qpunet("list", config=user_file, expected_code=1).stderr

@@ -47,6 +47,7 @@ class Simulation:
         self.slot_count = core_count // hosts_per_machine
         indices = itertools.product(range(machine_count), range(hosts_per_machine))
         self.hosts = [Host(f"{machine}-{host}", str(machine)) for machine, host in indices]
+        self._generator = random.Random(0)
         self.jobs = {}
         self.now = 0.0
         self.cpu_seconds = Counter()
@@ -62,9 +63,9 @@ class Simulation:
 
     def run(self, seconds):
         for _ in range(round(seconds / STEP_S)):
-            self.now += STEP_S
             self.scheduler.expire_hosts(self.now)
-            for host in self.hosts:
+            for host in self._generator.sample(self.hosts, len(self.hosts)):
+                self.now += STEP_S / len(self.hosts)
                 self._report(host)
             for _, hosts in itertools.groupby(self.hosts, lambda host: host.machine):
                 self._advance_machine(list(hosts))

@@ -49,7 +49,7 @@ _NameOption = Annotated[str | None, typer.Option(help="The host's name in the cl
 
 
 def _build_size(
-    hosts: int,
+    hosts: int | None,
     qpu_nodes: int | None,
     qpus_per_node: int | None,
     cores: int | None,
@@ -89,7 +89,7 @@ def start_cluster(
         int | None,
         typer.Option(min=1, max=65535, help="The first host's HTTP port; the others follow."),
     ] = None,
-    hosts: HostsOption = 3,
+    hosts: HostsOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
     cores: CoresOption = None,

@@ -9,7 +9,10 @@ MAX_HOST_COUNT = 128
 MAX_QPU_NODE_COUNT = 4096
 
 HostsOption = Annotated[
-    int, typer.Option(min=1, max=MAX_HOST_COUNT, help="The number of hosts on this machine.")
+    int | None,
+    typer.Option(
+        min=1, max=MAX_HOST_COUNT, help="Hosts on this machine. Default: 3, or as before."
+    ),
 ]
 QpuNodesOption = Annotated[
     int | None,

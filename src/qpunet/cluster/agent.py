@@ -3,8 +3,9 @@
 import asyncio
 import math
 import os
+from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -99,13 +100,17 @@ class Agent:
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
 
-    async def serve(self) -> None:
-        """Run until cancelled, or until a part fails. All child processes have ended by then."""
+    async def serve(self, serve_clients: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Run until cancelled, or until a part fails. All child processes have ended by then.
+
+        `serve_clients` runs alongside, from the moment that the replica is loaded.
+        """
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.workers.serve())
                 await self._nodes.start()
                 await self.host.start()
+                tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
                 tasks.create_task(self.executor.serve())
                 await self._nodes.wait_until_ready()

@@ -123,9 +123,9 @@ class Dispatcher:
         if not self._host.is_leader:
             raise UnavailableError(f"{self._host.name} is not the leader")
         if self._scheduler is None:
-            self._scheduler = Scheduler()
-            state = self._host.state
-            update_queue(self._scheduler.queue, state, state.active_statuses)
+            scheduler, state = Scheduler(), self._host.state
+            update_queue(scheduler.queue, state, state.active_statuses)
+            self._scheduler = scheduler
         return self._scheduler
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:

@@ -18,18 +18,25 @@ from qpunet.cluster.node_pool import NodePool
 from qpunet.cluster.program_cache import ProgramDirectory
 from qpunet.cluster.programs import ProgramBuilder, get_program_name
 from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME
-from qpunet.cluster.workers import TaskFailedError, WorkerPool, get_available_memory_fraction
+from qpunet.cluster.workers import (
+    TaskFailedError,
+    WorkerPool,
+    WorkerUnavailableError,
+    get_available_memory_fraction,
+)
 from qpunet.errors import RefusalError
 from qpunet.ledger.entries import CommitBatch, CommitPlan, EndConfiguration
-from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Position
 
 _logger = logging.getLogger(__name__)
 
+_HOST_FAULTS = (OSError, ProgramUnavailableError, UnavailableError, WorkerUnavailableError)
 _RETRY_DELAY_S = 0.1
 _FAULT_DELAY_S = 1.0
 """After a fault of its own a host asks for no lease for this long, so that others get the work."""
 
+_NODE_OUTAGE_TIMEOUT_S = 2.0
 _MAX_LEASE_COUNT = 256
 """Bounds the results that wait in memory while the ledger is unavailable."""
 
@@ -67,7 +74,7 @@ class Executor:
         self._prepared: dict[ConfigurationKey, _Prepared] = {}
         self._usage: list[Usage] = []
         self._report_due = asyncio.Event()
-        self._faulted_at = -math.inf
+        self._faulted_at = self._nodes_usable_at = -math.inf
         host.register(WAKE, self._handle_wake)
         host.subscribe(self._handle_ledger_change)
 
@@ -109,11 +116,21 @@ class Executor:
             for key in ended & self._prepared.keys():
                 self._prepared.pop(key).directory.close()
 
+    def _check_nodes(self) -> bool:
+        """Return whether batches can run. If not, give them back for other machines to run."""
+        if self._nodes.can_run_batches:
+            self._nodes_usable_at = time.monotonic()
+        elif time.monotonic() > self._nodes_usable_at + _NODE_OUTAGE_TIMEOUT_S:
+            for lease in self._running:
+                self._tasks[lease].cancel()
+            return False
+        return True
+
     def _build_report(self) -> HostReport:
         member = self._host.state.members.get(self._host.name)
+        is_in_service = self._check_nodes() and member is not None and not member.is_draining
         is_accepting = (
-            member is not None
-            and not member.is_draining
+            is_in_service
             and len(self._tasks) < _MAX_LEASE_COUNT
             and time.monotonic() > self._faulted_at + _FAULT_DELAY_S
         )
@@ -131,7 +148,7 @@ class Executor:
             batch_load if is_accepting else math.inf,
             self._count_free_compile_slots() if is_accepting else None,
             frozenset(self._tasks),
-            targets if member and not member.is_draining else {},
+            targets if is_in_service else {},
             tuple(usage),
         )
 
@@ -167,8 +184,10 @@ class Executor:
             await self._append(EndConfiguration(lease.key, "failed", f"cannot compile: {error}"))
         except BatchFailedError as error:
             await self._append(EndConfiguration(lease.key, "failed", str(error)))
-        except Exception:
-            _logger.warning("returning a lease", exc_info=True, extra={"lease": str(lease)})
+        except Exception as error:
+            is_expected = isinstance(error, _HOST_FAULTS)
+            fields = {"lease": str(lease), "error": str(error)}
+            _logger.warning("returning a lease", exc_info=not is_expected, extra=fields)
             self._faulted_at = time.monotonic()
 
     async def _compile(self, key: ConfigurationKey) -> None:
@@ -248,7 +267,9 @@ class Executor:
             try:
                 outcome = await self._host.append(entry, blobs)
                 break
-            except UnavailableError:
+            except UnavailableError as error:
+                if blobs and isinstance(error, StorageFullError):
+                    raise  # Another host may have space for the blobs.
                 await asyncio.sleep(_RETRY_DELAY_S)
         if outcome.status == "rejected" and entry.key in self._host.state.active_statuses:
             reason = f"the ledger rejected a result: {outcome.reason}"

@@ -43,13 +43,13 @@ class ClusterSize:
     """The size of this machine's part of a cluster. None selects the default.
 
     Attributes:
-        hosts: a directory that already has more hosts keeps them.
+        hosts: by default 3 in a new directory. An existing one never shrinks.
         cores: sets the numbers of link nodes, decoder nodes and compile workers.
         memory_limit_bytes: for one compilation or one batch.
         request_rate: the requests a second that each host accepts from one user.
     """
 
-    hosts: int = 3
+    hosts: int | None = None
     qpu_nodes: int | None = None
     qpus_per_node: int | None = None
     cores: int | None = None
@@ -83,7 +83,7 @@ def start_local_cluster(
         detach: if false, the cluster stops when the calling process ends, however it ends.
     """
     with _lock_directory(data_directory) as directory:
-        watchdog_pid = directory.get_watchdog_pid()
+        watchdog_pid = _find_watchdog(directory)
         settings, client = _prepare(directory, size, port, etcd_path, watchdog_pid is not None)
         if watchdog_pid:
             os.kill(watchdog_pid, signal.SIGHUP)
@@ -104,7 +104,7 @@ def run_in_foreground(
 ) -> NoReturn:
     """Replace this process with the watchdog of `data_directory`, for a service manager."""
     with _lock_directory(data_directory) as directory:
-        if directory.get_watchdog_pid():
+        if _find_watchdog(directory):
             raise QpunetError(f"the cluster in {data_directory} is already running")
         _prepare(directory, size, port, etcd_path, is_running=False)
         os.execv(sys.executable, _get_watchdog_command(directory))
@@ -153,7 +153,20 @@ def delete_last_host(data_directory: Path) -> None:
 
 def is_local_cluster_running(data_directory: Path) -> bool:
     """Return whether the watchdog of `data_directory` is running."""
-    return DataDirectory(data_directory).get_watchdog_pid() is not None
+    return _find_watchdog(DataDirectory(data_directory)) is not None
+
+
+def _find_watchdog(directory: DataDirectory) -> int | None:
+    """Return the watchdog's process ID. One whose owner has exited is about to stop: wait for it."""
+    if (pid := directory.get_watchdog_pid()) is None:
+        return None
+    with contextlib.suppress(psutil.NoSuchProcess, IndexError):
+        watchdog = psutil.Process(pid)
+        last_argument = watchdog.cmdline()[-1]
+        if not last_argument.isdigit() or int(last_argument) == watchdog.ppid():
+            return pid
+    stop_local_cluster(directory.path)
+    return None
 
 
 class _NotReadyError(QpunetError):

@@ -22,6 +22,7 @@ from qpunet.ledger.files import write_durably
 from qpunet.ledger.model import hash_token
 
 ADMINISTRATOR_NAME = "admin"
+_DEFAULT_HOST_COUNT = 3
 _DEFAULT_PORTS = range(10_000, 20_000)
 """Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
 
@@ -59,7 +60,7 @@ def _choose_port(preferred: int | None, taken: Collection[int]) -> int:
 
 
 def provision_standalone(
-    directory: DataDirectory, host_count: int, first_port: int | None, is_running: bool
+    directory: DataDirectory, host_count: int | None, first_port: int | None, is_running: bool
 ) -> MachineSettings:
     """Return settings with at least `host_count` hosts, whose identities exist by then.
 
@@ -67,7 +68,7 @@ def provision_standalone(
     """
     settings = directory.read_settings()
     settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
-    host_count = max(host_count, len(settings.ports))
+    host_count = max(host_count or 0, len(settings.ports)) or _DEFAULT_HOST_COUNT
     hosts = identity.create_local_hosts(directory.path, host_count, _add_administrator(directory))
     ports = dict(settings.ports) if is_running else {}
     for index, host in enumerate(hosts):

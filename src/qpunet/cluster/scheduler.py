@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import NamedTuple
 
 from qpunet.cluster.leases import (
@@ -22,8 +23,11 @@ from qpunet.ledger.model import ConfigurationKey
 _EXPRESS_INTERVAL_S = 0.5
 """The shortest time between two compilations that a host starts beyond its slots."""
 
+_SHARE_CHECK_INTERVAL_S = 0.02
+"""Comparing every sweep's supply with its share takes about 1 ms, too long for every report."""
+
 _EXPRESS_SECONDS = 2.0
-"""The CPU time up to which a compilation or a batch counts as cheap."""
+"""The CPU time up to which a sweep counts as new, and a batch as cheap."""
 
 _MAX_EXPRESS_LOAD = 2.0
 _MAX_FIRST_BATCH_LOAD = 1.5
@@ -56,6 +60,10 @@ class _Host:
     def machine(self) -> str:
         return self.report.machine
 
+    @property
+    def has_free_compile_slot(self) -> bool:
+        return (self.free_compile_slots or 0) > 0
+
 
 class _Survey(NamedTuple):
     """A machine's prospects.
@@ -80,6 +88,7 @@ class Scheduler:
         self._hosts: dict[str, _Host] = {}
         self._machines: dict[str, list[_Host]] = {}
         self._core_count = 0
+        self._next_share_check_time = -math.inf
         self._cpu_seconds: dict[str, float] = {}
 
     def handle_report(self, report: HostReport, now: float) -> list[Lease]:
@@ -110,7 +119,7 @@ class Scheduler:
             name
             for name, host in self._hosts.items()
             if self._choose_batch_work(host)
-            or self._choose_compile_work(host)
+            or self._choose_compile_work(host, checks_shares=False)
             or self._choose_express_work(host, now)
         ]
 
@@ -219,8 +228,11 @@ class Scheduler:
         return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT))
 
     def _grant_compilations(self, host: _Host, now: float) -> Iterator[Lease]:
+        checks_shares = host.has_free_compile_slot and now >= self._next_share_check_time
+        if checks_shares:
+            self._next_share_check_time = now + _SHARE_CHECK_INTERVAL_S
         while host.free_compile_slots is not None:
-            if work := self._choose_compile_work(host):
+            if work := self._choose_compile_work(host, checks_shares):
                 host.free_compile_slots -= 1
             elif work := self._choose_express_work(host, now):
                 host.next_express_time = now + _EXPRESS_INTERVAL_S
@@ -229,22 +241,26 @@ class Scheduler:
             yield self._add_lease(host, work, Lease(work.key))
 
     def _choose_express_work(self, host: _Host, now: float) -> Work | None:
-        """Start a new or cheap sweep without a slot: its cost is unknown until it has compiled."""
+        """Start a new sweep without a slot: its cost is unknown until it has compiled."""
         if host.free_compile_slots is None or now < host.next_express_time:
             return None
         sweeps = filter(_is_express_compilation, self.queue.sweeps.values())
         sweep = min(sweeps, key=self.queue.get_priority, default=None)
         return next(iter(sweep.waiting.values())) if sweep else None
 
-    def _choose_compile_work(self, host: _Host) -> Work | None:
-        if (host.free_compile_slots or 0) <= 0:
+    def _choose_compile_work(self, host: _Host, checks_shares: bool) -> Work | None:
+        if not host.has_free_compile_slot:
             return None
         machine = self._survey_machine(host.machine)
-        for sweep in sorted(self.queue.sweeps.values(), key=self.queue.get_priority):
-            if machine.work_counts[sweep] > _MAX_WORKS_PER_CORE * machine.core_count:
-                continue
-            is_needed = machine.supply_s < _get_horizon(sweep) or self._is_due(sweep, machine)
-            if is_needed and (work := self._find_compile_candidate(sweep, host.machine)):
+        sweeps = [
+            sweep
+            for sweep in self.queue.sweeps.values()
+            if machine.supply_s < _get_horizon(sweep)
+            or (checks_shares and self._is_due(sweep, machine))
+            if machine.work_counts[sweep] <= _MAX_WORKS_PER_CORE * machine.core_count
+        ]
+        for sweep in sorted(sweeps, key=self.queue.get_priority):
+            if work := self._find_compile_candidate(sweep, host.machine):
                 return work
         return None
 
@@ -278,8 +294,8 @@ class Scheduler:
         share = self._core_count / len(self.queue.users)
         lead = share * _get_horizon(sweep)
         lag = machine.virtual_time - self.queue.get_priority(sweep)[0]
-        supply = sum(work.estimate_pending_seconds() for work in sweep.active.values())
-        if supply * active_sweep_count < lead:
+        supplies = accumulate(work.estimate_pending_seconds() for work in sweep.active.values())
+        if not any(supply * active_sweep_count >= lead for supply in supplies):
             return lag + lead > 0
         if sweep in machine.work_counts or lag < lead:
             return False
@@ -309,14 +325,14 @@ def _count_active_sweeps(user: UserQueue) -> int:
 
 
 def _is_express_compilation(sweep: SweepQueue) -> bool:
-    is_cheap = (sweep.compile_seconds or 0.0) < _EXPRESS_SECONDS
-    return is_cheap and not sweep.active and _count_active_sweeps(sweep.user) < 2
+    is_new = sweep.cpu_seconds < _EXPRESS_SECONDS
+    return is_new and not sweep.active and _count_active_sweeps(sweep.user) < 2
 
 
 def _get_max_load(work: Work) -> float:
-    """A sweep with nothing running overloads a host for a cheap batch, or for its first one."""
+    """A new sweep with nothing running overloads a host for a cheap batch, or its first one."""
     if any(other.leased for other in work.sweep.active.values()):
         return 1.0
-    if work.batch_seconds < _EXPRESS_SECONDS:
+    if max(work.batch_seconds, work.sweep.cpu_seconds) < _EXPRESS_SECONDS:
         return _MAX_EXPRESS_LOAD
     return _MAX_FIRST_BATCH_LOAD if work.sweep.shot_seconds is None else 1.0

@@ -98,17 +98,24 @@ class Watchdog:
             del self._start_times[name]
             if name not in self._host_names:
                 continue
-            command = [sys.executable, "-P", "-m", "qpunet.server.main"]
-            with self._directory.get_log_file(name).open("ab") as log:
-                self._agents[name] = subprocess.Popen(
-                    [*command, self._directory.path, name, str(os.getpid())],
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    env=os.environ | SINGLE_THREAD_ENVIRONMENT,
-                    process_group=0,
-                    preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
-                )
+            try:
+                self._agents[name] = self._start_agent(name)
+            except OSError as error:
+                _logger.error("cannot start an agent", extra={"host": name, "error": str(error)})
+                self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
+
+    def _start_agent(self, name: str) -> subprocess.Popen[bytes]:
+        command = [sys.executable, "-P", "-m", "qpunet.server.main"]
+        with self._directory.get_log_file(name).open("ab") as log:
+            return subprocess.Popen(
+                [*command, self._directory.path, name, str(os.getpid())],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                process_group=0,
+                preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
+            )
 
     def _rotate_logs(self) -> None:
         """Copy and truncate, because several processes append to each file."""
@@ -125,7 +132,6 @@ def main() -> None:
     owner_pid = int(sys.argv[2]) if len(sys.argv) > 2 else None
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
     os.umask(0o077)
-    os.chdir("/")
     os.closerange(3, 1 << 20)  # An inherited pipe would keep its reader waiting.
     configure_logging()
     adopt_orphans()

@@ -34,6 +34,7 @@ class SweepQueue:
     Attributes:
         waiting: by index, those that no machine holds or compiles.
         active: by index, the others.
+        cpu_seconds: the total of its finished leases.
         compile_seconds, shot_seconds: smoothed costs of recent leases, None before the first.
     """
 
@@ -41,6 +42,7 @@ class SweepQueue:
     user: UserQueue
     waiting: dict[int, "Work"] = field(default_factory=dict)
     active: dict[int, "Work"] = field(default_factory=dict)
+    cpu_seconds: float = 0.0
     compile_seconds: float | None = None
     shot_seconds: float | None = None
     predicted_shot_seconds: float = 0.0
@@ -205,6 +207,7 @@ class WorkQueue:
         if (sweep := self.sweeps.get(usage.key.sweep_id)) is None:
             return
         sweep.user.shares.charge(sweep.sweep_id, usage.cpu_seconds, max_credit)
+        sweep.cpu_seconds += usage.cpu_seconds
         if not usage.shot_count:
             sweep.compile_seconds = _smooth(sweep.compile_seconds, usage.cpu_seconds)
             return

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import time
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 from fastapi import Depends, Header, HTTPException, Request, status
@@ -82,10 +83,18 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
 
 async def _authenticate(
     request: Request, agent: AgentDependency, token: _Token, position: _PositionHeader = "0.0"
-) -> User:
-    """Catch up with the ledger first, so that neither the token nor the reply is stale."""
+) -> AsyncIterator[User]:
+    """Catch up with the ledger first, so that neither the token nor the reply is stale.
+
+    A host that repairs its replica starts again from an older state, which no read may return.
+    """
     await agent.host.synchronize(Position.parse(position))
-    return _identify_user(request, agent, token)
+    state = agent.host.state
+    try:
+        yield _identify_user(request, agent, token)
+    finally:
+        if request.method == "GET" and agent.host.state is not state:
+            raise UnavailableError(f"{agent.host.name} replaced its replica during the request")
 
 
 async def _authenticate_without_quorum(
@@ -100,8 +109,8 @@ async def _authenticate_without_quorum(
     return _identify_user(request, agent, token)
 
 
-CurrentUser = Annotated[User, Depends(_authenticate)]
-require_user = Depends(_authenticate)
+require_user = Depends(_authenticate, scope="function")
+CurrentUser = Annotated[User, require_user]
 require_user_without_quorum = Depends(_authenticate_without_quorum)
 
 

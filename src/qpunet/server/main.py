@@ -32,7 +32,7 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def _serve_http(agent: Agent, listener: socket.socket) -> None:
+async def _serve_http(agent: Agent) -> None:
     credentials = agent.identity.credentials if agent.settings.uses_tls else None
     config = uvicorn.Config(
         create_app(agent),
@@ -46,23 +46,19 @@ async def _serve_http(agent: Agent, listener: socket.socket) -> None:
         ssl_certfile=credentials.certificate_path if credentials else None,
         ssl_keyfile=credentials.key_path if credentials else None,
     )
-    gc.freeze()
-    await _Server(config).serve([listener])
+    settings, name = agent.settings, agent.host.name
+    address = settings.address, settings.ports[name]
+    with socket.create_server(address, family=get_address_family(settings.address)) as listener:
+        _logger.info("agent started", extra={"endpoint": settings.get_endpoint(name)})
+        await _Server(config).serve([listener])
 
 
 async def _run_agent(directory: DataDirectory, name: str) -> None:
     agent = Agent(directory, name)
-    address = agent.settings.address, agent.settings.ports[name]
-    family = get_address_family(agent.settings.address)
-    stop = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
-    with socket.create_server(address, family=family) as listener:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(c) for c in (agent.serve(), _serve_http(agent, listener))]
-            _logger.info("agent started", extra={"endpoint": agent.settings.get_endpoint(name)})
-            await stop.wait()
-            for task in tasks:
-                task.cancel()
+    task = asyncio.create_task(agent.serve(lambda: _serve_http(agent)))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
 
 
 def main() -> None:
@@ -70,6 +66,7 @@ def main() -> None:
     directory, name = DataDirectory(Path(sys.argv[1])), sys.argv[2]
     exit_with_parent(int(sys.argv[3]))
     configure_logging()
+    gc.freeze()
     try:
         uvloop.run(_run_agent(directory, name))
     except* Exception as errors:

@@ -102,8 +102,9 @@ class SweepViews:
                 while (sweep := self._host.state.sweeps[sweep_id]).is_active:
                     if str(sweep.revision) != revision:
                         await asyncio.sleep(earliest - time.monotonic())
-                        return
+                        break
                     await self._changes.setdefault(sweep_id, asyncio.Event()).wait()
+        await self._host.synchronize()
 
     def _notify_watchers(self, keys: set[ConfigurationKey] | None) -> None:
         for sweep_id in list(self._changes) if keys is None else {key.sweep_id for key in keys}:
