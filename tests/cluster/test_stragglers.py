@@ -20,7 +20,7 @@ def simulate_ticks(usages, tick_count=TICKS_IN_3_S):
         now_ns = tick * TICK_NS
         for node, fractions in zip(nodes, usages, strict=True):
             if node.state == "running":
-                node.start_probe(now_ns, has_tasks=True)
+                node.start_probe(now_ns, is_awaited=True)
                 node.record_status(Usage(now_ns, *(int(part * now_ns) for part in fractions)))
         find_slow_nodes(nodes)
     return nodes
@@ -57,7 +57,7 @@ def test_only_a_node_far_behind_its_peers_is_slow(usages, expected_slow):
 )
 def test_silence_is_a_stall_only_without_cpu_use(get_sample, expected):
     node = NodeHealth()
-    node.start_probe(0, has_tasks=True)
+    node.start_probe(0, is_awaited=True)
     for tick in range(1, TICKS_IN_3_S):
         node.record_silence(tick * TICK_NS, get_sample(tick))
     assert node.state == expected
@@ -69,7 +69,7 @@ def test_silence_is_a_stall_only_without_cpu_use(get_sample, expected):
 def test_a_slow_node_returns_only_after_a_fast_test(slowdown, expected):
     nodes = simulate_ticks([(1, 0.1, 0), (1, 1, 0), (1, 1, 0)])
     now_ns = 10**10
-    spins_ns = (nodes[0].start_probe(now_ns, has_tasks=False) for _ in range(100))
+    spins_ns = (nodes[0].start_probe(now_ns, is_awaited=False) for _ in range(100))
     assert SPIN_NS in spins_ns
     nodes[0].record_status(Usage(now_ns + int(slowdown * SPIN_NS), 0, 0, 0))
     find_slow_nodes(nodes)

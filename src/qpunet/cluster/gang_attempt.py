@@ -44,12 +44,15 @@ class Attempt:
         self._costs: Counter[str] = Counter()
         self._tallied_shot_count = 0
         self._idle_ticks = 0
+        self._link_nodes: list[NodeHandle] = []
+        self._is_waiting_for_qpus = False
 
     def start(self, link_nodes: Sequence[NodeHandle], decoder_nodes: Sequence[NodeHandle]) -> None:
         header, gang = self._header, self._gang
         link_shot_ns = self._cost_model.shot_ns["link"]
         all_shots = [ShotRange(0, header.shot_count)]
         for node, (shots,) in self._assign_shots("link", link_nodes, all_shots):
+            self._link_nodes.append(node)
             node.send(messages.RunLinks(header, shots, link_shot_ns, gang.qpu_nodes))
         slices = []
         for node, ranges in self._assign_shots(
@@ -72,6 +75,8 @@ class Attempt:
 
     def check_progress(self) -> None:
         """Run one tick of the timeout that catches lost frames and cut connections."""
+        link_nodes = (node for node in self._link_nodes if node in self._assigned_ns)
+        self._is_waiting_for_qpus |= not any(link_nodes) or self._idle_ticks > 1
         if any(node.health.silent_ticks for node in self._assigned_ns):
             return
         self._idle_ticks += 1
@@ -82,6 +87,10 @@ class Attempt:
             if not self._gang.spans_machines:
                 self._batch.add_fault(self._header.attempt_id, description)
             self._fail(description)
+
+    def is_waiting_for(self, node: NodeHandle) -> bool:
+        """Return whether to probe `node`. QPU nodes are many, and idle until the links are done."""
+        return self._is_waiting_for_qpus or node.address.role != "qpu"
 
     def handle_activity(self) -> None:
         self._idle_ticks = 0

@@ -206,7 +206,8 @@ def _select_nodes(nodes: list[NodeHandle], state: stragglers.NodeState) -> list[
 def _probe_node(node: NodeHandle, now_ns: int) -> None:
     health = node.health
     if not health.is_silent:
-        spin_ns = health.start_probe(now_ns, bool(node.attempts))
+        is_awaited = any(attempt.is_waiting_for(node) for attempt in node.attempts.values())
+        spin_ns = health.start_probe(now_ns, is_awaited)
         if spin_ns is not None:
             node.send(Probe(spin_ns))
     elif health.state != "stalled":

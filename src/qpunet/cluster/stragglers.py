@@ -98,14 +98,14 @@ class NodeHealth:
     def get_silence_ns(self) -> float:
         return (self.silent_ticks or 0) * TICK_S * 1e9
 
-    def start_probe(self, now_ns: int, has_tasks: bool) -> int | None:
+    def start_probe(self, now_ns: int, is_awaited: bool) -> int | None:
         """Return the `spin_ns` of the probe to send on this tick, or None for no probe."""
         if self.state == "slow":
             self._ticks_until_retest -= 1
             if self._ticks_until_retest <= 0:
                 self.silent_ticks, self._spin_start_ns = 0, now_ns
                 return SPIN_NS
-        if not has_tasks:
+        if not is_awaited:
             return None
         self.silent_ticks = 0
         return 0

@@ -1,6 +1,7 @@
 """The event loop of a node: it reads frames, runs steps of its tasks, and reports results."""
 
 import logging
+import math
 import os
 import time
 from collections import OrderedDict
@@ -28,7 +29,7 @@ _DRAIN_TIMEOUT_S = 0.005
 
 _CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
-_COORDINATOR_TIMEOUT_S = 3.0
+_COORDINATOR_TIMEOUT_S = 1.0
 _ENDED_ATTEMPT_CAPACITY = 4096
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +46,11 @@ class _Coordinator:
     connection: Connection
     gangs: dict[int, GangMembership] = field(default_factory=dict)
     tasks: dict[int, Task] = field(default_factory=dict)
+    last_task_s: float = -math.inf
+
+    def is_active(self, timeout_s: float) -> bool:
+        """Return whether it has had a task on this node within the last `timeout_s`."""
+        return bool(self.tasks) or self.last_task_s > time.monotonic() - timeout_s
 
 
 @dataclass
@@ -90,7 +96,6 @@ class Node:
         self._programs = ProgramCache()
         self._queue = FairQueue()
         self._coordinators: dict[Connection, _Coordinator] = {}
-        self._last_task_times_s: dict[_Coordinator, float] = {}
         self._tasks: dict[int, Task] = {}
         self._task_owners: dict[Task, _Coordinator] = {}
         self._reporting_tasks: dict[Task, None] = {}
@@ -177,7 +182,7 @@ class Node:
                     dict(task.costs),
                     task.is_finished and not task.results,
                     int(foreign_backlog_ns),
-                    self._count_active_coordinators(),
+                    self._count_active_coordinators(_COORDINATOR_TIMEOUT_S),
                 )
                 task.costs.clear()
                 self._reply(coordinator, report)
@@ -186,12 +191,8 @@ class Node:
                 self._end_attempt(attempt_id)
         self._transport.flush()
 
-    def _count_active_coordinators(self) -> int:
-        oldest_s = time.monotonic() - _COORDINATOR_TIMEOUT_S
-        return sum(
-            bool(coordinator.tasks) or time_s > oldest_s
-            for coordinator, time_s in self._last_task_times_s.items()
-        )
+    def _count_active_coordinators(self, timeout_s: float) -> int:
+        return sum(coordinator.is_active(timeout_s) for coordinator in self._coordinators.values())
 
     def _reply(self, coordinator: _Coordinator, reply: messages.Reply) -> None:
         payload = memoryview(messages.encode_message(reply))
@@ -265,7 +266,6 @@ class Node:
         attempt_id = request.header.attempt_id
         self._tasks[attempt_id] = coordinator.tasks[attempt_id] = task
         self._task_owners[task] = coordinator
-        self._last_task_times_s[coordinator] = time.monotonic()
         self._update_task(task)
         if early := self._early_frames.pop(attempt_id, None):
             for label, data in early.frames:
@@ -277,14 +277,15 @@ class Node:
         if len(self._ended_attempts) > _ENDED_ATTEMPT_CAPACITY:
             self._ended_attempts.popitem(last=False)
         if task := self._tasks.pop(attempt_id, None):
-            del self._task_owners.pop(task).tasks[attempt_id]
+            coordinator = self._task_owners.pop(task)
+            del coordinator.tasks[attempt_id]
+            coordinator.last_task_s = time.monotonic()
             self._queue.discard(task)
             self._reporting_tasks.pop(task, None)
             self._transport.discard_output(attempt_id)
 
     def _handle_close(self, connection: Connection) -> None:
         if coordinator := self._coordinators.pop(connection, None):
-            self._last_task_times_s.pop(coordinator, None)
             for attempt_id in list(coordinator.tasks):
                 self._end_attempt(attempt_id)
 
@@ -300,8 +301,7 @@ class Node:
         self._early_frames = {
             key: early for key, early in self._early_frames.items() if early.expiry_s > now_s
         }
-        last_task_s = max(self._last_task_times_s.values(), default=0.0)
-        if self._tasks or self._early_frames or last_task_s > now_s - _CLEANUP_INTERVAL_S:
+        if self._early_frames or self._count_active_coordinators(_CLEANUP_INTERVAL_S):
             self._schedule_cleanup()
         else:
             self._programs.evict(unused_since_s=now_s)
