@@ -1,0 +1,209 @@
+"""The matcher against exhaustive search, PyMatching and closed forms."""
+
+import numpy as np
+import pytest
+
+from benchmarks.matching_problems import (
+    MatchingGraph,
+    compare_with_pymatching,
+    create_circuit_problem,
+    create_lattice_problem,
+    create_random_problem,
+    list_defects,
+)
+from qpunet.decoding.matching import Matcher, build_matching_tables
+from qpunet.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
+from qpunet.errors import QpunetError
+from tests.support.decoding import generate_memory, store_and_load
+
+
+def create_matcher(graph):
+    return Matcher(store_and_load(build_matching_tables(*graph)))
+
+
+def create_graph(node_count, edges):
+    """Each edge is (node, node, weight, observable mask)."""
+    table = np.array(edges, np.int64).reshape(-1, 4)
+    nodes, weights = table[:, :2].astype(np.int32), table[:, 2].astype(np.int32)
+    return MatchingGraph(node_count, nodes, weights, table[:, 3:].astype(np.uint64))
+
+
+def decode_shot(matcher, defects):
+    predictions, weights = matcher.decode(np.array([0, len(defects)]), np.array(defects, np.int32))
+    return int(predictions[0, 0]), int(weights[0])
+
+
+def unpack_bits(words, bit_count):
+    return np.unpackbits(words.view(np.uint8), axis=1, count=bit_count, bitorder="little")
+
+
+def find_lightest_edge_sets(node_count, edges, observable_count):
+    """Return the least weight of an edge set by [observable mask, syndrome mask]."""
+    effects = np.arange(1 << node_count + observable_count)
+    weights = np.where(effects == 0, 0, np.inf)
+    for first, second, weight, observables in edges:
+        effect = observables << node_count | 1 << first ^ (0 if second < 0 else 1 << second)
+        weights = np.minimum(weights, weights[effects ^ effect] + weight)
+    return weights.reshape(-1, 1 << node_count)
+
+
+@pytest.mark.parametrize("observable_count", [3, 5])
+def test_every_syndrome_gets_the_observables_of_a_lightest_edge_set(observable_count):
+    node_count = 10
+    for seed in range(60):
+        random = np.random.default_rng(seed)
+        edges = np.column_stack(
+            [
+                random.integers(low, high, 24)
+                for low, high in [
+                    (0, node_count),
+                    (-(seed % 2), node_count),
+                    (0, (3, 10, 200)[seed % 3]),
+                    (0, 1 << observable_count),
+                ]
+            ]
+        ).tolist()
+        lightest = find_lightest_edge_sets(node_count, edges, observable_count)
+        masks = np.flatnonzero(np.isfinite(lightest.min(axis=0)))
+        matcher = create_matcher(create_graph(node_count, edges))
+
+        predictions, weights = matcher.decode(
+            *list_defects(unpack_bits(masks[:, None], node_count))
+        )
+
+        np.testing.assert_array_equal(weights, lightest.min(axis=0)[masks])
+        np.testing.assert_array_equal(weights, lightest[predictions[:, 0], masks])
+        assert matcher.fallback_count == 0
+
+
+@pytest.mark.parametrize(("max_node_count", "seeds"), [(60, range(300)), (1500, range(300, 360))])
+def test_random_graphs_agree_with_pymatching(max_node_count, seeds):
+    results = [compare_with_pymatching(create_random_problem(s, max_node_count, 20)) for s in seeds]
+    shot_count, wrong_count, _, fallback_count = np.sum(results, axis=0)
+    assert wrong_count == 0
+    assert fallback_count < 0.1 * shot_count
+
+
+@pytest.mark.parametrize("noise", [0.002, 0.008, 0.03])
+@pytest.mark.parametrize("generator", ["repetition_code:memory", "surface_code:rotated_memory_z"])
+def test_memory_circuits_agree_with_pymatching(generator, noise):
+    problem = create_circuit_problem(generate_memory(generator, 9, 9, noise), 1000)
+    result = compare_with_pymatching(problem)
+    assert (result.wrong_count, result.fallback_count) == (0, 0)
+    assert result.tie_count < 0.1 * result.shot_count
+
+
+@pytest.mark.parametrize("is_periodic", [False, True])
+@pytest.mark.parametrize(("shape", "rate"), [((40, 40), 0.1), ((40, 40), 0.3), ((10, 10, 10), 0.1)])
+def test_nested_blossoms_agree_with_pymatching(shape, rate, is_periodic):
+    problem = create_lattice_problem(shape, [rate] * len(shape), 50, is_periodic=is_periodic)
+    result = compare_with_pymatching(problem)
+    assert (result.wrong_count, result.fallback_count) == (0, 0)
+
+
+def test_defects_beyond_each_others_rows_agree_with_pymatching():
+    problem = create_lattice_problem((20, 20, 20), [0.01] * 3, 1, is_periodic=False)
+    syndromes = np.random.default_rng(0).random((60, problem.graph.node_count)) < 0.001
+    result = compare_with_pymatching(problem._replace(syndromes=syndromes))
+    assert (result.wrong_count, result.fallback_count) == (0, 0)
+
+
+def test_neighbors_with_distant_indices_agree_with_pymatching():
+    graph, syndromes, _ = problem = create_lattice_problem((40_000,), [0.2], 3, is_periodic=False)
+    order = np.random.default_rng(0).permutation(graph.node_count)
+    graph = graph._replace(edge_nodes=np.append(np.argsort(order), -1)[graph.edge_nodes])
+    result = compare_with_pymatching(problem._replace(graph=graph, syndromes=syndromes[:, order]))
+    assert result.wrong_count == 0
+    assert result.fallback_count < result.shot_count
+
+
+def test_one_observable_per_edge_gives_an_edge_set_with_the_syndrome_and_weight():
+    graph, syndromes, _ = create_lattice_problem((16, 16), [0.12, 0.12], 200, is_periodic=False)
+    edge_count = len(graph.edge_nodes)
+    identity = np.eye(edge_count, edge_count + -edge_count % 64, dtype=bool)
+    observables = np.packbits(identity, axis=1, bitorder="little").view(np.uint64)
+    matcher = create_matcher(graph._replace(edge_observables=observables))
+
+    predictions, weights = matcher.decode(*list_defects(syndromes))
+
+    edge_sets = unpack_bits(predictions, edge_count).astype(int)
+    incidence = (graph.edge_nodes[:, :, None] == np.arange(graph.node_count)).sum(axis=1)
+    np.testing.assert_array_equal(edge_sets @ incidence % 2, syndromes)
+    np.testing.assert_array_equal(edge_sets @ graph.edge_weights, weights)
+
+
+def test_result_does_not_depend_on_other_shots():
+    graph, syndromes, _ = create_lattice_problem((12, 12), [0.15, 0.15], 300, is_periodic=True)
+    graph = graph._replace(edge_weights=np.ones_like(graph.edge_weights))  # Most shots have ties.
+    predictions, _ = create_matcher(graph).decode(*list_defects(syndromes))
+    matcher = create_matcher(graph)
+    for shot in np.argsort(syndromes.sum(axis=1)):
+        assert decode_shot(matcher, np.flatnonzero(syndromes[shot]))[0] == predictions[shot, 0]
+
+
+def test_shots_over_the_budget_fall_back_and_leave_later_shots_exact():
+    problem = create_lattice_problem((200, 6, 6), [0.5, 0.002, 0.002], 6, is_periodic=False)
+    problem.syndromes[1::2, 100:] = False
+    result = compare_with_pymatching(problem)
+    assert (result.wrong_count, result.fallback_count) == (0, 3)
+
+
+def test_distance_beyond_the_kernels_range_falls_back():
+    edge_count = INFINITE_DISTANCE // MAX_EDGE_WEIGHT + 10
+    edges = [(node, node + 1, MAX_EDGE_WEIGHT, node == 7) for node in range(edge_count)]
+    matcher = create_matcher(create_graph(edge_count + 1, edges))
+    assert decode_shot(matcher, [0, edge_count]) == (1, edge_count * MAX_EDGE_WEIGHT)
+    assert decode_shot(matcher, [8, 8008]) == (0, 8000 * MAX_EDGE_WEIGHT)
+    assert matcher.fallback_count == 1
+
+
+def test_empty_inputs():
+    matcher = create_matcher(create_graph(3, []))
+    assert decode_shot(matcher, []) == (0, 0)
+    predictions, weights = matcher.decode(np.zeros(1, np.int64), np.zeros(0, np.int32))
+    assert (predictions.shape, weights.shape) == ((0, 1), (0,))
+
+
+@pytest.mark.parametrize(
+    ("defects", "message"),
+    [
+        ([0, 3], "shot 0 has no matching: the component of node 3 has an odd number of defects"),
+        ([1, 2, 3], "component of node 1"),
+        ([4], "component of node 4"),
+        ([5], "shot 0 contains 5, expected 0 to 4"),
+        ([-1], "shot 0 contains -1"),
+        ([2, 1], "defect 1 after 2"),
+        ([1, 1], "defect 1 after 1"),
+    ],
+)
+def test_invalid_shot_is_an_error_and_leaves_the_matcher_usable(defects, message):
+    matcher = create_matcher(create_graph(5, [(0, -1, 3, 1), (1, 2, 4, 0), (2, 3, 5, 2)]))
+    with pytest.raises(ValueError, match=message):
+        decode_shot(matcher, defects)
+    assert decode_shot(matcher, [0, 1, 3]) == (3, 12)
+
+
+@pytest.mark.parametrize("offsets", [[], [0, 2], [1, 0], [-1, 1]])
+def test_invalid_offsets_are_an_error(offsets):
+    matcher = create_matcher(create_graph(1, [(0, -1, 1, 0)]))
+    with pytest.raises(ValueError, match="defect_offsets"):
+        matcher.decode(np.array(offsets, np.int64), np.zeros(1, np.int32))
+
+
+@pytest.mark.parametrize(
+    ("edge", "message"),
+    [
+        ((0, 2, 1, 0), "edge_nodes contains 2"),
+        ((0, 1, -1, 0), "edge_weights contains -1"),
+        ((0, 1, 4096, 0), "edge_weights contains 4096, expected 0 to 4095"),
+    ],
+)
+def test_invalid_edge_is_an_error(edge, message):
+    with pytest.raises(ValueError, match=message):
+        build_matching_tables(*create_graph(2, [edge]))
+
+
+def test_tables_of_another_version_are_an_error():
+    tables = build_matching_tables(*create_graph(1, [(0, -1, 1, 0)]))
+    with pytest.raises(QpunetError, match="version 99"):
+        Matcher(tables | {"matching_version": np.array([99])})
