@@ -1,4 +1,4 @@
-"""Where each gate should run, before slot limits are applied; and the fixed strategies."""
+"""Where each gate should run, before slot limits are applied, and first choices of its operands."""
 
 from typing import NamedTuple
 
@@ -40,47 +40,32 @@ def get_partner_values(pin_values: Array) -> Array:
     return pin_values.reshape(-1, 2)[:, ::-1].ravel()
 
 
-def select_pins(scores: Array) -> Array:
-    """Return each gate's pin with the higher score, or its first pin if the scores are equal."""
-    return np.arange(0, len(scores), 2) + scores.reshape(-1, 2).argmax(axis=1)
+def select_sides(scores: Array) -> Array:
+    """Return each gate's operand (int32, 0 or 1) with the higher score, or 0 if they are equal."""
+    return np.greater(scores[1::2], scores[::2]).astype(np.int32)
 
 
-def _combine_keys(runs: Array, qpus: Array) -> Array:
-    return runs.astype(np.int64) << 32 | qpus
+def _count_partners(interactions: Interactions, runs: Array, placement: Array) -> Array:
+    """Return, for each pin, how many pins of its run have their partner on the same QPU."""
+    partner_qpus = get_partner_values(placement[interactions.qubits])
+    return _count_equal(runs.astype(np.int64) << 32 | partner_qpus)
 
 
-def find_reused_copies(runs: Array, roots: Array, sites: Array) -> Array:
-    """Return, for each pin, whether it uses a copy that a later pin of its run uses too."""
-    pin_sites = np.repeat(sites, 2)
-    copied_pins = np.flatnonzero(roots != pin_sites)[::-1]
-    _, last_uses = np.unique(_combine_keys(runs, pin_sites)[copied_pins], return_index=True)
-    keeps = roots != pin_sites
-    keeps[copied_pins[last_uses]] = False
-    return keeps
+def choose_copied_sides(interactions: Interactions, placement: Array, sharing: int) -> Array:
+    """Return the operand of each gate whose copy serves more gates, or has the longer segment.
 
-
-def assign_copies(interactions: Interactions, placement: Array, relation: int) -> Assignment:
-    """Teleport gates only. Pins share a copy if they are related by `relation`.
-
-    Each remote gate copies the operand whose copy could serve more gates; among equals, the one
-    with the longer segment.
+    Pins can share a copy if their relation is at least `sharing`.
     """
-    roots = placement[interactions.qubits]
-    runs = label_runs(interactions, relation)
-    use_counts = _count_equal(_combine_keys(runs, get_partner_values(roots)))
-    segment_sizes = _count_equal(label_runs(interactions, SAME_SEGMENT))
-    sites = roots[select_pins(use_counts << 32 | segment_sizes) ^ 1]
-    return Assignment(placement, roots, sites, find_reused_copies(runs, roots, sites))
+    use_counts = _count_partners(interactions, label_runs(interactions, sharing), placement)
+    return select_sides(use_counts << 32 | _count_equal(label_runs(interactions, SAME_SEGMENT)))
 
 
-def assign_visits(interactions: Interactions, placement: Array) -> Assignment:
-    """Teleport states only: one operand of each gate visits the other's initial QPU.
+def choose_visiting_sides(interactions: Interactions, placement: Array) -> Array:
+    """Return the operand of each gate that visits the other's QPU by state teleportation.
 
-    The visitor is the operand with the shorter lifetime, since a reset returns it without a pair;
-    among equals, the one with more of its lifetime's gates on that QPU.
+    It is the one with the shorter lifetime, since a reset returns it without a pair; among equals,
+    the one with more of its lifetime's gates on that QPU.
     """
-    homes = placement[interactions.qubits]
     lifetimes = label_runs(interactions, SAME_LIFETIME)
-    use_counts = _count_equal(_combine_keys(lifetimes, get_partner_values(homes)))
-    sites = homes[select_pins(use_counts - (_count_equal(lifetimes) << 32)) ^ 1]
-    return Assignment(placement, np.repeat(sites, 2), sites, np.zeros(len(homes), np.bool_))
+    use_counts = _count_partners(interactions, lifetimes, placement)
+    return select_sides(use_counts - (_count_equal(lifetimes) << 32))

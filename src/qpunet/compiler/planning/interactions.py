@@ -34,6 +34,7 @@ class Interactions(NamedTuple):
 
     Attributes:
         positions: int32 per gate: its index in the circuit's operations.
+        groups: int32 per gate: the first gate of its native operation.
         qubits: int32 per pin.
         bases: int8 per pin: the Pauli that the gate applies to the qubit.
         first_pins: int32 per qubit, or `NO_PIN`.
@@ -46,6 +47,7 @@ class Interactions(NamedTuple):
     """
 
     positions: Array
+    groups: Array
     qubits: Array
     bases: Array
     first_pins: Array
@@ -60,7 +62,6 @@ class _Cursors(NamedTuple):
 
     pins: Array
     bases: Array
-    group_starts: Array
     idle_positions: Array
 
 
@@ -69,9 +70,11 @@ def extract_interactions(circuit: Circuit) -> Interactions:
     operations = circuit.operations
     positions = np.flatnonzero(operations["kind"] == GATE2).astype(np.int32)
     gates = operations[positions]
+    group_indices = np.cumsum(operations["flags"] & CONTINUES == 0)[positions]
     pin_count = 2 * len(gates)
     interactions = Interactions(
         positions=positions,
+        groups=np.searchsorted(group_indices, group_indices).astype(np.int32),
         qubits=np.stack([gates["a"], gates["b"]], axis=1).ravel(),
         bases=np.stack([gates["code"] & 3, gates["code"] >> 2], axis=1).ravel().astype(np.int8),
         first_pins=np.full(circuit.qubit_count, NO_PIN, np.int32),
@@ -80,15 +83,13 @@ def extract_interactions(circuit: Circuit) -> Interactions:
         reset_positions=np.full(pin_count, len(operations), np.int32),
         release_positions=np.full(pin_count, len(operations), np.int32),
     )
-    cursors = _Cursors(*np.full((4, circuit.qubit_count), NO_PIN, np.int32))
+    cursors = _Cursors(*np.full((3, circuit.qubit_count), NO_PIN, np.int32))
     _scan_operations(operations, interactions, cursors)
     return interactions
 
 
 @inline_kernel
-def _append_pin(
-    interactions: Interactions, cursors: _Cursors, pin: int, group_start: int, end: int
-) -> None:
+def _append_pin(interactions: Interactions, cursors: _Cursors, pin: int, end: int) -> None:
     qubit = interactions.qubits[pin]
     previous = cursors.pins[qubit]
     if previous == NO_PIN:
@@ -99,13 +100,12 @@ def _append_pin(
             interactions.relations[previous] = UNRELATED
         elif cursors.bases[qubit] != interactions.bases[pin]:
             interactions.relations[previous] = SAME_LIFETIME
-        elif cursors.group_starts[qubit] != group_start:
+        elif interactions.groups[previous >> 1] != interactions.groups[pin >> 1]:
             interactions.relations[previous] = SAME_SEGMENT
         else:
             interactions.relations[previous] = SAME_GROUP
     cursors.pins[qubit] = pin
     cursors.bases[qubit] = interactions.bases[pin]
-    cursors.group_starts[qubit] = group_start
 
 
 @leaf_kernel
@@ -113,17 +113,14 @@ def _scan_operations(operations: Array, interactions: Interactions, cursors: _Cu
     """Fill `interactions`. A cursor's basis is 0 once no copy can survive to the next pin."""
     end = len(operations)
     pin = 0
-    group_start = 0
     for position in range(end):
         operation = operations[position]
         kind, qubit = operation["kind"], operation["a"]
-        if not operation["flags"] & CONTINUES:
-            group_start = position
         if qubit < 0:
             continue
         if kind == GATE2:
             for _ in range(2):
-                _append_pin(interactions, cursors, pin, group_start, end)
+                _append_pin(interactions, cursors, pin, end)
                 pin += 1
         elif cursors.pins[qubit] != NO_PIN:
             if kind == GATE1:

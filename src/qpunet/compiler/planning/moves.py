@@ -20,7 +20,14 @@ from qpunet.compiler.planning.slots import (
     Slots,
     apply_action,
 )
-from qpunet.compiler.routing_actions import CLOSE_COPY, PLACE, PROMOTE_COPY, RELEASE, STORE, TELEPORT
+from qpunet.compiler.routing_actions import (
+    CLOSE_COPY,
+    PLACE,
+    PROMOTE_COPY,
+    RELEASE,
+    STORE,
+    TELEPORT,
+)
 from qpunet.jit import int64_kernel
 
 MAX_CHAIN_LENGTH = 6
@@ -135,15 +142,22 @@ def _find_leaving_qubit(
 
 
 @int64_kernel
-def _find_idlest_qubit(slots: Slots, lookahead: Lookahead, qpu: int, pin: int) -> int:
-    """Return the root on `qpu` whose next gate is latest and not that of `pin`, or `NO_QUBIT`."""
-    best, best_pin = NO_QUBIT, pin | 1
+def _find_idlest_qubit(slots: Slots, lookahead: Lookahead, costs: Array, qpu: int, pin: int) -> int:
+    """Return the root on `qpu` to evict, which is no operand of the gate of `pin`, or `NO_QUBIT`.
+
+    It is the one whose next QPU has the lowest of `costs`, so that evicted qubits do not drift
+    across the network; among equals, the one whose next gate is latest.
+    """
+    best, best_cost, best_pin = NO_QUBIT, 0, 0
     for qubit in range(len(slots.locations)):
         if slots.contents[qpu, qubit] == ROOT:
-            if lookahead.next_pins[qubit] == NO_PIN:
+            next_pin = lookahead.next_pins[qubit]
+            if next_pin == NO_PIN:
                 return qubit
-            if lookahead.next_pins[qubit] > best_pin:
-                best, best_pin = qubit, lookahead.next_pins[qubit]
+            cost = costs[lookahead.next_qpus[qubit]]
+            is_better = cost < best_cost or (cost == best_cost and next_pin > best_pin)
+            if next_pin > pin | 1 and (best == NO_QUBIT or is_better):
+                best, best_cost, best_pin = qubit, cost, next_pin
     return best
 
 
@@ -174,7 +188,7 @@ def _build_chain(
         if close_any_copy(slots, qpu, COPY):
             return length
         if may_evict:
-            qubit = _find_idlest_qubit(slots, lookahead, qpu, pin)
+            qubit = _find_idlest_qubit(slots, lookahead, network.pair_costs[source], qpu, pin)
         if qubit == NO_QUBIT:
             break
         qpu = source

@@ -11,8 +11,9 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.errors import RefusalError
 
 PAIR_COST = 64
-"""The cost of a pair on the best link."""
+"""The cost of a pair on the median link."""
 UNREACHABLE_COST = 1 << 20
+"""The cost of a pair that has no route, or none within `budget.min_pair_fidelity`."""
 
 
 class Network(NamedTuple):
@@ -33,19 +34,48 @@ class Network(NamedTuple):
     pair_costs: Array
 
 
-def build_network(hardware: Hardware) -> Network:
-    """Return the limits of `hardware`, with costs in proportion to each route's hop count."""
+def _compare_links(hardware: Hardware, objective: str, qubit_count: int) -> Array:
+    """Return what a pair between two QPUs costs, in arbitrary units.
+
+    Without overrides this is the hop count, so a sweep over link values shares its plans.
+    """
+    hop_counts = hardware.hop_count.astype(np.float64)
+    if objective == "ebits" or not hardware.link.override:
+        return hop_counts
+    times = np.where(hardware.hop_count > 0, hardware.pair_time, 0) * hop_counts
+    if objective == "duration":
+        return times + hop_counts * hardware.qpu.two_qubit_gate_time + hop_counts * 1e-9
+    # The qubits of both ends dephase while the pair holds one of their communication qubits.
+    dephasing_rate = qubit_count / max(hardware.comm_qubits.sum(), 1) / hardware.qpu.t2
+    protocol_faults = hop_counts * (3 * hardware.qpu.protocol_error + 1e-6)
+    return np.add(hardware.pair_infidelity, times * dephasing_rate + protocol_faults)
+
+
+def _compute_pair_costs(hardware: Hardware, objective: str, qubit_count: int) -> Array:
+    is_usable = (hardware.hop_count > 0) & (
+        1 - hardware.pair_infidelity >= hardware.min_pair_fidelity - 1e-12
+    )
+    costs = _compare_links(hardware, objective, qubit_count)
+    costs = np.maximum(costs, costs.T)
+    is_link = is_usable & (hardware.hop_count == 1)
+    unit = np.median(costs[is_link]) if is_link.any() else 1.0
+    pair_costs = np.rint(costs * (PAIR_COST / unit)).clip(1, UNREACHABLE_COST // 2)
+    pair_costs[~(is_usable & is_usable.T)] = UNREACHABLE_COST
+    np.fill_diagonal(pair_costs, 0)
+    return np.asarray(pair_costs, np.int32)
+
+
+def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Network:
+    """Return the limits of `hardware`, and its pair costs under `objective`."""
     is_reachable = np.isfinite(hardware.pair_time)
     demand = hardware.slots_per_hop_end
     spare_slots = hardware.comm_qubits[:, None] - demand
     is_relay = (hardware.comm_qubits >= 2 * demand) & (hardware.hop_count.max() > 1)
-    pair_costs = np.where(is_reachable, hardware.hop_count * PAIR_COST, UNREACHABLE_COST)
-    np.fill_diagonal(pair_costs, 0)
     return Network(
         data_slots=hardware.data_qubits.astype(np.int32),
         spare_slots=np.where(is_reachable, spare_slots, -1).astype(np.int32),
         hold_limits=(hardware.comm_qubits - demand * (1 + is_relay)).clip(0).astype(np.int32),
-        pair_costs=pair_costs.astype(np.int32),
+        pair_costs=_compute_pair_costs(hardware, objective, qubit_count),
     )
 
 

@@ -9,7 +9,7 @@ import mtkahypar
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.planning.assignment import get_partner_values, select_pins
+from qpunet.compiler.planning.assignment import select_sides
 from qpunet.compiler.planning.interactions import SAME_SEGMENT, Interactions, label_runs
 from qpunet.errors import InvalidInputError, RefusalError
 
@@ -43,7 +43,7 @@ def read_partition(
     """Return the placement that `partition`, a QPU by Stim qubit index, describes.
 
     Raises:
-        InvalidInputError: a qubit has no QPU, or its QPU does not exist.
+        InvalidInputError: a qubit has no QPU.
         RefusalError: a QPU has more qubits than data slots.
     """
     placement = []
@@ -51,11 +51,6 @@ def read_partition(
         qpu = partition[label] if label < len(partition) else None
         if qpu is None:
             raise InvalidInputError(f"plan.partition has no QPU for the circuit's qubit {label}")
-        if qpu >= len(data_slots):
-            raise InvalidInputError(
-                f"plan.partition puts qubit {label} on QPU {qpu}, "
-                f"but network.qpu_count is {len(data_slots)}"
-            )
         placement.append(qpu)
     for qpu, load in sorted(Counter(placement).items()):
         if load > data_slots[qpu]:
@@ -76,18 +71,20 @@ def build_gate_edges(interactions: Interactions) -> Hyperedges:
 def build_segment_edges(interactions: Interactions) -> Hyperedges:
     """Return one hyperedge per segment. Its connectivity is the pair count with full packing.
 
-    Each gate belongs to the longer of its two segments.
+    Each gate belongs to the longer of its two segments. A Pauli product is one hyperedge, because
+    its factors are sorted by QPU afterwards.
     """
     segments = label_runs(interactions, SAME_SEGMENT)
-    owners = select_pins(np.bincount(segments)[segments])
+    sides = select_sides(np.bincount(segments)[segments])
+    owners = segments[np.arange(0, len(segments), 2) + sides]
+    is_grouped = np.bincount(interactions.groups)[interactions.groups] > 1
     members: dict[int, set[int]] = {}
-    for segment, qubit, partner in zip(
-        segments[owners].tolist(),
-        interactions.qubits[owners].tolist(),
-        get_partner_values(interactions.qubits)[owners].tolist(),
+    for owner, operands in zip(
+        np.where(is_grouped, ~interactions.groups, owners).tolist(),
+        interactions.qubits.reshape(-1, 2).tolist(),
         strict=True,
     ):
-        members.setdefault(segment, {qubit}).add(partner)
+        members.setdefault(owner, set()).update(operands)
     return Counter(tuple(sorted(qubits)) for qubits in members.values())
 
 
@@ -106,8 +103,9 @@ def _select_qpus(load_limits: Array, qubit_count: int, is_spread: bool) -> Array
     return np.sort(order[:count]).astype(np.int32)
 
 
-def _enforce_load_limits(placement: Array, load_limits: Array) -> Array:
-    """Move the qubits over a QPU's limit to QPUs with room: Mt-KaHyPar does not guarantee it."""
+def enforce_load_limits(placement: Array, load_limits: Array) -> Array:
+    """Move the qubits beyond a QPU's limit to QPUs with room. Optimizers only aim at the limits."""
+    placement = placement.copy()
     room = load_limits - np.bincount(placement, minlength=len(load_limits))
     for qpu in np.flatnonzero(room < 0):
         for qubit in np.flatnonzero(placement == qpu)[room[qpu] :]:
@@ -131,4 +129,4 @@ def partition_hypergraph(
     hypergraph = partitioner.create_hypergraph(
         context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
     )
-    return _enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)
+    return enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)

@@ -55,8 +55,8 @@ class RoutingPolicy(NamedTuple):
 
 def route_assignment(
     interactions: Interactions, assignment: Assignment, network: Network, policy: RoutingPolicy
-) -> Routing:
-    """Return actions that make every gate local, following `assignment` where they can.
+) -> tuple[Routing, Array]:
+    """Return actions that make every gate local, and their `Slots.pair_counts`.
 
     Raises:
         RefusalError: some gate cannot be made local under `policy`.
@@ -75,7 +75,9 @@ def route_assignment(
             raise RefusalError(_describe_failure(network, *sorted(qpus.tolist())))
         action_count = slots.counters[ACTION_COUNT]
         if action_count <= action_capacity:
-            return Routing(assignment.placement, slots.actions[:action_count].copy())
+            return Routing(
+                assignment.placement, slots.actions[:action_count].copy()
+            ), slots.pair_counts
         action_capacity = action_count
 
 

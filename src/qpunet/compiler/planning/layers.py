@@ -1,0 +1,113 @@
+"""Divides a circuit's gates into time bins, within which refinement keeps each root on one QPU."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.planning.interactions import Interactions
+from qpunet.jit import leaf_kernel
+
+
+class Layers(NamedTuple):
+    """Per gate, int32.
+
+    Attributes:
+        indices: its layer: a maximal run of consecutive native operations that share no qubit.
+        depths: the longest chain of native operations before it, which approximates its time.
+    """
+
+    indices: Array
+    depths: Array
+
+
+class Binning(NamedTuple):
+    """One level of refinement. Bin 0 is the initial placement.
+
+    Attributes:
+        gate_bins: int32 per gate. Bins need not be contiguous in time.
+        gate_labels: int64 per gate. Gates with equal labels copy the same operand.
+        bin_weights: int64 per bin: what one qubit over a QPU's limit costs there, in pairs.
+    """
+
+    gate_bins: Array
+    gate_labels: Array
+    bin_weights: Array
+
+
+@leaf_kernel
+def _scan_gates(interactions: Interactions, last_gates: Array, layers: Layers) -> None:
+    """Fill in the depths, and set `layers.indices` to 1 at the first gate of each later layer."""
+    layer_start = 0
+    for gate, group in enumerate(interactions.groups):
+        for qubit in interactions.qubits[2 * gate : 2 * gate + 2]:
+            previous = last_gates[qubit]
+            if layer_start <= previous < group:
+                layers.indices[group], layer_start = 1, group
+            if previous >= 0:
+                depth = layers.depths[previous] + (previous < group)
+                layers.depths[gate] = max(layers.depths[gate], depth)
+            last_gates[qubit] = gate
+
+
+def find_layers(interactions: Interactions) -> Layers:
+    """Return the layer and the depth of each gate."""
+    layers = Layers(*np.zeros((2, len(interactions.positions)), np.int32))
+    _scan_gates(interactions, np.full(len(interactions.first_pins), -1, np.int32), layers)
+    return layers._replace(indices=np.cumsum(layers.indices, dtype=np.int32))
+
+
+def mix_bits(values: Array) -> Array:
+    """Return a 64-bit hash of each element."""
+    hashes = values.astype(np.uint64) + np.uint64(1)
+    for _ in range(2):
+        hashes *= np.uint64(0x9E3779B97F4A7C15)
+        hashes ^= hashes >> np.uint64(29)
+    return hashes
+
+
+def find_medians(keys: Array) -> tuple[Array, Array]:
+    """Return the index of the median occurrence of each distinct key, and its occurrence count."""
+    order = np.argsort(keys, kind="stable")
+    _, starts, counts = np.unique(keys[order], return_index=True, return_counts=True)
+    return order[starts + counts // 2], counts
+
+
+def _describe_gates(interactions: Interactions) -> Array:
+    """Return an int64 per gate that is equal exactly for equal gates on equal qubits."""
+    pins = interactions.qubits.astype(np.int64) << 2 | interactions.bases
+    return np.asarray(pins[::2] << 32 | pins[1::2])
+
+
+def bin_statically(interactions: Interactions) -> Binning:
+    """Return the level at which no qubit moves."""
+    gate_count = len(interactions.positions)
+    return Binning(np.zeros(gate_count, np.int32), _describe_gates(interactions), np.ones(1, int))
+
+
+def bin_periodically(interactions: Interactions, layers: Layers) -> Binning:
+    """Return the level at which equal layers share a bin, so that moves repeat with the circuit."""
+    gates = _describe_gates(interactions)
+    starts = np.flatnonzero(np.diff(layers.indices, prepend=-1))
+    _, first_layers, classes, counts = np.unique(
+        np.add.reduceat(mix_bits(gates), starts),
+        return_index=True,
+        return_inverse=True,
+        return_counts=True,
+    )
+    order = np.argsort(first_layers)
+    gate_bins = (1 + np.argsort(order)[classes][layers.indices]).astype(np.int32)
+    labels = gate_bins.astype(np.int64) << 32 | interactions.qubits[::2]
+    return Binning(gate_bins, labels, np.append(counts.max(), counts[order]))
+
+
+def bin_by_window(layers: Layers, window_length: int) -> Binning:
+    """Return the level whose bins are runs of `window_length` layers."""
+    gate_bins = 1 + layers.indices // window_length
+    return Binning(gate_bins, np.arange(len(gate_bins)), np.ones(gate_bins[-1] + 1, int))
+
+
+def count_periods(periodic: Binning) -> int:
+    """Return how often the median gate of `bin_periodically` occurs."""
+    occurrences = np.sort(periodic.bin_weights[periodic.gate_bins])
+    return int(occurrences[len(occurrences) // 2])

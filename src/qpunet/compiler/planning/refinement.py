@@ -1,0 +1,215 @@
+"""Improves a solution by annealing, one level at a time."""
+
+import math
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.planning import levels
+from qpunet.compiler.planning.annealing import LOAD_UNIT, PRICE_BITS, SEARCH, Annealer, anneal_stage
+from qpunet.compiler.planning.assignment import Assignment
+from qpunet.compiler.planning.cooling import Cooling, list_thresholds
+from qpunet.compiler.planning.costs import Costs
+from qpunet.compiler.planning.interactions import NO_PIN
+from qpunet.compiler.planning.layers import Binning, bin_by_window
+from qpunet.compiler.planning.levels import Nets, Problem, Solution
+from qpunet.compiler.planning.mapping import align_bins, is_uniform
+from qpunet.compiler.planning.nets import QPU, Evaluator, count_faults, evaluate_nets
+from qpunet.compiler.planning.network import PAIR_COST
+from qpunet.compiler.planning.partitions import enforce_load_limits
+from qpunet.compiler.planning.path_graph import FIRST_EDGE
+
+_MAX_NET_LENGTH = 32
+"""Longer segments are split, which bounds the work of evaluating one change."""
+_MIN_STAGE_WORK = 50_000
+_MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 16, 64
+_MAX_REPAIR_COUNT = 16
+"""Further stages, near zero temperature, that remove the last violations of the root limits."""
+_VIOLATION_PERCENTAGE = 30
+"""The roots beyond their limits at the first stage, per hundred QPUs and bins."""
+_EDGE_COST_MEMORY = 4
+"""Edge costs are averaged over this many stages; otherwise faults oscillate between paths."""
+
+
+def _count_violations(occupancies: Array) -> int:
+    counts = occupancies["count"]
+    return int(np.abs(counts.clip(occupancies["minimum"], occupancies["maximum"]) - counts).sum())
+
+
+def _estimate_cost_scale(merged: Nets) -> int:
+    """Return the typical cost change of moving one root: a random walk over its pins' weights."""
+    is_pin = merged.pins != NO_PIN
+    weights = np.repeat(merged.nets["weight"], merged.nets["stop"] - merged.nets["start"])[is_pin]
+    pins = merged.entries[is_pin]
+    keys, rows = np.unique(pins["root"].astype(np.int64) << 32 | pins["label"], return_inverse=True)
+    squares = sum(int(weight) ** 2 for weight in np.bincount(rows, weights).tolist())
+    return math.isqrt(squares * PAIR_COST**2 // (4 * len(np.unique(keys >> 32))))
+
+
+class Refiner:
+    """A solution, and the fault costs that annealing has adapted to it.
+
+    Attributes:
+        may_copy: whether remote gates use cat copies, or visits by state teleportation.
+    """
+
+    def __init__(self, problem: Problem, costs: Costs, solution: Solution, may_copy: bool) -> None:
+        self.problem = problem
+        self.solution = solution
+        self.may_copy = may_copy
+        self._costs = costs
+        self._default_sides = solution.sides
+        self._fault_costs = costs.create_fault_costs(len(problem.signatures.edges))
+
+    def allow_copies(self) -> None:
+        """Turn visits into moves of the root, which later levels may replace with copies."""
+        roots = np.repeat(self._get_sites(), 2)
+        self.solution, self.may_copy = self.solution._replace(roots=roots), True
+
+    def anneal(self, binning: Binning, cooling: Cooling, period_count: int = 0) -> None:
+        """Anneal at one level. The solution must not vary within the level's variables.
+
+        Args:
+            period_count: if positive, edge costs follow the solution, which repeats this often.
+        """
+        problem, costs = self.problem, self._costs
+        variables = levels.define_variables(problem, binning)
+        values = variables.encode(self.solution)
+        listed = levels.list_nets(problem, variables, _MAX_NET_LENGTH)
+        merged = levels.merge_nets(listed, problem.interactions.qubits)
+        evaluator = self._create_evaluator(merged, values)
+        root_variables = levels.tabulate_roots(problem, binning, variables)
+        annealer = Annealer(
+            frozen_count=len(self.solution.placement) * problem.is_placement_fixed,
+            load_unit=LOAD_UNIT * (costs.weights.load > 0),
+            nets=merged.nets,
+            proposals=levels.list_proposals(problem, binning, merged, self._default_sides),
+            root_variables=root_variables,
+            variable_bins=levels.index_bins(root_variables, len(values)),
+            variable_nets=levels.index_nets(merged, len(values), self.may_copy),
+            occupancies=costs.count_roots(binning.bin_weights, values[root_variables]),
+            loads=self._price_loads(evaluator, merged.nets),
+            changes=np.zeros((2 * len(root_variables) + 1, 2), np.int32),
+            changed_nets=np.zeros((len(merged.nets), 2), np.int64),
+            search=np.zeros(1, SEARCH),
+        )
+        period_count *= costs.weights.edge > 0 and len(problem.signatures.edges) > 0
+        before = self._rate_state(annealer, period_count)
+        self._cool(annealer, evaluator, cooling, _estimate_cost_scale(merged), period_count)
+        if self._rate_state(annealer, period_count) <= before:
+            self.solution = variables.decode(values)
+
+    def align_windows(self, binning: Binning) -> None:
+        """Rename the QPUs from window to window so that the fewest roots move, if all are alike."""
+        costs = self._costs
+        if is_uniform(costs.pair_costs) and not np.ptp(costs.limits.maximum):
+            variables = levels.define_variables(self.problem, binning)
+            root_variables = levels.tabulate_roots(self.problem, binning, variables)
+            bin_qpus = variables.encode(self.solution)[root_variables]
+            renamings = align_bins(bin_qpus, len(costs.pair_costs))
+            roots = renamings[np.repeat(binning.gate_bins, 2), self.solution.roots]
+            self.solution = self.solution._replace(roots=roots)
+
+    def build_assignment(self) -> tuple[Assignment, Array]:
+        """Return the router's input, and its faults as `count_faults` gives them."""
+        problem, solution = self.problem, self.solution
+        variables = levels.define_variables(problem, bin_by_window(problem.layers, 1))
+        listed = levels.list_nets(problem, variables, len(solution.roots))
+        evaluator = self._create_evaluator(listed, variables.encode(solution))
+        evaluate_nets(evaluator, listed.nets, 0)
+        keeps = np.zeros(len(solution.roots) + 1, np.bool_)
+        keeps[listed.pins] = listed.entries["keeps"]
+        sites = self._get_sites()
+        roots = solution.roots if self.may_copy else np.repeat(sites, 2)
+        placement = enforce_load_limits(solution.placement, self._costs.limits.initial_maximum)
+        assignment = Assignment(placement, roots, sites, keeps[:NO_PIN])
+        return assignment, self._count_faults(evaluator, listed.nets)
+
+    def _get_sites(self) -> Array:
+        roots = self.solution.roots
+        return roots.take(np.arange(1, len(roots), 2) - self.solution.sides)
+
+    def _create_evaluator(self, nets: Nets, values: Array) -> Evaluator:
+        qpu_count = len(self._costs.pair_costs)
+        return Evaluator(
+            self._costs.get_prices(self.may_copy),
+            nets.entries,
+            values,
+            self._costs.pair_costs,
+            self.problem.signatures.table,
+            self._fault_costs,
+            np.zeros(qpu_count, QPU),
+            np.zeros(qpu_count + 1, np.int32),
+        )
+
+    def _price_loads(self, evaluator: Evaluator, nets: Array) -> Array:
+        """Evaluate `nets` afresh, and return each QPU's `LOAD`."""
+        evaluate_nets(evaluator, nets, LOAD_UNIT)
+        loads = self._costs.price_loads(evaluator.qpus["load_change"])
+        evaluator.qpus[:] = evaluator.changed_qpus[:] = 0
+        return loads
+
+    def _count_faults(self, evaluator: Evaluator, nets: Array) -> Array:
+        counts = np.zeros((2, len(self._fault_costs)), np.int64)
+        count_faults(evaluator, nets, counts)
+        return counts
+
+    def _rate_state(self, annealer: Annealer, period_count: int) -> tuple[int, int]:
+        """Return what a level must not make worse. Costs that adapt cannot be compared."""
+        nets, loads = annealer.nets, annealer.loads
+        excesses = (loads["load"] - loads["allowance"]).clip(0).astype(object)
+        cost = (nets["cost"] * nets["weight"]).sum()
+        cost += (excesses**2 * loads["price"]).sum() >> PRICE_BITS
+        return _count_violations(annealer.occupancies), 0 if period_count else int(cost)
+
+    def _update_edge_costs(
+        self, annealer: Annealer, evaluator: Evaluator, period_count: int, memory: int
+    ) -> None:
+        evaluate_nets(evaluator, annealer.nets, 0)
+        counts = self._count_faults(evaluator, annealer.nets).sum(axis=0)[FIRST_EDGE:]
+        edges = self.problem.signatures.edges
+        change = self._costs.compute_edge_costs(edges, counts / period_count)
+        change -= self._fault_costs[FIRST_EDGE:]
+        self._fault_costs[FIRST_EDGE:] += (change + memory // 2) // memory
+        annealer.loads[:] = self._price_loads(evaluator, annealer.nets)
+
+    def _cool(
+        self,
+        annealer: Annealer,
+        evaluator: Evaluator,
+        cooling: Cooling,
+        scale: int,
+        period_count: int,
+    ) -> None:
+        """Run every stage. The cost of a violation adapts so that their number falls to 0."""
+        weights = self._costs.weights
+        max_load_gain = 2 * scale * weights.load // PAIR_COST
+        if period_count:
+            scale += 2 * scale * weights.edge // PAIR_COST
+        work = cooling.get_work(len(annealer.proposals))
+        stage_count = min(max(work // _MIN_STAGE_WORK, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
+        violation_cost = 2 * scale
+        for stage in range(stage_count + _MAX_REPAIR_COUNT):
+            remaining_count = stage_count - 1 - stage
+            temperature = scale // 32
+            if remaining_count > 0:
+                temperature = cooling.get_temperature(scale, remaining_count, stage_count)
+                if period_count:
+                    memory = min(stage + 1, _EDGE_COST_MEMORY)
+                    self._update_edge_costs(annealer, evaluator, period_count, memory)
+            anneal_stage(
+                annealer,
+                evaluator,
+                list_thresholds(temperature),
+                violation_cost // 16,
+                max_load_gain,
+                work // stage_count,
+            )
+            violation_count = _count_violations(annealer.occupancies)
+            allowance = annealer.occupancies.size * _VIOLATION_PERCENTAGE * remaining_count
+            if remaining_count <= 0 and violation_count == 0:
+                break
+            if 100 * stage_count * violation_count > allowance:
+                violation_cost += violation_cost // (4 if remaining_count > 0 else 2) + 1
+            else:
+                violation_cost = max(violation_cost - violation_cost // 8, scale // 8)
