@@ -16,7 +16,7 @@ from comparison import print_table
 from qpunet.arrays import Array, map_arrays
 from qpunet.compiler.pipeline import CompiledConfiguration, compile_configuration
 from qpunet.decoding.matching import Matcher
-from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.spec.configuration import Configuration
@@ -56,7 +56,8 @@ def measure_case(distance: int, repeat_count: int, directory: Path) -> list[str]
     circuit, export = compiled.plan.evaluation.distributed.circuit, stim.Circuit(compiled.export())
     compiled.write_programs(directory)
     tallier = Tallier(
-        map_arrays(directory / "readout.bin"), build_decoder_model("matching", circuit)
+        map_arrays(directory / "readout.bin"),
+        add_lookup_tables(build_decoder_model("matching", circuit)),
     )
     repeats = [
         (

@@ -22,7 +22,7 @@ from qpunet import Sweep
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.node_options import NodeCounts, NodeOptions
 from qpunet.cluster.node_pool import NodePool
-from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.nodes.messages import ROLES
 
 _PERIOD_S = 0.1
@@ -34,7 +34,7 @@ def compile_program(distance: int, directory: Path) -> BatchProgram:
     (configuration,) = Sweep(build_case("x", NETWORKS[-1], "baseline", distance)).configurations
     compiled = compile_configuration(configuration, None)
     compiled.write_programs(directory)
-    (directory / "decoder.bin").write_bytes(compiled.build_decoder_model())
+    write_decoder_file(compiled.build_decoder_model(), directory)
     sizes = (compiled.batch_size, compiled.qpu_record_counts)
     return BatchProgram(compiled.program_digest, directory, compiled.stream_key, *sizes)
 

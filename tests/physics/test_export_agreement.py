@@ -7,6 +7,7 @@ import stim
 
 from qpunet.arrays import unpack_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.decoding.models import add_lookup_tables
 from qpunet.decoding.tally import Tallier
 from tests.support.distributions import append_pair_parities, assert_same_rates
 from tests.support.random_circuits import generate_mirror_circuit
@@ -58,7 +59,9 @@ def test_surface_code_events_and_logical_error_rate(style, basis):
     assert_same_rates(predictions != batch.get_samples("observables"), expected_errors)
 
     # Our model splits the hyperedges of a shared cat copy differently, which may decode better.
-    decoder_model = unpack_arrays(bytearray(batch.compiled.build_decoder_model()))
+    decoder_model = add_lookup_tables(
+        unpack_arrays(bytearray(batch.compiled.build_decoder_model()))
+    )
     tally = Tallier(batch.readout, decoder_model).tally(batch.records, SHOT_COUNT)
     assert tally.errors > 100
     assert tally.errors < expected_errors.sum() + 5 * np.sqrt(2 * expected_errors.sum())

@@ -7,7 +7,7 @@ import stim
 
 from qpunet.arrays import pack_arrays, unpack_arrays
 from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.readout import build_readout
 from qpunet.decoding.tally import Tallier
 
@@ -90,7 +90,9 @@ def create_readout(text, postselected_detectors=()):
 
 
 def create_model(text, decoder_name):
-    return store_and_load(build_decoder_model(decoder_name, parse_circuit(text), lambda: text))
+    return store_and_load(
+        add_lookup_tables(build_decoder_model(decoder_name, parse_circuit(text), lambda: text))
+    )
 
 
 def create_tallier(text, decoder_name, postselected_detectors=()):

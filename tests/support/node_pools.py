@@ -10,7 +10,7 @@ from qpunet.arrays import map_arrays
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.node_options import NodeCounts, NodeOptions
 from qpunet.cluster.node_pool import NodePool
-from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
@@ -36,7 +36,7 @@ def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
     )
     compiled = compile_configuration(configuration, None)
     compiled.write_programs(directory)
-    (directory / "decoder.bin").write_bytes(compiled.build_decoder_model())
+    write_decoder_file(compiled.build_decoder_model(), directory)
     return BatchProgram(
         compiled.program_digest + configuration.decoder,
         directory,

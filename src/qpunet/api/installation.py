@@ -33,9 +33,10 @@ def _compile_plan(settings: dict[str, Any]) -> None:
 def _build_decoder_model() -> None:
     from qpunet.circuit.generators import generate_circuit_text
     from qpunet.circuit.parser import parse_circuit
-    from qpunet.decoding.models import build_decoder_model
+    from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 
-    build_decoder_model("auto", parse_circuit(generate_circuit_text(**EXAMPLE_CIRCUIT)))
+    circuit = parse_circuit(generate_circuit_text(**EXAMPLE_CIRCUIT))
+    add_lookup_tables(build_decoder_model("auto", circuit))
 
 
 def _install_etcd() -> None:

@@ -9,7 +9,7 @@ import msgspec
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory
 from qpunet.cluster.worker_tasks import (
-    DECODER_FILE_NAME,
+    MODEL_FILE_NAME,
     Compilation,
     CompileTask,
     SampleKind,
@@ -39,7 +39,7 @@ class ProgramBuilder:
         """Yield a new plan, its decoder model and their CPU seconds, while the cache holds them."""
         with self._cache.create_directory() as directory:
             compilation, cpu_seconds = await self._compile(key, directory)
-            model = await asyncio.to_thread((directory.path / DECODER_FILE_NAME).read_bytes)
+            model = await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
             digest = await asyncio.to_thread(compute_digest, model)
             plan = Plan(**msgspec.structs.asdict(compilation), decoder_digest=digest)
             self._cache.publish_directory(directory, get_program_name(plan))
@@ -55,8 +55,8 @@ class ProgramBuilder:
         model = await self._host.get_blob(plan.decoder_digest)
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
+            await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
             cpu_seconds = await self._rebuild(key, plan, directory)
-            await asyncio.to_thread((directory.path / DECODER_FILE_NAME).write_bytes, model)
             self._cache.publish_directory(directory, get_program_name(plan))
             cleanup.pop_all()
         return directory, cpu_seconds

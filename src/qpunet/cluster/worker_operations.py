@@ -12,8 +12,8 @@ from qpunet.arrays import map_arrays
 from qpunet.cluster.example_plans import EXAMPLE_SETTINGS
 from qpunet.cluster.submissions import parse_submission
 from qpunet.cluster.worker_tasks import (
-    DECODER_FILE_NAME,
     MANIFEST_FILE_NAME,
+    MODEL_FILE_NAME,
     Compilation,
     CompileTask,
     ParseTask,
@@ -23,7 +23,7 @@ from qpunet.cluster.worker_tasks import (
     Task,
 )
 from qpunet.compiler.cache import hash_source_code
-from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.local import run_batch
@@ -72,9 +72,12 @@ def _compile(task: CompileTask) -> Compilation:
     record_counts = [int(count) for count in compiled.qpu_record_counts]
     (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(record_counts))
     summary = dict(compiled.summary)
+    model_path = directory / MODEL_FILE_NAME
     if task.recipe is None:
-        (directory / DECODER_FILE_NAME).write_bytes(compiled.build_decoder_model())
-        summary["decoder"] = get_decoder_name(map_arrays(directory / DECODER_FILE_NAME))
+        model_path.write_bytes(compiled.build_decoder_model())
+        summary["decoder"] = get_decoder_name(map_arrays(model_path))
+    if model_path.exists():  # A directory for replaying samples has no decoder.
+        write_decoder_file(model_path.read_bytes(), directory)
     if task.needs_reference_sample:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
     return Compilation(

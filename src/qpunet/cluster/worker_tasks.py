@@ -8,7 +8,8 @@ from qpunet.ledger.entries import SubmitSweep
 
 SampleKind = Literal["detectors", "observables", "measurements"]
 
-DECODER_FILE_NAME = "decoder.bin"
+MODEL_FILE_NAME = "model.bin"
+"""The decoder model, from which a worker builds `decoder.bin`."""
 MANIFEST_FILE_NAME = "qpu_record_counts.json"
 
 

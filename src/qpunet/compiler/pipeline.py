@@ -9,7 +9,7 @@ import numpy as np
 import stim
 import xxhash
 
-from qpunet.arrays import Array, pack_arrays
+from qpunet.arrays import Array, pack_arrays, unpack_arrays
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
@@ -25,7 +25,7 @@ from qpunet.compiler.planning.planner import Plan, choose_plan
 from qpunet.compiler.recipe import decode_recipe, encode_recipe
 from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
-from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.readout import build_readout
 from qpunet.engine.streams import ENGINE_VERSION, TILE_SHOTS
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
@@ -100,7 +100,7 @@ class CompiledConfiguration:
             (directory / name).write_bytes(content)
 
     def build_decoder_model(self) -> bytes:
-        """Return the contents of `decoder.bin`.
+        """Return the decoder model, which may not rebuild bit for bit on another machine.
 
         Raises:
             RefusalError: the decoder cannot represent the circuit's errors.
@@ -144,6 +144,12 @@ class CompiledConfiguration:
             self.get_reference_sample,
         )
         return pack_arrays(readout)
+
+
+def write_decoder_file(model: bytes, directory: Path) -> None:
+    """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
+    arrays = add_lookup_tables(unpack_arrays(bytearray(model)))
+    (directory / "decoder.bin").write_bytes(pack_arrays(arrays))
 
 
 def compile_configuration(

@@ -32,7 +32,7 @@ MAX_BPOSD_ENTRY_COUNT = 1 << 22
 def build_decoder_model(
     decoder_name: str, circuit: Circuit, export_text: Callable[[], str] | None = None
 ) -> dict[str, Array]:
-    """Return the arrays of `decoder.bin` for a distributed circuit.
+    """Return a distributed circuit's decoder model, which is stored until its last batch.
 
     A circuit without observables has nothing to predict, and gets the decoder `none`.
 
@@ -62,6 +62,19 @@ def build_decoder_model(
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
 
 
+def add_lookup_tables(model_arrays: ArrayBundle) -> dict[str, Array]:
+    """Return the arrays of `decoder.bin` for a result of `build_decoder_model`.
+
+    The matcher's tables are ten times the size of its graph, and integer functions of it, so each
+    machine builds its own.
+    """
+    node_count = len(model_arrays["node_detectors"])
+    if get_decoder_name(model_arrays) != "matching" or not node_count:
+        return dict(model_arrays)
+    edges = [model_arrays[key] for key in ("edge_nodes", "edge_weights", "edge_observables")]
+    return {**model_arrays, **build_matching_tables(node_count, *edges)}
+
+
 def get_decoder_name(model_arrays: ArrayBundle) -> str:
     """Return the name of the decoder that `build_decoder_model` chose."""
     return decode_text(model_arrays["decoder"])
@@ -89,9 +102,6 @@ def _build_native_arrays(decoder_name: str, circuit: Circuit) -> tuple[str, dict
         return "bposd", _build_bposd_arrays(circuit)
     decoder_name = "matching" if is_auto else decoder_name
     arrays = {"target_flips": flips, **build_matching_graph(model)}
-    if decoder_name == "matching" and (node_count := len(arrays["node_detectors"])):
-        edges = [arrays.pop(key) for key in ("edge_nodes", "edge_weights", "edge_observables")]
-        arrays |= build_matching_tables(node_count, *edges)
     return decoder_name, arrays
 
 
