@@ -1,8 +1,8 @@
 """PyMatching on the matcher's graph, for the shots that exceed the matcher's budgets.
 
-Each vertex of a blossom searches on its own, so a blossom of thousands of vertices with a large
-radius takes quadratic time. PyMatching floods such a blossom once.
-See journal/matcher-worst-case.md.
+Each vertex searches on its own, to twice its radius. That takes quadratic time in a large blossom
+with a large radius, and among distant defects of an expander graph. PyMatching floods each node
+once. See journal/matcher-worst-case.md.
 """
 
 from typing import Any

@@ -20,6 +20,7 @@ MAX_EDGE_WEIGHT = (1 << 12) - 1
 INFINITE_DISTANCE = (1 << (30 - LABEL_BITS)) - 1
 INFINITE_PATH = INFINITE_DISTANCE << LABEL_BITS
 NO_NODE = -1
+_LABEL_MASK = (1 << LABEL_BITS) - 1
 
 ARC = np.dtype([("target", "i4"), ("path", "i4")])
 _QUEUE_ENTRY = np.dtype([("node", "i4"), ("bucket", "i4"), ("next", "i4")])
@@ -60,6 +61,12 @@ def allocate_search(graph: Graph) -> Search:
 
 
 @inline_int64_kernel
+def _join_paths(first: int, second: int) -> int:
+    label = (first ^ second) & PARITY_MASK | (first | second) & OTHER_OBSERVABLES
+    return (first & ~_LABEL_MASK) + (second & ~_LABEL_MASK) | label
+
+
+@inline_int64_kernel
 def _push_node(search: Search, index: int, node: int, path: int) -> None:
     entry = search.entries[index]
     search.paths[node] = path
@@ -73,23 +80,18 @@ def _push_node(search: Search, index: int, node: int, path: int) -> None:
 def _relax_arcs(graph: Graph, search: Search, node: int, path: int, pushed_count: int) -> int:
     """Queue the neighbours that `path` brings closer, and return the new `pushed_count`."""
     keep_loops_scalar()
-    distance = path >> LABEL_BITS
     # Filtering first replaces an unpredictable branch per arc with one per node.
     shorter_count = 0
     for index in range(graph.arc_offsets[node], graph.arc_offsets[node + 1]):
         arc = graph.arcs[index]
         search.shorter_arcs[shorter_count] = index
-        shorter_count += (path | (1 << LABEL_BITS) - 1) + (
-            arc.path & -(1 << LABEL_BITS)
-        ) < search.paths[arc.target]
+        # With the largest label, a path compares less only if its distance does.
+        shorter_count += (path | _LABEL_MASK) + (arc.path & ~_LABEL_MASK) < search.paths[arc.target]
     for position in range(shorter_count):
         index = search.shorter_arcs[position]
-        target, step = graph.arcs[index].target, graph.arcs[index].path
-        label = (path ^ step) & PARITY_MASK | (path | step) & OTHER_OBSERVABLES
+        target = graph.arcs[index].target
         pushed_count += 1
-        _push_node(
-            search, pushed_count, target, distance + (step >> LABEL_BITS) << LABEL_BITS | label
-        )
+        _push_node(search, pushed_count, target, _join_paths(path, graph.arcs[index].path))
         search.parent_arcs[target] = index
         prefetch_item(graph.arcs, graph.arc_offsets[target])
         prefetch_item(graph.arcs, graph.arc_offsets[target + 1] - 1)

@@ -18,7 +18,8 @@ Only *candidate* edges are inspected. Two more invariants make (1) hold for all 
 
 4. Two vertices are candidates of each other if their distance is less than the reach of either,
    unless matching both to the boundary costs no more.
-5. No radius exceeds its vertex's reach, which is half the length of a path of that distance.
+5. No vertex's radius exceeds its reach. Two radii thus sum to at most the length of any path
+   that is beyond both reaches.
 """
 
 from typing import Any, NamedTuple
@@ -39,13 +40,13 @@ NO_SLOT = -1
 NEVER = 1 << 30
 LOW_HALF = (1 << 32) - 1
 
-
 LIST_CAPACITY = 16
 """The initial capacity of a vertex's list of candidates."""
-BASE_CANDIDATE_BUDGET = 1 << 16
-CANDIDATE_BUDGET_PER_VERTEX = 256
-
 INITIAL_SLOT_COUNT = 16
+"""The initial capacity of a tree's event queue."""
+BASE_CANDIDATE_BUDGET = 1 << 22
+CANDIDATE_BUDGET_PER_VERTEX = 256
+"""A shot that needs more entries of `candidates` than these allow goes to the fallback."""
 
 Edge = tuple[int, int, int]
 """A source vertex, a target vertex or BOUNDARY, and the path between them."""

@@ -34,6 +34,7 @@ ROW_SIZE = 14
 ROWS_PER_LEVEL = 2
 
 LEVEL_COUNT = 8
+"""Twice as many decode up to 16% faster for twice the memory: journal/matcher-tuning.md."""
 TABULATED_COUNT = (2 + ROWS_PER_LEVEL * LEVEL_COUNT) * ROW_SIZE + 16
 """How many neighbours are searched to fill a node's rows, which omit some."""
 
@@ -60,6 +61,12 @@ class Tables(NamedTuple):
     edge_nodes: Array  # int32[edges, 2]
     edge_weights: Array  # int32[edges]
     edge_observables: Array  # uint64[edges, words]
+
+
+class _Arrays(NamedTuple):
+    graph: Graph
+    search: Search
+    tables: Tables
 
 
 def build_matching_tables(
@@ -94,7 +101,7 @@ def build_matching_tables(
         edge_weights=edge_weights,
         edge_observables=edge_observables,
     )
-    _fill_tables((graph, allocate_search(graph), tables), detector_count)
+    _fill_tables(_Arrays(graph, allocate_search(graph), tables), detector_count)
     arrays = {**graph._asdict(), **tables._asdict(), "matching_version": np.array([FORMAT_VERSION])}
     # Rows are stored as bytes, because the array format has no subarray fields.
     return {name: a.view(np.uint8) if a.dtype == _ROW else a for name, a in arrays.items()}
@@ -172,12 +179,8 @@ def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, co
 
 
 @leaf_kernel
-def _fill_tables(arrays: tuple[Graph, Search, Tables], node_count: int) -> None:
-    graph, search, tables = (
-        get_pointers(arrays[0]),
-        get_pointers(arrays[1]),
-        get_pointers(arrays[2]),
-    )
+def _fill_tables(arrays: _Arrays, node_count: int) -> None:
+    graph, search, tables = get_pointers(arrays)
     near_rows, results = tables.near_rows, search.results
     for index in range(find_nearest(graph, search, node_count, node_count, NO_NODE)):
         node = results[index].target
