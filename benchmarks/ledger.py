@@ -170,7 +170,8 @@ async def measure_leader(directory: Path, workload: Workload, options: argparse.
         print(f"{options.hosts} hosts ready after {time.perf_counter() - start_s:.1f} s")
         start_s = time.perf_counter()
         key = await workload.start_configuration(cluster)
-        print(f"sweep, plan and decoder blob durable after {time.perf_counter() - start_s:.1f} s")
+        size = next(directory.glob("host-0/ledger/blobs/*")).stat().st_size / 1e6
+        print(f"plan with a {size:.1f} MB blob durable after {time.perf_counter() - start_s:.1f} s")
         leader = await cluster.find_leader()
         followers = [index for index in cluster.processes if index != leader]
         await asyncio.sleep(5)

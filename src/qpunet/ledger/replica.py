@@ -2,10 +2,13 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from qpunet.ledger.database import Database, Metadata, list_database_files
 from qpunet.ledger.entries import Outcome, SetMembers
@@ -21,6 +24,7 @@ Result = TypeVar("Result")
 
 DATABASE_NAME = "replica.sqlite"
 _PAGE_BYTES = 1 << 20
+_CACHED_RECORD_COUNT = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -84,8 +88,8 @@ class Replica:
         self.is_damaged = True
         self._close_database()
         self._database, self.state, records = await asyncio.to_thread(self._load)
-        self._last_applied = records.pop(0) if self.state.position.index else None
-        self.pending = records
+        self._applied = deque(records[:1], maxlen=_CACHED_RECORD_COUNT)
+        self.pending = records[1:]
         self._is_open, self.is_damaged = True, False
 
     def _close_database(self) -> None:
@@ -114,7 +118,8 @@ class Replica:
 
     @property
     def _last_record(self) -> Record | None:
-        return self.pending[-1] if self.pending else self._last_applied
+        records = self.pending or self._applied
+        return records[-1] if records else None
 
     @property
     def head(self) -> RecordId:
@@ -151,7 +156,9 @@ class Replica:
         offset = index - self.state.position.index
         if offset > 0:
             return self.pending[offset - 1] if offset <= len(self.pending) else None
-        return self._database.read_record(index) if offset else self._last_applied
+        if -offset < len(self._applied):
+            return self._applied[offset - 1]
+        return self._database.read_record(index)
 
     def has_record(self, record_id: RecordId) -> bool:
         """Return whether the log holds the record `record_id`."""
@@ -212,7 +219,8 @@ class Replica:
         """Apply the pending records up to `index`, and return their outcomes by record index."""
         outcomes = {}
         while self.pending and self.state.position.index < index and not self.is_damaged:
-            record = self._last_applied = self.pending.pop(0)
+            record = self.pending.pop(0)
+            self._applied.append(replace(record))  # The copy does not keep the decoded entries.
             try:
                 outcomes[record.position.index] = apply_record(self.state, record)
             except BaseException:

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from qpunet.ledger.errors import UnavailableError
 
@@ -42,7 +43,7 @@ class TaskSet:
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._keyed_tasks: dict[str, asyncio.Task[Any]] = {}
+        self._keyed_tasks: WeakValueDictionary[str, asyncio.Task[Any]] = WeakValueDictionary()
 
     def start(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run `coroutine` in the background."""
@@ -55,10 +56,10 @@ class TaskSet:
         self, key: str, create_coroutine: Callable[[], Coroutine[Any, Any, Result]]
     ) -> asyncio.Task[Result]:
         """Return the running task named `key`, and start it if there is none."""
-        if key not in self._keyed_tasks:
-            self._keyed_tasks[key] = self.start(create_coroutine())
-            self._keyed_tasks[key].add_done_callback(lambda _: self._keyed_tasks.pop(key))
-        return self._keyed_tasks[key]
+        task = self._keyed_tasks.get(key)
+        if task is None or task.done():
+            task = self._keyed_tasks[key] = self.start(create_coroutine())
+        return task
 
     def _finish(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

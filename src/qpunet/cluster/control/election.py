@@ -3,32 +3,28 @@
 import asyncio
 import logging
 import random
-import secrets
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
 
 from qpunet.cluster.control import protocol
+from qpunet.cluster.control.epochs import EpochCoordinator
 from qpunet.cluster.control.etcd_maintenance import (
     EtcdMaintenance,
     get_etcd_size,
-    list_etcd_candidates,
     list_etcd_endpoints,
 )
-from qpunet.cluster.control.etcd_member import get_client_url, get_peer_url
+from qpunet.cluster.control.etcd_member import get_client_url
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.membership import Membership
 from qpunet.cluster.control.participant import Participant
+from qpunet.cluster.control.poll import Poll, poll_hosts
 from qpunet.cluster.control.protocol import (
     ETCD_TIMEOUT_S,
     LEADER_TIMEOUT_S,
+    POLL_TIMEOUT_S,
     RETRY_DELAY_S,
-    PromiseRequest,
     Report,
-    StartEtcdRequest,
-    find_highest_report,
-    get_majority_size,
     is_majority,
     list_voters,
 )
@@ -38,56 +34,15 @@ from qpunet.ledger.etcd_log import EtcdLog
 from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record
 
-_POLL_TIMEOUT_S = 0.5
-_PROMISE_TIMEOUT_S = 2.0
+_PREDECESSOR_COUNT = 3
+_DEFERRAL_PER_RANK_S = 1.0
+_RETRY_DELAY_PER_HOST_S = 0.005
+_MAX_CANDIDATE_LAG = 32
 _ETCD_STARTUP_TIMEOUT_S = 10.0
 _CANDIDATE_SPACING_S = 0.75
 _RECOVERY_WINDOW_S = 30.0
 
 _logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True)
-class Poll:
-    """The reports of the hosts that answered, and the membership of the one that is furthest."""
-
-    reports: dict[str, Report]
-    members: dict[str, Member]
-
-    @property
-    def best(self) -> Report:
-        """The report with the highest position."""
-        return find_highest_report(self.reports.values())
-
-    @property
-    def has_admitted_majority(self) -> bool:
-        """Whether a majority has been running since it was admitted, and so forgot nothing."""
-        names = (name for name, report in self.reports.items() if report.admission == "admitted")
-        return is_majority(self.members, names)
-
-    def find_obstacle(self, is_forced: bool) -> str | None:
-        """Return why these hosts may lack a durable record, or None if they hold them all.
-
-        A restarted host may have an old disk, so one host more than a majority is required.
-        """
-        voters = list_voters(self.members)
-        intact_count = sum(
-            v.name in self.reports and self.reports[v.name].is_intact for v in voters
-        )
-        majority_size = get_majority_size(self.members)
-        required_count = majority_size if is_forced else min(len(voters), majority_size + 1)
-        if self.has_admitted_majority or intact_count >= required_count:
-            return None
-        reason = (
-            f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, "
-            f"and {required_count} are required"
-        )
-        if intact_count >= majority_size:
-            reason += (
-                " after a restart; if the others are lost and no disk of these hosts was rolled "
-                "back, run `qpunet cluster recover`"
-            )
-        return reason
 
 
 class Election:
@@ -103,7 +58,7 @@ class Election:
     def __init__(self, participant: Participant) -> None:
         self.leader: Leader | None = None
         self.membership: Membership | None = None
-        self.obstacle = "the host is starting"
+        self.obstacle = "no leader has been elected yet"
         self.join_refusal: str | None = None
         self._participant = participant
         self._replica = participant.replica
@@ -111,11 +66,12 @@ class Election:
         self._name = participant.member.name
         self._failed_etcd_epoch: int | None = None
         self._forced_deadline = 0.0
+        self._poll_time = time.monotonic()
         self._vacancy_time: float | None = None
 
     async def force_recovery(self) -> None:
         """Accept a bare majority of intact hosts for the next new epoch."""
-        if obstacle := (await self._poll()).find_obstacle(is_forced=True):
+        if obstacle := (await poll_hosts(self._participant)).find_obstacle(is_forced=True):
             raise UnavailableError(f"cannot recover: {obstacle}")
         self._forced_deadline = time.monotonic() + _RECOVERY_WINDOW_S
 
@@ -126,44 +82,54 @@ class Election:
     def _has_other_leader(self) -> bool:
         return self._participant.leader not in (None, self._participant.member)
 
+    def _note_leader(self) -> None:
+        self._vacancy_time = self._failed_etcd_epoch = None
+        self._poll_time = time.monotonic()
+        self.obstacle = "the leader does not answer"
+        if self._participant.admission == "admitted":
+            self._forced_deadline = 0.0
+
     async def run(self) -> None:
         """Take part in elections until cancelled."""
         if len(self._replica.members) == 1:
             # The disk may date from before other hosts joined. Their leader would call meanwhile.
             await asyncio.sleep(LEADER_TIMEOUT_S / 2)
         while True:
-            # Hosts poll at different rates, so that they do not all call all others at once.
-            rank = sum(name < self._name for name in self._replica.members)
-            await asyncio.sleep(RETRY_DELAY_S * (1 + rank) * random.uniform(1, 1.5))
+            voters = sorted(list_voters(self._replica.members), key=lambda voter: voter.name)
+            predecessors = [voter for voter in voters if voter.name < self._name]
+            await asyncio.sleep(
+                RETRY_DELAY_S * min(1 + len(predecessors), 8) * random.uniform(1, 1.5)
+            )
             if self._has_other_leader():
-                self._vacancy_time = self._failed_etcd_epoch = None
-                self.obstacle = "the leader does not answer"
-                if self._participant.admission == "admitted":
-                    self._forced_deadline = 0.0
+                self._note_leader()
                 continue
             try:
-                await self._stand_for_election()
+                if self._vacancy_time or not await self._defers_to_predecessor(predecessors):
+                    await self._stand_for_election()
             except UnavailableError as error:
                 if str(error) != self.obstacle:
                     _logger.info("no leader: %s", error)
                 self.obstacle = str(error)
+                await asyncio.sleep(_RETRY_DELAY_PER_HOST_S * len(voters))
             except Exception:
                 _logger.exception("the election failed")
 
-    async def _read_members(self, host: Report) -> dict[str, Member]:
-        return await self._rpc.call(host.member, protocol.LIST_MEMBERS, None, _POLL_TIMEOUT_S)
+    async def _defers_to_predecessor(self, predecessors: list[Member]) -> bool:
+        """Return whether one of the hosts just before this one can hold the election instead.
 
-    async def _poll(self) -> Poll:
-        reports = {self._name: self._participant.get_report()}
-        members = self._replica.members
-        asked_names = {self._name}
-        while True:
-            peers = [member for name, member in members.items() if name not in asked_names]
-            if not peers:
-                return Poll(reports, members)
-            asked_names.update(members)
-            reports |= await self._rpc.call_all(peers, protocol.REPORT, None, _POLL_TIMEOUT_S)
-            members = await self._read_members(find_highest_report(reports.values()))
+        If every host polled every other, the TLS handshakes alone would overload a large cluster.
+        The deferral is bounded, because the predecessors may be cut off from a majority.
+        """
+        is_overdue = time.monotonic() - self._poll_time > _DEFERRAL_PER_RANK_S * len(predecessors)
+        if len(predecessors) <= _PREDECESSOR_COUNT or self._is_forced or is_overdue:
+            return False
+        nearest = predecessors[-_PREDECESSOR_COUNT:]
+        reports = await self._rpc.call_all(nearest, protocol.REPORT, None, POLL_TIMEOUT_S)
+        is_admitted = self._participant.admission == "admitted"
+        return any(
+            report.admission == "admitted" or (report.is_intact and not is_admitted)
+            for report in reports.values()
+        )
 
     def _require_vacancy(self, poll: Poll) -> None:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
@@ -184,21 +150,23 @@ class Election:
 
     def _has_turn(self, poll: Poll) -> bool:
         """Return whether the hosts that are better candidates have had time to win."""
+        recent_index = poll.best.head.position.index - _MAX_CANDIDATE_LAG
         ranking = sorted(
             (report for report in poll.reports.values() if report.is_intact),
             key=lambda r: (
                 not r.has_space,
                 r.admission != "admitted",
-                -r.head.position.index,
+                r.head.position.index < recent_index,
                 r.member.name,
             ),
         )
-        rank = [report.member.name for report in ranking].index(self._name)
+        rank = min([report.member.name for report in ranking].index(self._name), _PREDECESSOR_COUNT)
         self._vacancy_time = self._vacancy_time or time.monotonic()
         return time.monotonic() - self._vacancy_time >= rank * _CANDIDATE_SPACING_S
 
     async def _stand_for_election(self) -> None:
-        poll = await self._poll()
+        poll = await poll_hosts(self._participant)
+        self._poll_time = time.monotonic()
         try:
             self._require_vacancy(poll)
         except UnavailableError:
@@ -237,15 +205,14 @@ class Election:
         async with self._open_log(epoch, endpoints) as log:
             await participant.catch_up(poll.best.member, epoch)
             tail = await log.read_tail(self._replica.head)
-            if self._has_other_leader():
-                return
             try:
                 await participant.store_records(tail, epoch, None)
             except UnavailableError:
                 # A blob of the tail may be lost with its hosts. A new epoch drops the tail.
                 self._failed_etcd_epoch = epoch
                 raise
-            await self._lead(log, await self._write_first_record(log), poll.reports, [])
+            if not self._has_other_leader():
+                await self._lead(log, await self._write_first_record(log), poll.reports, [])
 
     async def _write_first_record(self, log: EtcdLog) -> Record:
         previous = self._replica.head
@@ -254,65 +221,18 @@ class Election:
         await self._participant.store_records([record], log.epoch, None)
         return record
 
-    async def _collect_promises(self, poll: Poll, request: PromiseRequest) -> Poll:
-        """Return the hosts that refuse all earlier epochs, with their final positions.
-
-        The second round drops a host that restarted, and perhaps forgot, after the first one.
-        """
-        peers = [report.member for report in poll.reports.values()]
-        first = await self._rpc.call_all(peers, protocol.PROMISE, request, _PROMISE_TIMEOUT_S)
-        peers = [report.member for report in first.values()]
-        second = await self._rpc.call_all(peers, protocol.PROMISE, request, _PROMISE_TIMEOUT_S)
-        reports = {n: r for n, r in second.items() if r.incarnation == first[n].incarnation}
-        if self._name not in reports:
-            raise UnavailableError(f"this host could not promise epoch {request.epoch}")
-        promises = Poll(reports, await self._read_members(find_highest_report(reports.values())))
-        if obstacle := promises.find_obstacle(self._is_forced):
-            raise UnavailableError(f"too few hosts promised epoch {request.epoch}: {obstacle}")
-        return promises
-
-    async def _found_etcd(self, promises: Poll, epoch: int) -> list[Report]:
-        """Start an empty etcd for `epoch`, and return its hosts."""
-        hosts = list_etcd_candidates(promises.members, promises.reports.values())
-        hosts = hosts[: get_etcd_size(promises.members)]
-        peer_urls = {host.member.name: get_peer_url(host.member) for host in hosts}
-        errors = []
-        # One at a time: a member waits over 1 s for each peer that listens but is still starting.
-        for host in hosts:
-            request = StartEtcdRequest(epoch, host.etcd.start_token, peer_urls, is_founder=True)
-            try:
-                await self._rpc.call(host.member, protocol.START_ETCD, request, _PROMISE_TIMEOUT_S)
-            except UnavailableError as error:
-                errors.append(error)
-        if len(errors) > len(hosts) // 2:
-            await asyncio.sleep(LEADER_TIMEOUT_S)
-            raise errors[0]
-        return hosts
-
-    async def _renew_promises(self, promises: Poll, request: PromiseRequest) -> None:
-        """Keep the other hosts from starting yet another epoch while this one is being set up."""
-        peers = [report.member for report in promises.reports.values()]
-        while True:
-            await asyncio.sleep(LEADER_TIMEOUT_S)
-            await self._rpc.call_all(peers, protocol.PROMISE, request, _PROMISE_TIMEOUT_S)
-
     async def _start_epoch(self, poll: Poll) -> None:
         """Fence all earlier epochs, and continue the ledger in a new etcd."""
-        epoch = 1 + max(report.promised_epoch for report in poll.reports.values())
-        _logger.info("starting epoch %d", epoch)
         self._vacancy_time = None
-        request = PromiseRequest(epoch, self._participant.member, secrets.token_hex(8))
-        promises = await self._collect_promises(poll, request)
-        renewal = self._participant.tasks.start(self._renew_promises(promises, request))
+        coordinator = EpochCoordinator(self._participant, poll)
+        promises = await coordinator.collect_promises(self._is_forced)
+        renewal = self._participant.tasks.start(coordinator.renew_promises())
         try:
-            await self._participant.catch_up(promises.best.member, epoch)
-            hosts = await self._found_etcd(promises, epoch)
-            peers = [host.member for host in hosts]
-            async with self._open_log(
-                epoch, [get_client_url(host.member) for host in hosts]
-            ) as log:
+            await self._participant.catch_up(promises.best.member, coordinator.epoch)
+            hosts = await coordinator.found_etcd(promises)
+            async with self._open_log(coordinator.epoch, list(map(get_client_url, hosts))) as log:
                 await log.client.wait_until_available(_ETCD_STARTUP_TIMEOUT_S)
-                reports = await self._rpc.call_all(peers, protocol.REPORT, None, _POLL_TIMEOUT_S)
+                reports = await self._rpc.call_all(hosts, protocol.REPORT, None, POLL_TIMEOUT_S)
                 record = await self._write_first_record(log)
                 renewal.cancel()
                 self._forced_deadline = 0.0

@@ -87,7 +87,7 @@ class FollowerLink:
             leader.resign(f"host {self.member.name} has seen a later term or epoch")
             return
         self._accept_report(report, round_number)
-        leader.count_acknowledgements()
+        leader.schedule_count()
         await asyncio.sleep(leader.pacing_s)
         if report.head != head or report.admission != "admitted":
             has_progressed = request.records and report.head == request.records[-1].id

@@ -82,6 +82,7 @@ class Leader:
         self._proposals: deque[_Proposal] = deque()
         self._groups: dict[int, list[_Proposal]] = {}
         self._confirmed_round = 0
+        self._is_count_scheduled = False
         self._progressed = Notifier()
         self._resigned = asyncio.Event()
         self._tasks = TaskSet()
@@ -174,8 +175,15 @@ class Leader:
         voter_values = [values.get(voter.name, 0) for voter in list_voters(members)]
         return sorted(voter_values, reverse=True)[get_majority_size(members) - 1]
 
-    def count_acknowledgements(self) -> None:
+    def schedule_count(self) -> None:
+        """Count acknowledgements soon. A count visits every host, so answers share one."""
+        if not self._is_count_scheduled:
+            self._is_count_scheduled = True
+            asyncio.get_running_loop().call_later(self.pacing_s / 10, self._count_acknowledgements)
+
+    def _count_acknowledgements(self) -> None:
         """Apply the records that are now majority-durable, and complete confirmation rounds."""
+        self._is_count_scheduled = False
         if not self.is_current:
             return
         if self._confirmed_round < self.round_number:
@@ -211,7 +219,7 @@ class Leader:
     def _start_round(self) -> int:
         self.round_number += 1
         self.work_available.notify()
-        self.count_acknowledgements()
+        self.schedule_count()
         return self.round_number
 
     async def has_running_majority(self, members: dict[str, Member]) -> bool:
@@ -325,7 +333,7 @@ class Leader:
             await self._store_record(record)
             self._update_links({})
             self.work_available.notify()
-            self.count_acknowledgements()
+            self.schedule_count()
             await asyncio.sleep(self.pacing_s)
 
     async def _monitor_quorum(self) -> None:
@@ -337,7 +345,7 @@ class Leader:
             participant.follow(participant.member)
             if self._incarnation in self._admissions:
                 await participant.admit_at(self.term)
-            self.count_acknowledgements()
+            self.schedule_count()
             self._update_trim_index()
             reports = self.list_reports(LEADER_TIMEOUT_S).items()
             names = (name for name, report in reports if report.admission != "none")

@@ -16,6 +16,7 @@ from qpunet.cluster.control.concurrency import Notifier, TaskSet
 from qpunet.cluster.control.etcd_member import EtcdMember
 from qpunet.cluster.control.identity import HostIdentity
 from qpunet.cluster.control.protocol import (
+    HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     TRANSFER_TIMEOUT_S,
     Admission,
@@ -256,8 +257,9 @@ class Participant:
         if self.accepts_term(request.term) and not self.replica.is_damaged:
             self._highest_term = request.term
             self.follow(request.leader)
-            with suppress(UnavailableError):
-                await self._accept_sync(request)
+            # The answer does not wait long, so that a slow disk does not look like a lost host.
+            acceptance = self.tasks.start_once("sync", lambda: self._accept_sync(request))
+            await asyncio.wait([acceptance], timeout=HEARTBEAT_INTERVAL_S)
         return self.get_report()
 
     async def _accept_sync(self, request: SyncRequest) -> None:

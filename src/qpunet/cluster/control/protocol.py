@@ -16,6 +16,7 @@ LEADER_TIMEOUT_S = 1.25
 """Silence after which a follower considers its leader lost."""
 ETCD_TIMEOUT_S = 2.0
 """Time without an answer after which etcd is replaced. Its own election takes 0.6 to 1.2 s."""
+POLL_TIMEOUT_S = 0.5
 RETRY_DELAY_S = 0.05
 TRANSFER_TIMEOUT_S = 5.0
 """Limit on moving about 1 MiB between hosts."""
