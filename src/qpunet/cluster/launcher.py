@@ -157,7 +157,7 @@ def is_local_cluster_running(data_directory: Path) -> bool:
 
 
 def _find_watchdog(directory: DataDirectory) -> int | None:
-    """Return the watchdog's process ID. One whose owner has exited is about to stop: wait for it."""
+    """Return the watchdog's process ID. If its owner has exited, wait until it has stopped."""
     if (pid := directory.get_watchdog_pid()) is None:
         return None
     with contextlib.suppress(psutil.NoSuchProcess, IndexError):

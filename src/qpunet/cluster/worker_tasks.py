@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from qpunet.ledger.entries import SubmitSweep
+from qpunet.ledger.model import Plan
 
 SampleKind = Literal["detectors", "observables", "measurements"]
 
@@ -56,15 +57,9 @@ class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
 
 
 class Compilation(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `CompileTask`. The fields are those of a ledger `Plan`."""
+    """The result of a `CompileTask`. A rebuilt plan has no `decoder_digest`."""
 
-    recipe: bytes
-    summary_json: str
-    program_digest: str
-    engine_version: int
-    stream_key: int
-    batch_size: int
-    qpu_count: int
+    plan: Plan
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):

@@ -24,6 +24,8 @@ _Result = TypeVar("_Result", bound=Result)
 
 _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4
+_SHORT_TASK_SECONDS = 0.5
+_LONG_TASK_NICENESS = 3
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
 """SIGKILL usually comes from outside and says little about the task."""
@@ -178,19 +180,23 @@ class WorkerPool:
             await asyncio.sleep(_CHECK_INTERVAL_S)
             workers = list(server.running.values())
             if server.starting or workers:
-                with contextlib.suppress(psutil.NoSuchProcess):
+                with contextlib.suppress(psutil.Error):
                     server.process.kill_if_paused()
                     for worker in workers:
                         worker.kill_if_paused()
-                        self._enforce_memory_limit(worker)
+                        self._enforce_limits(worker)
             if (
                 len(workers) > 1
                 and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
             ):
                 workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
 
-    def _enforce_memory_limit(self, worker: _Worker) -> None:
-        if psutil.Process(worker.pid).memory_info().rss > self._memory_limit_bytes:
+    def _enforce_limits(self, worker: _Worker) -> None:
+        """A long task loses priority, so that agents and short tasks get a core at once."""
+        process = psutil.Process(worker.pid)
+        if process.cpu_times().user > _SHORT_TASK_SECONDS:
+            process.nice(os.nice(0) + _LONG_TASK_NICENESS)
+        if process.memory_info().rss > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
             worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
 

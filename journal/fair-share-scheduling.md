@@ -1,0 +1,69 @@
+# Sharing the cluster between users
+
+## Problem
+
+Forty users queue 300 configurations each. They must get equal CPU time, a small job must pass the
+backlog, one configuration must fill every core, and no core may wait for a compilation. A reference
+compilation costs about as much as two batches, and for a small configuration it costs more than all of
+its batches, so compilation cannot be left out of the accounts.
+
+## Design
+
+A host reports its complete state (leases, prepared programs, free capacity) after every event and once
+a second, and the reply holds its new leases. The leader sends a host nothing but "report now". A lost
+reply, a restarted host and a new leader therefore need no code of their own: the next report is the
+truth. Pushing leases was not built, because it needs acknowledgements and a second reconciliation path.
+
+Batches go only to machines that hold the programs, so a batch slot never waits for a compilation.
+Users are ordered by virtual time (start-time fair queuing), charged with an estimate at the grant and
+corrected at the end. Decayed usage, as in Slurm, was rejected on paper: a newcomer has zero usage and
+takes the whole cluster for about a half-life.
+
+## What was tried
+
+The policy has no I/O, so `tests/cluster/test_scheduler.py` drives it with simulated hosts. The table
+gives the lowest and highest CPU seconds of four users over 240 s: one with long batches, one with a
+single configuration, one with mostly compilation, and one with ten sweeps.
+
+| Policy for compile leases | 1 machine of 8 cores | 5 machines |
+|---|---|---|
+| A sweep may always compile for its share of the cores | 250 to 1,012 | 1,441 to 4,216 |
+| Only while its user is not ahead of the machine's next batch | 455 to 538 | 2,214 to 2,483 |
+| Also: order by virtual finish time; express slots only for new sweeps | within 10% | within 10% |
+
+- The first guess was that ordering batches fairly is enough. It is not: compilations ran outside that
+  order, and ten sweeps got ten entitlements.
+- Express slots for every cheap sweep were the same leak again (443 to 509 s on one machine).
+- Two reserved compile slots a host did not let a small job pass: forty new large sweeps took them, since
+  a sweep's cost is unknown until it has compiled. A rate (one extra compilation per host per 0.5 s)
+  cannot be occupied, and replaced them.
+- A look-ahead measured only in CPU seconds kept 370 tiny configurations compiled on 5 machines. A cap of
+  two per core left 100, and cut the simulation from 44 s to 9 s.
+
+## The leader's time
+
+Simulated: 128 hosts of 8 cores, 40 users, 1,028 active configurations.
+
+| Change | Per report | Looking for hosts to wake |
+|---|---|---|
+| Every report compares every sweep's supply with its share | 1,617 us | 171 ms |
+| At most one such comparison per 20 ms, with an early exit | 127 to 231 us | 6 to 10 ms |
+
+At about 430 reports a second (128 heartbeats, and three for each of 100 batches) that extrapolates to
+0.1 core. The search for hosts to wake is throttled to another 0.1.
+
+## Found on real clusters
+
+- A machine whose only decoder node was paused kept its leases for good, because its agent still
+  reported. Timing leases out would duplicate the work of slow decoders. Instead a host gives its leases
+  back when its machine has had no usable node of some role for 2 s.
+- A new large sweep waited 20 s for its first batch behind 40 users who were equally due. Its first batch
+  may now overload a host.
+
+## What breaks first at 10,000 nodes
+
+Not measured. That is about 1,250 hosts at 8 QPU nodes each, or 625 at the default. Reports and commits
+both pass through the leader's one event loop, and by the figures above reports alone need most of a core
+near 1,000 hosts; the ledger's replication to every host comes before that. Longer leases would cut the
+reports in proportion. On one machine, every agent holds a connection to every node, so descriptors grow
+with hosts times nodes: 16,000 at 16 hosts and 1,024 nodes.
