@@ -4,8 +4,8 @@
 
 Forty users queue 300 configurations each. They must get equal CPU time, a small job must pass the
 backlog, one configuration must fill every core, and no core may wait for a compilation. A reference
-compilation costs about as much as two batches, and for a small configuration it costs more than all of
-its batches, so compilation cannot be left out of the accounts.
+compilation takes many seconds, and a small configuration's can cost more than all of its batches, so
+compilation cannot be left out of the accounts.
 
 ## Design
 

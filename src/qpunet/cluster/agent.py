@@ -16,7 +16,7 @@ from qpunet.cluster.dispatcher import Dispatcher, Empty
 from qpunet.cluster.executor import Executor
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
 from qpunet.cluster.node_options import NodeCounts, NodeOptions, get_memory_bytes
-from qpunet.cluster.node_pool import NodePool
+from qpunet.cluster.node_pool import NodePool, NodeProcess
 from qpunet.cluster.program_cache import ProgramCache
 from qpunet.cluster.programs import ProgramBuilder
 from qpunet.cluster.workers import WorkerPool
@@ -29,16 +29,6 @@ _EVICTION_INTERVAL_S = 5.0
 _PEER_TIMEOUT_S = 1.0
 
 
-class ProcessStatus(msgspec.Struct, frozen=True):
-    """An agent, an etcd member or a node."""
-
-    id: str
-    role: str
-    host: str
-    pid: int | None
-    state: str
-
-
 class AgentStatus(msgspec.Struct, frozen=True):
     """What an agent tells its peers about itself. `reason` is None once it is ready."""
 
@@ -47,7 +37,7 @@ class AgentStatus(msgspec.Struct, frozen=True):
     endpoint: str
     reason: str | None
     lease_count: int
-    processes: list[ProcessStatus]
+    processes: list[NodeProcess]
 
 
 class _NodeAddresses(msgspec.Struct):
@@ -133,12 +123,10 @@ class Agent:
         """Return this host's status."""
         name, reason, etcd_pid = self.host.name, self.get_unready_reason(), self.host.etcd_pid
         state = "starting" if reason else "running"
-        processes = [ProcessStatus(f"{name}/agent", "agent", name, os.getpid(), state)]
+        processes = [NodeProcess(f"{name}/agent", "agent", name, os.getpid(), state)]
         if etcd_pid is not None:
-            processes.append(ProcessStatus(f"{name}/etcd", "etcd", name, etcd_pid, "running"))
-        processes += msgspec.convert(
-            self._nodes.list_processes(), list[ProcessStatus], from_attributes=True
-        )
+            processes.append(NodeProcess(f"{name}/etcd", "etcd", name, etcd_pid, "running"))
+        processes += self._nodes.list_processes()
         endpoint, lease_count = self.settings.get_endpoint(name), self.executor.lease_count
         return AgentStatus(name, self.settings.machine_id, endpoint, reason, lease_count, processes)
 

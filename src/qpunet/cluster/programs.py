@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-import msgspec
-
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory
 from qpunet.cluster.worker_tasks import (
@@ -17,7 +15,6 @@ from qpunet.cluster.worker_tasks import (
     SampleTask,
 )
 from qpunet.cluster.workers import TaskFailedError, WorkerPool
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.model import ConfigurationKey, Plan
 
 
@@ -38,10 +35,8 @@ class ProgramBuilder:
     async def search_plan(self, key: ConfigurationKey) -> AsyncIterator[tuple[Plan, bytes, float]]:
         """Yield a new plan, its decoder model and their CPU seconds, while the cache holds them."""
         with self._cache.create_directory() as directory:
-            compilation, cpu_seconds = await self._compile(key, directory)
+            plan, cpu_seconds = await self._compile(key, directory)
             model = await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
-            digest = await asyncio.to_thread(compute_digest, model)
-            plan = Plan(**msgspec.structs.asdict(compilation), decoder_digest=digest)
             self._cache.publish_directory(directory, get_program_name(plan))
             yield plan, model, cpu_seconds
 
@@ -110,7 +105,7 @@ class ProgramBuilder:
         directory: ProgramDirectory,
         recipe: bytes | None = None,
         needs_reference_sample: bool = False,
-    ) -> tuple[Compilation, float]:
+    ) -> tuple[Plan, float]:
         spec = self._host.state.get_spec(key)
         task = CompileTask(
             spec.configuration_json,
@@ -120,4 +115,5 @@ class ProgramBuilder:
             recipe,
             needs_reference_sample,
         )
-        return await self._workers.run(task, Compilation)
+        compilation, cpu_seconds = await self._workers.run(task, Compilation)
+        return compilation.plan, cpu_seconds

@@ -29,6 +29,8 @@ from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.model import Plan
 from qpunet.paths import get_cache_directory
 from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import Configuration
@@ -73,14 +75,17 @@ def _compile(task: CompileTask) -> Compilation:
     (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(record_counts))
     summary = dict(compiled.summary)
     model_path = directory / MODEL_FILE_NAME
+    decoder_digest = None
     if task.recipe is None:
-        model_path.write_bytes(compiled.build_decoder_model())
+        model = compiled.build_decoder_model()
+        decoder_digest = compute_digest(model)
+        model_path.write_bytes(model)
         summary["decoder"] = get_decoder_name(map_arrays(model_path))
     if model_path.exists():  # A directory for replaying samples has no decoder.
         write_decoder_file(model_path.read_bytes(), directory)
     if task.needs_reference_sample:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
-    return Compilation(
+    plan = Plan(
         compiled.recipe,
         msgspec.json.encode(summary).decode(),
         compiled.program_digest,
@@ -88,7 +93,9 @@ def _compile(task: CompileTask) -> Compilation:
         compiled.stream_key,
         compiled.batch_size,
         compiled.qpu_count,
+        decoder_digest,
     )
+    return Compilation(plan)
 
 
 def _replay(task: SampleTask) -> Samples:

@@ -93,7 +93,7 @@ class ProcessSummary(BaseModel):
     id: str
     role: str
     host: str
-    pid: int | None
+    pid: int
     state: str
 
 
