@@ -39,6 +39,7 @@ def get_unhealthy_states(pool):
 def test_a_paused_node_is_blamed_alone_and_cannot_corrupt_later_batches(program, tmp_path, role):
     async def run():
         async with start_pool(tmp_path) as pool:
+            await pool.run_batch(program, 0, 9001)  # Unmeasured programs spare one decoder.
             pid = list_pids(pool, role)[0]
             os.kill(pid, signal.SIGSTOP)
             results = await asyncio.gather(*(pool.run_batch(program, 0, 9001) for _ in range(4)))
@@ -236,3 +237,22 @@ def test_a_retry_decodes_only_the_missing_shots(build_plugin_program, tmp_path):
     result = asyncio.run(run())
     assert result.costs["attempt_count"] == 2
     assert remove_costs(result) == compute_expected_result(slow_program, 0, 1000)
+
+
+def test_a_decoder_that_never_returns_blocks_nobody_and_is_freed_by_cancelling(
+    program, build_plugin_program, tmp_path
+):
+    hanging_program = build_plugin_program("hanging")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
+            old_pids = set(list_pids(pool, "decoder"))
+            hanging_batch = asyncio.create_task(pool.run_batch(hanging_program, 0, 4096))
+            await asyncio.sleep(1)
+            result = await pool.run_batch(program, 0, 9001)
+            assert not hanging_batch.done()
+            hanging_batch.cancel()
+            await wait_until(lambda: len(set(list_pids(pool, "decoder")) - old_pids) == 2)
+            return result
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 9001)

@@ -14,6 +14,7 @@ _ENTRY_POINTS = {
     "allocating": "AllocatingDecoder",
     "sleeping": "SleepingDecoder",
     "spinning": "SpinningDecoder",
+    "hanging": "HangingDecoder",
 }
 
 
@@ -75,3 +76,9 @@ class SpinningDecoder(_NoFlipDecoder):
         end_s = time.process_time() + 0.005 * shot_count
         while time.process_time() < end_s:
             pass
+
+
+class HangingDecoder(_NoFlipDecoder):
+    def process_shots(self, shot_count):
+        while True:
+            time.sleep(1)

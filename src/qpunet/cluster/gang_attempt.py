@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -20,6 +19,7 @@ from qpunet.spec.batches import LinkStatistics
 _IDLE_TIMEOUT_TICKS = 15
 """Ticks in which every node answers and none works on the attempt, after which a frame is lost."""
 
+_MAX_MOVE_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
@@ -33,6 +33,7 @@ class Attempt:
 
     def __init__(self, batch: Batch, gang: Gang, cost_model: CostModel) -> None:
         self.outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.program_key = batch.program.key
         self.has_timed_out = False
         self.link_statistics = LinkStatistics()
         self._batch = batch
@@ -71,6 +72,7 @@ class Attempt:
         """Cancel the unfinished tasks. Later reports are ignored."""
         for node in list(self._assigned_ns):
             node.send(messages.CancelAttempt(self._header.attempt_id))
+            node.has_cancelled_task = True
             self._remove_task(node)
 
     def check_progress(self) -> None:
@@ -98,6 +100,12 @@ class Attempt:
     def handle_node_failure(self, node: NodeHandle, cause: str) -> None:
         self._fail(f"node {node.address.id} {cause}")
 
+    def handle_blocked_node(self, node: NodeHandle) -> None:
+        """Give up the attempt, but not so often that programs with long steps starve each other."""
+        if self._batch.move_count < _MAX_MOVE_COUNT:
+            self._batch.move_count += 1
+            self._fail(f"node {node.address.id} is in a long step of another configuration")
+
     def handle_report(self, node: NodeHandle, report: Report) -> None:
         self._idle_ticks = 0
         self._costs.update(report.costs)
@@ -116,10 +124,8 @@ class Attempt:
         self, role: Role, nodes: Sequence[NodeHandle], ranges: list[ShotRange]
     ) -> list[tuple[NodeHandle, list[ShotRange]]]:
         now_ns = time.monotonic_ns()
-        loads = sorted(
-            ((node.estimate_backlog_ns(now_ns), node) for node in random.sample(nodes, len(nodes))),
-            key=lambda load: load[0],
-        )
+        loads = [(node.estimate_backlog_ns(now_ns), node) for node in nodes]
+        loads.sort(key=lambda load: load[0])
         backlogs_ns, min_share_ns = [load[0] for load in loads], self._cost_model.min_slice_ns
         if role == "decoder" and role not in self._cost_model.measured_roles:
             # Decoders differ in speed by five orders of magnitude, so assume a slow one.

@@ -10,7 +10,7 @@ from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 
 _ATTEMPT_BITS = 16
 _MAX_FAULTS = 3
-_MAX_KILLS = 12
+_MAX_KILLS = 40
 _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 1.0
 _COST_NAMES = (
@@ -37,6 +37,7 @@ class Batch:
         token: the high bits of the batch's attempt IDs. It is random, so that IDs of different
             coordinators differ.
         timeout_count: attempts that have timed out since the last progress.
+        move_count: attempts that were given up because another program blocked a node.
     """
 
     def __init__(self, program: BatchProgram, index: int, shot_count: int, user: str) -> None:
@@ -46,6 +47,7 @@ class Batch:
         self.untallied_shots = [ShotRange(0, shot_count)]
         self.costs = Counter(dict.fromkeys(_COST_NAMES, 0))
         self.timeout_count = 0
+        self.move_count = 0
         self._index = index
         self._user = user
         self._attempt_count = 0

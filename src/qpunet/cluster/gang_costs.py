@@ -15,6 +15,7 @@ _INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.
 """CPU time per shot and measurement record, until a measurement replaces it."""
 
 _SMOOTHING = 0.3
+_LONG_STEP_NS = 0.5e9
 _MIN_SLICE_NS = 20e6
 _MIN_SLICE_NS_PER_QPU = 1e6
 """A slice takes one frame per QPU, of about 25 us. This keeps that cost at a few percent."""
@@ -44,6 +45,11 @@ class CostModel:
         self._batch_size = program.batch_size
         self._record_bytes = _RECORD_COPIES * record_count / 8
         self._message_bytes = 0.0
+
+    @property
+    def may_have_long_steps(self) -> bool:
+        """Whether the decoder is unmeasured, or takes long for even one shot."""
+        return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
 
     def record_cpu_time(self, role: Role, cpu_ns: int, shot_count: int) -> None:
         weight = _SMOOTHING if role in self.measured_roles else 1.0

@@ -1,7 +1,6 @@
 """Placement of a configuration's QPUs on QPU nodes."""
 
 import itertools
-import random
 import time
 from collections.abc import Sequence
 
@@ -73,7 +72,9 @@ class GangRegistry:
         gang = min(candidates, key=lambda candidate: candidate.attempt_count, default=None)
         if gang is None or (gang.attempt_count and (len(candidates) + 1) * size <= len(nodes)):
             free_nodes = usable_nodes.difference(*(candidate.nodes for candidate in candidates))
-            gang = Gang(program, _choose_nodes(list(free_nodes), size))
+            gang = Gang(
+                program, _choose_nodes([node for node in nodes if node in free_nodes], size)
+            )
             gangs.append(gang)
         gang.attempt_count += 1
         return gang
@@ -90,10 +91,6 @@ class GangRegistry:
 
 
 def _choose_nodes(nodes: list[NodeHandle], size: int) -> list[NodeHandle]:
-    """Prefer local nodes, then as few machines as possible, then idle nodes.
-
-    The shuffle keeps the coordinators of a machine from all choosing the same idle nodes.
-    """
-    random.shuffle(nodes)
+    """Prefer local nodes, then as few machines as possible, then idle nodes."""
     nodes.sort(key=lambda node: (not node.is_local, node.address.machine, len(node.attempts)))
     return nodes[:size]

@@ -1,7 +1,9 @@
 """The nodes that a coordinator can use: discovery, connections and health checks."""
 
 import asyncio
+import bisect
 import contextlib
+import errno
 import logging
 import time
 from collections import defaultdict
@@ -50,6 +52,7 @@ class NodeDirectory:
         handle_crash: Callable[[Crash], None],
     ) -> None:
         self.coordinator_count = 1
+        self._host = options.host
         self._sockets = SocketDirectory(options.socket_directory)
         self._machine = self._sockets.get_machine_id()
         self._tls_context = None
@@ -111,7 +114,8 @@ class NodeDirectory:
         for node in (*self.list_local_nodes(), *self._remote_nodes):
             group_key = (node.address.machine, node.address.role)
             groups[group_key].append(node)
-            if node.attempts or node.health.is_silent or node.health.state != "running":
+            is_suspect = node.health.is_silent or node.health.state != "running"
+            if node.attempts or node.has_cancelled_task or is_suspect:
                 watched_groups.add(group_key)
         for group_key in watched_groups:
             nodes = groups[group_key]
@@ -135,9 +139,10 @@ class NodeDirectory:
         self._sockets.close()
 
     def handle_hello(self, node: NodeHandle, hello: Hello) -> None:
-        (self._local_nodes[hello.address.role] if node.is_local else self._remote_nodes).append(
-            node
-        )
+        nodes = self._local_nodes[hello.address.role] if node.is_local else self._remote_nodes
+        # Ties in load go to the earlier node. This order differs between coordinators, which
+        # hear of each other's work late, and it is stable, so that few nodes hold warm memory.
+        bisect.insort(nodes, node, key=lambda other: (other.address.host != self._host, other.rank))
         if hello.crash is not None:
             self._handle_crash(hello.crash)
 
@@ -164,6 +169,8 @@ class NodeDirectory:
             if isinstance(error, ConnectionRefusedError):
                 with contextlib.suppress(OSError):
                     self._sockets.remove_socket(name)
+            elif error.errno == errno.EMFILE:
+                _logger.error("cannot connect to every node: raise the limit on open files")
 
     async def _refresh_remote(self, list_remote_nodes: RemoteNodeLister) -> None:
         try:
@@ -207,7 +214,8 @@ def _probe_node(node: NodeHandle, now_ns: int) -> None:
     health = node.health
     if not health.is_silent:
         is_awaited = any(attempt.is_waiting_for(node) for attempt in node.attempts.values())
-        spin_ns = health.start_probe(now_ns, is_awaited)
+        spin_ns = health.start_probe(now_ns, is_awaited or node.has_cancelled_task)
+        node.has_cancelled_task = False
         if spin_ns is not None:
             node.send(Probe(spin_ns))
     elif health.state != "stalled":

@@ -1,16 +1,22 @@
 """A coordinator's connection to one node."""
 
 import asyncio
+import random
 import time
 from typing import Protocol, cast
 
 from qpunet.cluster.stragglers import NodeHealth, Usage
 from qpunet.nodes import messages
 from qpunet.nodes.messages import FRAME_HEADER, NodeAddress, Report
+from qpunet.nodes.task_marker import RunningTask
 
 
 class AttemptListener(Protocol):
     """An attempt that has a task on a node."""
+
+    program_key: str
+
+    def handle_blocked_node(self, node: "NodeHandle") -> None: ...
 
     def handle_report(self, node: "NodeHandle", report: Report) -> None: ...
 
@@ -34,19 +40,26 @@ class NodeHandle(asyncio.Protocol):
 
     Attributes:
         address: set by the node's `Hello`, before which the handle is not used.
+        rank: a random sort key.
         attempts: this coordinator's attempts with an unfinished task on the node.
         assigned_ns: their estimated remaining CPU time on the node.
+        long_step: the task of a step that has kept the node silent for seconds.
+        has_cancelled_task: whether a task was cancelled since the last probe.
     """
 
     address: NodeAddress
+    marker_location: tuple[int, int]
     _transport: asyncio.Transport
 
     def __init__(self, socket_name: str, listener: ConnectionListener, *, is_local: bool) -> None:
         self.socket_name = socket_name
         self.is_local = is_local
+        self.rank = random.random()
         self.health = NodeHealth()
         self.attempts: dict[int, AttemptListener] = {}
         self.assigned_ns = 0.0
+        self.long_step: RunningTask | None = None
+        self.has_cancelled_task = False
         self.is_connected = False
         self._listener = listener
         self._buffer = bytearray()
@@ -110,5 +123,5 @@ class NodeHandle(asyncio.Protocol):
                     if attempt := self.attempts.get(attempt_id):
                         attempt.handle_activity()
             case messages.Hello():
-                self.address = reply.address
+                self.address, self.marker_location = reply.address, reply.marker_location
                 self._listener.handle_hello(self, reply)

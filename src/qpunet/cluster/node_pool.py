@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
 
 import msgspec
 
@@ -13,6 +13,7 @@ from qpunet.cluster.gang_batch import Batch, get_batch_token
 from qpunet.cluster.gang_costs import CostModel
 from qpunet.cluster.gang_program import BatchFailedError, BatchProgram
 from qpunet.cluster.gangs import GangRegistry
+from qpunet.cluster.node_blocking import choose_nodes, resolve_long_steps
 from qpunet.cluster.node_directory import NodeDirectory, RemoteNodeLister
 from qpunet.cluster.node_handle import NodeHandle
 from qpunet.cluster.node_options import NodeOptions, count_cores, get_memory_bytes
@@ -26,6 +27,7 @@ from qpunet.spec.batches import BatchResult
 _POLL_INTERVAL_S = 0.05
 _MAX_START_FAILURES = 2
 _COST_MODEL_CAPACITY = 1024
+_ABANDONED_TOKEN_CAPACITY = 4096
 _IN_FLIGHT_MEMORY_FRACTION = 0.25
 _MIN_TARGET_BATCH_COUNT = 2
 _LOCAL_ONLY_INTERVAL_S = 30.0
@@ -61,6 +63,7 @@ class NodePool:
         self._gangs = GangRegistry()
         self._cost_models: OrderedDict[str, CostModel] = OrderedDict()
         self._batches: dict[int, Batch] = {}
+        self._abandoned_tokens: deque[int] = deque(maxlen=_ABANDONED_TOKEN_CAPACITY)
         self._attempts: set[Attempt] = set()
         self._background_tasks: list[asyncio.Task[None]] = []
         self._memory_limit_bytes = options.get_memory_limit()
@@ -159,11 +162,17 @@ class NodePool:
                     return result
                 await asyncio.sleep(batch.get_retry_delay())
                 batch.check_failures()
+        except BaseException:
+            self._abandoned_tokens.append(batch.token)
+            raise
         finally:
             del self._batches[batch.token]
 
     async def _run_attempt(self, batch: Batch, model: CostModel) -> BatchResult | None:
         qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program)
+        key = batch.program.key
+        link_nodes = choose_nodes(link_nodes, key, is_reserving=False)
+        decoder_nodes = choose_nodes(decoder_nodes, key, is_reserving=model.may_have_long_steps)
         gang_size = min(self._get_gang_size(batch.program), len(qpu_nodes))
         gang = self._gangs.acquire(batch.program, qpu_nodes, gang_size)
         attempt = Attempt(batch, gang, model)
@@ -237,6 +246,8 @@ class NodePool:
             except OSError:
                 _logger.exception("cannot scan the socket directory")
             self._directory.check_health()
+            for role in ("link", "decoder"):
+                resolve_long_steps(self._directory.list_usable_nodes(role), self._abandoned_tokens)
             for attempt in list(self._attempts):
                 attempt.check_progress()
             self._gangs.close_idle_gangs()

@@ -4,9 +4,9 @@ Nodes share its pages, so one costs a few MB and starts in milliseconds.
 """
 
 import fcntl
+import functools
 import gc
 import logging
-import mmap
 import os
 import signal
 import sys
@@ -22,6 +22,7 @@ from qpunet.nodes import process
 from qpunet.nodes.messages import Crash
 from qpunet.nodes.node import Node, NodeIdentity
 from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
+from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.paths import get_cache_directory
 from qpunet.processes import exit_with_parent
@@ -31,6 +32,7 @@ _NICENESS = 3
 """Agents, etcd and compilation get the CPU first on a saturated machine."""
 
 _MIN_RESTART_INTERVAL_S = 0.5
+_OOM_MEMORY_FRACTION = 0.5
 _EXTERNAL_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _AWAITED_SIGNALS = {signal.SIGCHLD, signal.SIGTERM}
 _logger = logging.getLogger(__name__)
@@ -70,7 +72,7 @@ class _Slot:
     """One node across its restarts."""
 
     identity: NodeIdentity
-    current_attempt: memoryview
+    marker: TaskMarker
     crash: Crash | None = None
     earliest_start_s: float = 0.0
 
@@ -83,14 +85,12 @@ class ForkServer:
         if settings.listen_host is not None and settings.tls is not None:
             self._tls = TlsEndpoint(settings.listen_host, settings.tls)
         self._running: dict[int, _Slot] = {}
-        self._stopped = [
-            _Slot(
-                NodeIdentity(f"{settings.host}/{role}-{index}", role, settings.host),
-                memoryview(mmap.mmap(-1, 8)).cast("Q"),
-            )
+        identities = [
+            NodeIdentity(f"{settings.host}/{role}-{index}", role, settings.host)
             for role, count in settings.node_counts.items()
             for index in range(count)
         ]
+        self._stopped = list(map(_Slot, identities, create_markers(len(identities))))
 
     def run(self) -> None:
         """Keep every node running until SIGTERM, and then end them all."""
@@ -113,34 +113,43 @@ class ForkServer:
         now_s = time.monotonic()
         for slot in [slot for slot in self._stopped if slot.earliest_start_s <= now_s]:
             slot.earliest_start_s = now_s + _MIN_RESTART_INTERVAL_S
-            slot.current_attempt[0] = 0
-            self._running[_fork_child(lambda slot=slot: self._run_node(slot))] = slot  # type: ignore[misc]
+            slot.marker.clear()
+            self._running[_fork_child(functools.partial(self._run_node, slot))] = slot
             self._stopped.remove(slot)
 
     def _run_node(self, slot: _Slot) -> None:
         process.set_process_name(f"qpunet-{slot.identity.role}")
         os.nice(_NICENESS)
         process.limit_memory(self._settings.memory_limit_bytes)
-        Node(slot.identity, self._directory, self._tls, slot.crash, slot.current_attempt).run()
+        Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker).run()
 
     def _reap_nodes(self) -> None:
         while self._running:
-            pid, wait_status = os.waitpid(-1, os.WNOHANG)
+            pid, wait_status, usage = os.wait3(os.WNOHANG)
             if pid == 0:
                 return
             slot = self._running.pop(pid)
-            cause, is_fault = _describe_exit(os.waitstatus_to_exitcode(wait_status))
+            memory_fraction = usage.ru_maxrss * 1024 / self._settings.memory_limit_bytes
+            cause, is_fault = _describe_exit(
+                os.waitstatus_to_exitcode(wait_status), memory_fraction
+            )
             _logger.warning("node %s (pid %d) ended with %s", slot.identity.id, pid, cause)
             description = f"a {slot.identity.role} node ended with {cause}"
-            slot.crash = Crash(slot.current_attempt[0], description, is_fault)
+            slot.crash = Crash(slot.marker.read().attempt_id, description, is_fault)
             self._stopped.append(slot)
 
 
-def _describe_exit(exit_code: int) -> tuple[str, bool]:
-    """Return the cause of an exit, and whether only the node's own work can have caused it."""
+def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
+    """Return the cause of an exit, and whether the node's own work is to blame.
+
+    Args:
+        memory_fraction: the node's peak memory divided by its limit.
+    """
     if exit_code >= 0:
         return f"exit code {exit_code}", True
     cause = f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
+    if exit_code == -signal.SIGKILL and memory_fraction > _OOM_MEMORY_FRACTION:
+        return f"{cause} after using {memory_fraction:.0%} of its memory limit", True
     return cause, -exit_code not in _EXTERNAL_SIGNALS
 
 

@@ -147,6 +147,7 @@ class Hello(_Message, frozen=True):
     """A node's answer to `Connect`. `crash` is the end of the process that it replaces."""
 
     address: NodeAddress
+    marker_location: tuple[int, int]
     crash: Crash | None
 
 

@@ -19,6 +19,7 @@ from qpunet.nodes.process import release_free_memory
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.sockets import SocketDirectory
 from qpunet.nodes.task import FairQueue, ProgramCache, Task
+from qpunet.nodes.task_marker import TaskMarker
 from qpunet.nodes.transport import TlsEndpoint, Transport
 
 _FLUSH_INTERVAL_NS = 1_000_000
@@ -66,8 +67,6 @@ class Node:
 
     Args:
         crash: the end of the process that this one replaces.
-        current_attempt: one uint64 that the parent reads if this process dies. It holds the ID of
-            the attempt whose code is running, or 0.
     """
 
     def __init__(
@@ -76,7 +75,7 @@ class Node:
         directory: SocketDirectory,
         tls: TlsEndpoint | None,
         crash: Crash | None,
-        current_attempt: memoryview,
+        marker: TaskMarker,
     ) -> None:
         transport = Transport(directory, tls, self._handle_frame, self._handle_close)
         self._transport = transport
@@ -91,7 +90,7 @@ class Node:
             transport.tcp_address,
         )
         self._crash = crash
-        self._current_attempt = current_attempt
+        self._marker = marker
         self._clock = BusyClock()
         self._programs = ProgramCache()
         self._queue = FairQueue()
@@ -130,12 +129,12 @@ class Node:
         deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
         while self._queue and time.monotonic_ns() < deadline_ns:
             task = self._queue.get_next()
-            self._current_attempt[0] = task.header.attempt_id
+            self._marker.mark(task.header)
             try:
                 task.run_step()
             except Exception as error:
                 self._fail_task(task, error)
-            self._current_attempt[0] = 0
+            self._marker.clear()
             # The I/O since the previous step is charged too, so that costs add up to all CPU time.
             cpu_ns = time.process_time_ns() - self._charged_cpu_ns
             self._charged_cpu_ns += cpu_ns
@@ -227,7 +226,8 @@ class Node:
             raise ConnectionError(f"expected protocol version {messages.PROTOCOL_VERSION}")
         match request:
             case messages.Connect():
-                self._reply(coordinator, messages.Hello(self._address, self._crash))
+                hello = messages.Hello(self._address, self._marker.location, self._crash)
+                self._reply(coordinator, hello)
             case messages.Probe():
                 self._answer_probe(coordinator, request)
             case messages.OpenGang():
