@@ -142,3 +142,19 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
 
     run_qpunet("user", "revoke", "ada", config=client_file)
     assert "revoked" in run_qpunet("list", config=user_file, expected_code=1).stderr
+
+
+def test_a_foreground_cluster_runs_until_sigterm(create_directory):
+    directory = create_directory()
+    arguments = ["cluster", "up", "--data-dir", directory, "--hosts=1", "--cores=1", "--foreground"]
+    with subprocess.Popen([sys.executable, "-m", "qpunet", *arguments]) as service:
+        try:
+            wait_until(lambda: launcher.is_local_cluster_running(directory))
+            with Client(launcher.start_local_cluster(directory)) as client:
+                assert len(client.get_cluster_status()["hosts"]) == 1
+            processes = psutil.Process(service.pid).children(recursive=True)
+        finally:
+            service.terminate()
+    assert service.returncode == 0
+    assert processes
+    assert not any(map(is_alive, processes))

@@ -105,16 +105,18 @@ class Executor:
         return Empty()
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
-        active = self._host.state.active_statuses
+        state, own_keys = self._host.state, {*self._prepared, *(lease.key for lease in self._tasks)}
         if keys is None:
-            keys = {*self._prepared, *(lease.key for lease in self._tasks)}
             self._report_due.set()
-        if ended := {key for key in keys if key not in active and self._host.state.get_status(key)}:
-            for lease, task in self._tasks.items():
-                if lease.key in ended and (lease in self._running or not lease.batches):
-                    task.cancel()
-            for key in ended & self._prepared.keys():
-                self._prepared.pop(key).directory.close()
+        changed = own_keys if keys is None else own_keys & keys
+        ended = {
+            key for key in changed if key not in state.active_statuses and state.get_status(key)
+        }
+        for lease, task in self._tasks.items():
+            if lease.key in ended and (lease in self._running or not lease.batches):
+                task.cancel()
+        for key in ended & self._prepared.keys():
+            self._prepared.pop(key).directory.close()
 
     def _check_nodes(self) -> bool:
         """Return whether batches can run. If not, give them back for other machines to run."""

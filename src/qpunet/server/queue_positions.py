@@ -1,7 +1,7 @@
 """Explains why a configuration is queued."""
 
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import numpy as np
 
@@ -19,7 +19,7 @@ def _interleave(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
 def explain_queue(
     sweep: Sweep,
     statuses: Sequence[ConfigurationStatus],
-    all_sweeps: Sequence[Sweep],
+    all_sweeps: Iterable[Sweep],
     compiling: Container[ConfigurationKey],
 ) -> dict[int, tuple[int, str]]:
     """Return the queue position, from 1, and the reason of each queued one of `statuses`.

@@ -5,8 +5,7 @@ import contextlib
 import math
 import time
 import weakref
-from collections.abc import Callable, Sequence
-from functools import partial
+from collections.abc import Sequence
 
 import cachetools
 import msgspec
@@ -15,8 +14,10 @@ from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
 from qpunet.cluster.leases import SchedulerStatus
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Plan, Sweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
+from qpunet.ledger.state import LedgerState
 from qpunet.server.queue_positions import explain_queue
+from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.results import (
     CommittedTotals,
@@ -27,11 +28,12 @@ from qpunet.spec.results import (
 from qpunet.spec.states import get_sweep_state
 
 _RESULT_CACHE_BYTES = 256 << 20
-_MAX_BLOCKING_S = 0.005
 _SCHEDULER_STATUS_AGE_S = 0.25
 _SCHEDULER_STATUS_TIMEOUT_S = 0.1
 _MIN_POLL_S = 0.05
 """A long poll on a running sweep lasts at least this long, however often batches commit."""
+
+_MIN_POLL_S_PER_CONFIGURATION = 1e-4
 
 
 def summarize_sweep(sweep: Sweep) -> Document:
@@ -49,18 +51,22 @@ def summarize_sweep(sweep: Sweep) -> Document:
     }
 
 
+def _read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTotals:
+    if not status.committed_shots:
+        return CommittedTotals()
+    sums, digest = state.get_totals(status.key), state.get_outcome_digest(status.key)
+    return CommittedTotals(sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest)
+
+
 def _encode_result(
-    status: ConfigurationStatus,
-    configuration_json: str,
-    plan: Plan | None,
-    totals: CommittedTotals,
-    is_detailed: bool,
+    state: LedgerState, status: ConfigurationStatus, totals: CommittedTotals, is_detailed: bool
 ) -> bytes:
     """Encode a result without `reason`, which changes while a configuration is queued."""
+    plan = state.get_plan(status.key) if status.batch_size else None
     summary = msgspec.json.decode(plan.summary_json) if plan else {}
     result = build_configuration_result(
         status.key.configuration_index,
-        Configuration.model_validate_json(configuration_json),
+        Configuration.model_validate_json(state.get_spec(status.key).configuration_json),
         status.state,
         decoder=summary.pop("decoder", None),
         plan=summary,
@@ -76,6 +82,7 @@ class SweepViews:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
+        self._snapshots = SnapshotReader(host)
         self._results = cachetools.LRUCache[tuple[ConfigurationKey, bool], tuple[int, bytes]](
             _RESULT_CACHE_BYTES, getsizeof=lambda entry: len(entry[1])
         )
@@ -96,7 +103,8 @@ class SweepViews:
 
     async def wait_for_change(self, sweep_id: str, revision: str, timeout: float) -> None:
         """Return once the sweep has ended or left `revision`, or after `timeout` seconds."""
-        earliest = time.monotonic() + _MIN_POLL_S
+        count = self._host.state.sweeps[sweep_id].configuration_count
+        earliest = time.monotonic() + _MIN_POLL_S + _MIN_POLL_S_PER_CONFIGURATION * count
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 while (sweep := self._host.state.sweeps[sweep_id]).is_active:
@@ -113,23 +121,22 @@ class SweepViews:
 
     async def _read_sweep(
         self, sweep_id: str
-    ) -> tuple[Sweep, list[ConfigurationStatus], list[Document]]:
-        """Return a sweep, its statuses, and the `reason` and `queue_position` of each."""
+    ) -> tuple[Sweep, list[ConfigurationRow], list[Document]]:
+        """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
         if "queued" in self._host.state.sweeps[sweep_id].state_counts:
             await self.get_scheduler_status()
-        state = self._host.state
-        sweep, statuses = state.sweeps[sweep_id], state.list_statuses(sweep_id)
-        queue = {}
+        rows = await self._snapshots.read_rows(sweep_id)
+        sweeps, statuses = self._host.state.sweeps.rows, [row.status for row in rows]
+        sweep, queue = sweeps[sweep_id], {}
         if "queued" in sweep.state_counts:
-            sweeps = list(state.sweeps.rows.values())
-            queue = explain_queue(sweep, statuses, sweeps, self._scheduler_status.compiling)
+            compiling = self._scheduler_status.compiling
+            queue = explain_queue(sweep, statuses, sweeps.values(), compiling)
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
-        return sweep, statuses, [{"reason": r, "queue_position": p} for p, r in pairs]
+        return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
 
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
-        sweep, statuses, explanations = await self._read_sweep(sweep_id)
-        get_totals = self._host.state.get_totals
+        sweep, rows, explanations = await self._read_sweep(sweep_id)
         configurations = [
             {
                 "index": index,
@@ -137,62 +144,45 @@ class SweepViews:
                 **explanations[index],
                 "requested_shots": status.requested_shots,
                 "committed_shots": status.committed_shots,
-                "errors": get_totals(status.key).tally.errors if status.committed_shots else 0,
+                "errors": error_count,
             }
-            for index, status in enumerate(statuses)
+            for index, (status, error_count) in enumerate(rows)
         ]
         progress = {"revision": str(sweep.revision), "configurations": configurations}
         return summarize_sweep(sweep) | progress
 
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
-        sweep, statuses, explanations = await self._read_sweep(sweep_id)
+        sweep, rows, explanations = await self._read_sweep(sweep_id)
         states = [{"state": state} for state in sweep.state_counts]
         document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, states)
-        results = await self._encode_results(statuses, explanations, is_detailed)
+        results = await self._encode_results(rows, explanations, is_detailed)
         return document | {"configurations": results}
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
         """Return one configuration's detailed result."""
-        _, statuses, explanations = await self._read_sweep(key.sweep_id)
+        _, rows, explanations = await self._read_sweep(key.sweep_id)
         index = key.configuration_index
-        return (await self._encode_results([statuses[index]], [explanations[index]], True))[0]
+        return (await self._encode_results([rows[index]], [explanations[index]], True))[0]
 
     async def _encode_results(
-        self,
-        statuses: Sequence[ConfigurationStatus],
-        explanations: Sequence[Document],
-        is_detailed: bool,
+        self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool
     ) -> list[msgspec.Raw]:
-        """Read every row before the first `await`, then encode while other tasks take turns."""
-        sources = [self._read_result(status, is_detailed) for status in statuses]
+        """Only a running configuration's totals can change, so only they are read up front."""
+        state = self._host.state
+        cached = [self._results.get((row.status.key, is_detailed), (None, b"")) for row in rows]
+        running_totals = {
+            status.key: _read_totals(state, status)
+            for (status, _), (revision, _) in zip(rows, cached, strict=True)
+            if status.state == "running" and revision != status.revision
+        }
         results = []
-        yielded_at = time.monotonic()
-        for status, source, explanation in zip(statuses, sources, explanations, strict=True):
-            if callable(source):
-                source = source()
-                self._results[status.key, is_detailed] = status.revision, source
-            joined = b",".join([memoryview(source)[:-1], msgspec.json.encode(explanation)[1:]])
-            results.append(msgspec.Raw(joined))
-            if time.monotonic() > yielded_at + _MAX_BLOCKING_S:
-                await asyncio.sleep(0)
-                yielded_at = time.monotonic()
+        async for index, (status, _) in iterate_cooperatively(enumerate(rows)):
+            revision, encoded = cached[index]
+            if revision != status.revision:
+                totals = running_totals.get(status.key) or _read_totals(state, status)
+                encoded = _encode_result(state, status, totals, is_detailed)
+                self._results[status.key, is_detailed] = status.revision, encoded
+            explanation = msgspec.json.encode(explanations[index])
+            results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))
         return results
-
-    def _read_result(
-        self, status: ConfigurationStatus, is_detailed: bool
-    ) -> bytes | Callable[[], bytes]:
-        """Return the cached encoding, or a function that encodes the current rows."""
-        key, state = status.key, self._host.state
-        revision, encoded = self._results.get((key, is_detailed), (None, b""))
-        if revision == status.revision:
-            return encoded
-        plan, totals = None, CommittedTotals()
-        if status.batch_size:
-            plan, sums = state.get_plan(key), state.get_totals(key)
-            digest = state.get_outcome_digest(key)
-            totals = CommittedTotals(
-                sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest
-            )
-        configuration_json = state.get_spec(key).configuration_json
-        return partial(_encode_result, status, configuration_json, plan, totals, is_detailed)
