@@ -15,7 +15,7 @@ from qpunet.cluster.control.etcd_binary import find_etcd
 from qpunet.cluster.control.host import HostStatus, LedgerHost
 from qpunet.cluster.control.identity import load_identity
 from qpunet.cluster.control.rpc import Method
-from qpunet.cluster.control.settings import StorageSettings
+from qpunet.cluster.control.storage import StorageSettings
 from qpunet.ledger.entries import Entry, Outcome
 from qpunet.ledger.model import Member, Position
 

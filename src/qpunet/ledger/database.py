@@ -100,6 +100,11 @@ class Database:
         self._reader.close()
         self._writer.close()
 
+    @property
+    def is_unlinked(self) -> bool:
+        """Whether something has deleted or replaced the open file."""
+        return not self.path.exists() or self.path.stat().st_ino != self._inode
+
     def _prepare(self) -> None:
         (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
@@ -184,7 +189,7 @@ class Database:
             with self._writer:
                 yield
             # A write to an unlinked file succeeds, but is not durable.
-            if not self.path.exists() or self.path.stat().st_ino != self._inode:
+            if self.is_unlinked:
                 raise CorruptReplicaError("the file was deleted or replaced")
 
     def write_records(self, first_index: int, records: Sequence[Record]) -> None:

@@ -104,7 +104,7 @@ class Replica:
     async def needs_reopening(self) -> bool:
         """Return whether the replica is damaged, as opposed to being in the middle of a reload."""
         async with self._lock:
-            return self.is_damaged
+            return self.is_damaged or self._database.is_unlinked
 
     async def close(self) -> None:
         """Wait for the running write, and close the file."""

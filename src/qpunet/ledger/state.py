@@ -21,9 +21,10 @@ DIGEST_PAGE_SIZE = 256
 """Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
 
 
-def format_row_key(key: ConfigurationKey, *suffix: int) -> str:
+def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
     """Return the table key of a configuration, or of one of its pages or batches."""
-    return "/".join(map(str, (*key, *suffix)))
+    prefix = f"{key.sweep_id}/{key.configuration_index}"
+    return prefix if index is None else f"{prefix}/{index}"
 
 
 class LedgerState:
@@ -50,13 +51,10 @@ class LedgerState:
         self.held_results = Table("held_results", BatchResult, source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.changed_keys: set[ConfigurationKey] = set()
-        self.active_statuses = {
-            status.key: status
-            for sweep in self.list_sweeps()
-            if sweep.is_active
-            for status in self.list_statuses(sweep.sweep_id)
-            if status.is_active
-        }
+        self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
+        for sweep in self.list_sweeps():
+            statuses = self.list_statuses(sweep.sweep_id) if sweep.is_active else []
+            self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
 
     @property
     def members(self) -> dict[str, Member]:
@@ -73,12 +71,15 @@ class LedgerState:
 
     def get_status(self, key: ConfigurationKey) -> ConfigurationStatus | None:
         """Return a configuration's progress, or None if `key` is unknown."""
-        return self.statuses.get(format_row_key(key))
+        return self.active_statuses.get(key) or self.statuses.get(format_row_key(key))
+
+    def _get_existing_status(self, key: ConfigurationKey) -> ConfigurationStatus:
+        return self.active_statuses.get(key) or self.statuses[format_row_key(key)]
 
     def list_statuses(self, sweep_id: str) -> list[ConfigurationStatus]:
         """Return the progress of each configuration of an existing sweep, in index order."""
         indices = range(self.sweeps[sweep_id].configuration_count)
-        return [self.statuses[format_row_key(ConfigurationKey(sweep_id, i))] for i in indices]
+        return [self._get_existing_status(ConfigurationKey(sweep_id, i)) for i in indices]
 
     def get_spec(self, key: ConfigurationKey) -> ConfigurationSpec:
         """Return an existing configuration as it was submitted."""
@@ -99,7 +100,7 @@ class LedgerState:
 
     def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
         """Return the shot digests of an existing configuration's committed batches, in order."""
-        status = self.statuses[format_row_key(key)]
+        status = self._get_existing_status(key)
         page_indices = {index // DIGEST_PAGE_SIZE for index in status.later_batches}
         page_indices.update(range(-(-status.prefix_length // DIGEST_PAGE_SIZE)))
         digests: dict[int, str] = {}
@@ -110,7 +111,7 @@ class LedgerState:
 
     def get_outcome_digest(self, key: ConfigurationKey) -> str:
         """Return the hash of an existing configuration's committed shot digests."""
-        final_digest = self.statuses[format_row_key(key)].outcome_digest
+        final_digest = self._get_existing_status(key).outcome_digest
         return final_digest or combine_digests(self.get_batch_digests(key).values())
 
     def authenticate(self, token: str) -> User | None:

@@ -1,5 +1,6 @@
 """Typed tables that buffer their changes in memory, over a source of stored rows."""
 
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
@@ -12,7 +13,7 @@ Value = TypeVar("Value")
 RowGroup = tuple[str, dict[str, bytes | None]]
 """A table's name, and some of its changed rows in their stored form; None deletes a row."""
 
-_CACHED_ROW_COUNT = 2048
+_CACHE_BYTES = 8 << 20
 _GROUP_ROW_COUNT = 200
 
 
@@ -62,25 +63,34 @@ class Table(Generic[Value]):
         self.changes: dict[str, Value | None] = {}
         self._source = source
         self._decoder = msgspec.json.Decoder(value_type)
-        self._cache: dict[str, Value] = {}
+        self._cache: OrderedDict[str, tuple[Value, int]] = OrderedDict()
+        """Values with the length of their JSON, least recently used first."""
+        self._cached_bytes = 0
 
-    def _decode(self, data: bytes) -> Value:
-        return self._decoder.decode(zstandard.decompress(data))
+    def _decode(self, data: bytes) -> tuple[Value, int]:
+        text = zstandard.decompress(data)
+        return self._decoder.decode(text), len(text)
+
+    def _evict(self, key: str) -> tuple[Value, int] | None:
+        if cached := self._cache.pop(key, None):
+            self._cached_bytes -= cached[1]
+        return cached
 
     def get(self, key: str) -> Value | None:
         """Return the value of `key`, or None."""
         if key in self.changes:
             return self.changes[key]
-        value = self._cache.pop(key, None)
-        if value is None:
+        cached = self._evict(key)
+        if cached is None:
             data = self._source.read_row(self.name, key)
             if data is None:
                 return None
-            value = self._decode(data)
-        self._cache[key] = value
-        if len(self._cache) > _CACHED_ROW_COUNT:
-            del self._cache[next(iter(self._cache))]
-        return value
+            cached = self._decode(data)
+        while self._cached_bytes > _CACHE_BYTES:
+            self._evict(next(iter(self._cache)))
+        self._cache[key] = cached
+        self._cached_bytes += cached[1]
+        return cached[0]
 
     def __getitem__(self, key: str) -> Value:
         value = self.get(key)
@@ -89,7 +99,7 @@ class Table(Generic[Value]):
         return value
 
     def __setitem__(self, key: str, value: Value | None) -> None:
-        self._cache.pop(key, None)
+        self._evict(key)
         self.changes[key] = value
 
     def __delitem__(self, key: str) -> None:
@@ -101,7 +111,7 @@ class ResidentTable(Table[Value]):
 
     def __init__(self, name: str, value_type: type[Value], source: RowSource) -> None:
         super().__init__(name, value_type, source)
-        self.rows = {key: self._decode(data) for key, data in source.read_rows(name)}
+        self.rows = {key: self._decode(data)[0] for key, data in source.read_rows(name)}
 
     def get(self, key: str) -> Value | None:
         return self.rows.get(key)

@@ -1,7 +1,6 @@
 """The state machine: a deterministic function of state and entry, with no clock and no network."""
 
 import hashlib
-from collections import Counter
 from typing import assert_never
 
 import msgspec
@@ -93,15 +92,19 @@ def _store_status(state: LedgerState, status: ConfigurationStatus) -> None:
 
 def _update_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Replace a configuration's status, and keep its sweep's sums equal to the statuses."""
-    previous = state.statuses[format_row_key(status.key)]
+    previous = _require_status(state, status.key)
     sweep = state.sweeps[status.key.sweep_id]
     state_counts = sweep.state_counts
     if status.state != previous.state:
-        state_counts = Counter(state_counts) - Counter([previous.state]) + Counter([status.state])
+        state_counts = dict(state_counts)
+        state_counts[status.state] = state_counts.get(status.state, 0) + 1
+        state_counts[previous.state] -= 1
+        if not state_counts[previous.state]:
+            del state_counts[previous.state]
     state.sweeps[sweep.sweep_id] = replace(
         sweep,
         revision=state.position.index,
-        state_counts=dict(state_counts),
+        state_counts=state_counts,
         committed_shots=sweep.committed_shots + status.committed_shots - previous.committed_shots,
     )
     _store_status(state, replace(status, revision=state.position.index))
@@ -121,7 +124,7 @@ def _finish(
         for batch_index in status.later_batches:
             del state.held_results[format_row_key(key, batch_index)]
         status = replace(status, later_batches=())
-    if status.is_active and (plan := state.get_plan(key)):
+    if status.state == "running" and (plan := state.get_plan(key)):
         _add_blob_references(state, plan.decoder_digest, -1)
     digest = state.get_outcome_digest(key)
     _update_status(state, replace(status, state=final_state, reason=reason, outcome_digest=digest))

@@ -13,6 +13,7 @@ import pytest
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.etcd_member import get_client_url
+from qpunet.cluster.control.host import MAX_ENTRY_BYTES
 from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.cluster.control.rpc import RpcEndpoint
 from qpunet.ledger.blobs import compute_digest
@@ -48,6 +49,8 @@ async def test_entries_and_blobs_above_the_limits_of_etcd_commit(tmp_path):
         assert (await cluster.append(1, sweep, [large])).reason is None
         plan = create_plan(get_key(sweep), recipe=large)
         assert (await cluster.append(2, plan)).reason is None
+        oversized = create_plan(get_key(sweep), recipe=bytes(MAX_ENTRY_BYTES))
+        assert "the limit is" in (await cluster.append(0, oversized)).reason
         cluster.kill(1)
         await cluster.read(0)
         assert await cluster.get_blob(0, compute_digest(large)) == large

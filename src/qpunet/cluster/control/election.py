@@ -37,6 +37,7 @@ from qpunet.ledger.records import Record
 _PREDECESSOR_COUNT = 3
 _DEFERRAL_PER_RANK_S = 1.0
 _RETRY_DELAY_PER_HOST_S = 0.005
+_COLD_START_GRACE_S = 3.0
 _MAX_CANDIDATE_LAG = 32
 _ETCD_STARTUP_TIMEOUT_S = 10.0
 _CANDIDATE_SPACING_S = 0.75
@@ -138,7 +139,7 @@ class Election:
             raise UnavailableError(self.join_refusal or reason)
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
-        if not self._participant.is_writable:
+        if not self._participant.disk.is_writable:
             raise UnavailableError("the disk is full or cannot be written")
         if obstacle := poll.find_obstacle(self._is_forced):
             raise UnavailableError(obstacle)
@@ -149,7 +150,7 @@ class Election:
             raise UnavailableError("other hosts have a leader that this host does not hear from")
 
     def _has_turn(self, poll: Poll) -> bool:
-        """Return whether the hosts that are better candidates have had time to win."""
+        """Return whether the hosts that are better candidates have had time to start and win."""
         recent_index = poll.best.head.position.index - _MAX_CANDIDATE_LAG
         ranking = sorted(
             (report for report in poll.reports.values() if report.is_intact),
@@ -162,7 +163,11 @@ class Election:
         )
         rank = min([report.member.name for report in ranking].index(self._name), _PREDECESSOR_COUNT)
         self._vacancy_time = self._vacancy_time or time.monotonic()
-        return time.monotonic() - self._vacancy_time >= rank * _CANDIDATE_SPACING_S
+        delay_s = rank * _CANDIDATE_SPACING_S
+        if not poll.has_admitted_majority and poll.members.keys() - poll.reports.keys():
+            # With every host present, a cold start tolerates more than one old disk.
+            delay_s += _COLD_START_GRACE_S
+        return time.monotonic() - self._vacancy_time >= delay_s
 
     async def _stand_for_election(self) -> None:
         poll = await poll_hosts(self._participant)

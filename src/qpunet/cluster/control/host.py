@@ -26,13 +26,16 @@ from qpunet.cluster.control.protocol import (
     is_majority,
 )
 from qpunet.cluster.control.rpc import Method, Request, Response
-from qpunet.cluster.control.settings import StorageSettings
+from qpunet.cluster.control.storage import StorageSettings
 from qpunet.errors import QpunetError
 from qpunet.ledger.entries import Entry, Outcome
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Member, Position
 from qpunet.ledger.state import LedgerState
+
+MAX_ENTRY_BYTES = 64 << 20
+"""Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
 
@@ -65,6 +68,7 @@ class LedgerHost:
         self._election = Election(self._participant)
         self._changed = self._participant.changed
         self.register(protocol.APPEND, self._serve_append)
+        self.register(protocol.REQUIRE_SPACE, self._serve_require_space)
         self.register(protocol.CONFIRM_POSITION, self._serve_confirm_position)
         self.register(protocol.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
         self.register(protocol.CHANGE_MEMBER, self.change_member)
@@ -133,7 +137,7 @@ class LedgerHost:
             reason=reason,
             position=self.state.position,
             leader_name=self.leader_name,
-            has_space=participant.has_space,
+            has_space=participant.disk.has_space,
             etcd_pid=self.etcd_pid,
         )
 
@@ -258,11 +262,17 @@ class LedgerHost:
         """
         participant = self._participant
         request = AppendRequest(participant.member, msgspec.json.encode(entry))
+        if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
+            return Outcome(
+                "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
+            )
         try:
             for data in blobs:
                 await participant.blobs.put(data)
         except OSError as error:
-            raise StorageFullError(f"host {self.name} cannot store a blob: {error}") from error
+            # Only the leader knows whether another host could accept the entry.
+            await self.call_leader(protocol.REQUIRE_SPACE, None)
+            raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
 
         async def attempt() -> Outcome:
             if entry.blob_digests:
@@ -303,6 +313,9 @@ class LedgerHost:
 
     async def _serve_append(self, request: AppendRequest) -> AppendResponse:
         return await self._get_own_term().serve_append(request)
+
+    async def _serve_require_space(self, _: None) -> None:
+        self._get_own_term().require_space()
 
     async def _serve_confirm_position(self, _: None) -> Position:
         return await self._get_own_term().confirm_position()

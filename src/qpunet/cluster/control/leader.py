@@ -32,7 +32,8 @@ from qpunet.ledger.records import Record
 
 _GROUP_BYTES = 2 << 20
 _MAX_PENDING_RECORD_COUNT = 8
-_FULL_DISK_GRACE_S = 2.0
+_MAX_QUEUE_TIME_S = 5.0
+_FULL_DISK_GRACE_S = 1.5
 _UNPACED_HOST_COUNT = 9
 _PACING_PER_HOST_S = 0.0006
 _ENTRY_DECODER = msgspec.json.Decoder(Entry)
@@ -45,6 +46,7 @@ class _Proposal(NamedTuple):
 
     entry: Entry
     size: int
+    time: float
     result: "asyncio.Future[AppendResponse | None]"
 
 
@@ -115,11 +117,27 @@ class Leader:
             self._resigned.set()
             self._progressed.notify()
 
+    async def _wait_for_writable_majority(self) -> None:
+        """Keep serving reads while full disks would prevent the election of a successor."""
+        await self.participant.disk.probe()
+        if self.participant.disk.is_writable:
+            return
+        await asyncio.sleep(_FULL_DISK_GRACE_S)  # Until the other hosts have probed their disks.
+        while not self._has_majority(lambda report: report.is_writable):
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def _monitor_disk(self) -> None:
+        while self.participant.disk.is_writable:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        raise StorageFullError("the leader's disk cannot be written")
+
     async def _run_duty(self, duty: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:
             await duty()
         except UnavailableError as error:
             self.has_lost_etcd |= isinstance(error, EtcdUnavailableError)
+            if isinstance(error, EtcdUnavailableError | StorageFullError):
+                await self._wait_for_writable_majority()
             self.resign(str(error))
         finally:
             self.resign(f"{duty.__name__} stopped")
@@ -127,7 +145,7 @@ class Leader:
     async def run(self, duties: list[Callable[[], Coroutine[Any, Any, None]]]) -> None:
         """Lead, with further `duties` running alongside, until any of them stops."""
         _logger.info("term %s begins", self.term)
-        for duty in (self._write_records, self._monitor_quorum, *duties):
+        for duty in (self._write_records, self._monitor_quorum, self._monitor_disk, *duties):
             self._tasks.start(self._run_duty(duty))
         try:
             await self._resigned.wait()
@@ -160,6 +178,10 @@ class Leader:
         links = (link for link in self.links.values() if link.answer_time > oldest_time)
         reports = [self.participant.get_report(), *(link.report for link in links if link.report)]
         return {report.member.name: report for report in reports}
+
+    def _has_majority(self, predicate: Callable[[Report], bool]) -> bool:
+        reports = self.list_reports(LEADER_TIMEOUT_S).items()
+        return is_majority(self._replica.members, (n for n, r in reports if predicate(r)))
 
     def list_silent_hosts(self, duration_s: float) -> list[str]:
         """Return the names of the hosts that have not answered this leader for `duration_s`."""
@@ -261,7 +283,11 @@ class Leader:
     async def propose(self, entry: Entry, size: int = 0) -> AppendResponse:
         """Add `entry`, of `size` bytes, to the next record, and wait until that is durable."""
         self._require_current()
-        proposal = _Proposal(entry, size, asyncio.get_running_loop().create_future())
+        if self._proposals and time.monotonic() - self._proposals[0].time > _MAX_QUEUE_TIME_S:
+            # Callers retry, so the queue would otherwise grow for as long as the disks stall.
+            raise UnavailableError("the hosts' disks are full or too slow")
+        result = asyncio.get_running_loop().create_future()
+        proposal = _Proposal(entry, size, time.monotonic(), result)
         self._proposals.append(proposal)
         self._progressed.notify()
         response = await proposal.result
@@ -280,11 +306,15 @@ class Leader:
         except (ValueError, msgspec.DecodeError) as error:
             return AppendResponse(Outcome("rejected", f"invalid entry: {error}"), Position())
         if isinstance(entry, SubmitSweep) and not self._replica.state.get_sweep(entry.sweep_id):
-            self._require_space()
-        await self.participant.transfer.fetch_blobs(entry.blob_digests, request.origin)
+            self.require_space()
+        try:
+            await self.participant.transfer.fetch_blobs(entry.blob_digests, request.origin)
+        except StorageFullError as error:
+            raise UnavailableError(str(error)) from error  # A successor may have space.
         return await self.propose(entry, len(request.entry_json))
 
-    def _require_space(self) -> None:
+    def require_space(self) -> None:
+        """Raise `StorageFullError` if full disks leave no majority that can take new work."""
         reports = self.list_reports(2 * LEADER_TIMEOUT_S)
         full_names = sorted(name for name, report in reports.items() if not report.has_space)
         if full_names and not is_majority(self._replica.members, reports.keys() - full_names):
@@ -301,21 +331,6 @@ class Leader:
             size += group[-1].size
         return group
 
-    async def _store_record(self, record: Record) -> None:
-        """Sync `record` locally. On a full disk, reads are served unless another host can lead."""
-        start_time = time.monotonic()
-        while True:
-            try:
-                return await self.participant.store_records([record], self.term.epoch, None)
-            except StorageFullError:
-                reports = self.list_reports(LEADER_TIMEOUT_S)
-                names = [name for name, report in reports.items() if report.has_space]
-                # The other hosts need a moment to notice that their disks are full as well.
-                has_waited = time.monotonic() - start_time > _FULL_DISK_GRACE_S
-                if has_waited and is_majority(self._replica.members, names):
-                    raise
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-
     async def _write_records(self) -> None:
         while True:
             await self._progressed.wait_until(
@@ -330,7 +345,7 @@ class Leader:
             record = Record.create(previous, self.term, self._incarnation, entries)
             self._groups[record.position.index] = group
             await self.log.append(record, previous)
-            await self._store_record(record)
+            await self.participant.store_records([record], self.term.epoch, None)
             self._update_links({})
             self.work_available.notify()
             self.schedule_count()
@@ -347,9 +362,7 @@ class Leader:
                 await participant.admit_at(self.term)
             self.schedule_count()
             self._update_trim_index()
-            reports = self.list_reports(LEADER_TIMEOUT_S).items()
-            names = (name for name, report in reports if report.admission != "none")
-            if is_majority(self._replica.members, names):
+            if self._has_majority(lambda report: report.admission != "none"):
                 quorum_time = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S if self.is_established else RETRY_DELAY_S)
         raise UnavailableError("no majority of the hosts answers")

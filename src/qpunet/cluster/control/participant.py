@@ -2,10 +2,7 @@
 
 import asyncio
 import logging
-import math
 import secrets
-import shutil
-import tempfile
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -27,7 +24,7 @@ from qpunet.cluster.control.protocol import (
     SyncRequest,
 )
 from qpunet.cluster.control.rpc import RpcEndpoint
-from qpunet.cluster.control.settings import StorageSettings
+from qpunet.cluster.control.storage import DiskMonitor, StorageSettings
 from qpunet.cluster.control.transfer import BlobLostError, FileTransfer
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.ledger.entries import Outcome
@@ -40,8 +37,6 @@ Subscriber = Callable[[set[ConfigurationKey] | None], object]
 
 _COORDINATOR_TIMEOUT_S = 4.0
 _MAINTENANCE_INTERVAL_S = 1.0
-_WRITE_FAILURE_MEMORY_S = 2.0
-_PROBE_BYTES = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -66,8 +61,7 @@ class Participant:
         self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
-        self._write_failure_time = -math.inf
-        self._has_free_bytes = True
+        self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
         self._start_incarnation()
         self.rpc.register(protocol.REPORT, self._serve_report)
         self.rpc.register(protocol.LIST_MEMBERS, self._serve_list_members)
@@ -93,7 +87,7 @@ class Participant:
         self._start_incarnation()
         await self.replica.open()
         self._start_incarnation()
-        await asyncio.to_thread(self._probe_disk)
+        await self.disk.probe()
         self._find_missing_blobs()
         self.publish(None)
 
@@ -139,16 +133,6 @@ class Participant:
             return "admitted"
         return "pending" if self._admission_position else "none"
 
-    @property
-    def is_writable(self) -> bool:
-        """Whether no write has failed lately."""
-        return time.monotonic() - self._write_failure_time > _WRITE_FAILURE_MEMORY_S
-
-    @property
-    def has_space(self) -> bool:
-        """Whether the disk has the required free space, and writes succeed."""
-        return self._has_free_bytes and self.is_writable
-
     def get_report(self) -> Report:
         """Return this host's replication state."""
         if self.replica.is_damaged:
@@ -162,7 +146,8 @@ class Participant:
             admission=self.admission,
             is_intact=self.replica.metadata.is_intact,
             has_blobs=not self._missing_blobs,
-            has_space=self.has_space,
+            has_space=self.disk.has_space,
+            is_writable=self.disk.is_writable,
             leader_name=leader.name if (leader := self.leader) else None,
             etcd=self.etcd.get_report(),
         )
@@ -202,7 +187,7 @@ class Participant:
             await self.transfer.fetch_blobs(required_digests, source)
             await self.replica.store_records(records, epoch)
         except StorageFullError:
-            self._write_failure_time = time.monotonic()
+            self.disk.record_write_failure()
             raise
         finally:
             if self._missing_blobs:
@@ -318,21 +303,11 @@ class Participant:
         await asyncio.gather(*map(repair, self._missing_blobs & self.replica.referenced_blobs))
         self._find_missing_blobs()
 
-    def _probe_disk(self) -> None:
-        """Measure the free space, and try a write: a quota or a faulty disk shows only in that."""
-        try:
-            free_bytes = shutil.disk_usage(self.replica.directory).free
-            self._has_free_bytes = free_bytes >= self.settings.min_free_bytes
-            with tempfile.TemporaryFile(dir=self.replica.directory) as file:
-                file.write(bytes(_PROBE_BYTES))
-        except OSError:
-            self._write_failure_time = time.monotonic()
-
     async def _maintain_once(self) -> None:
         if await self.replica.needs_reopening():
             _logger.error("the replica is damaged, and is being reloaded")
             await self.open()
-        await asyncio.to_thread(self._probe_disk)
+        await self.disk.probe()
         self._find_missing_blobs()
         self.transfer.delete_abandoned_snapshots()
         await self.etcd.stop(below_epoch=self.term.epoch)
@@ -347,3 +322,5 @@ class Participant:
                 await self._maintain_once()
             except (UnavailableError, OSError) as error:
                 _logger.warning("maintenance failed: %s", error)
+            except Exception:
+                _logger.exception("maintenance failed")

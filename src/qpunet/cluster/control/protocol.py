@@ -77,6 +77,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     is_intact: bool
     has_blobs: bool
     has_space: bool
+    is_writable: bool
     leader_name: str | None
     etcd: EtcdReport
 
@@ -183,6 +184,7 @@ FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
 # Served by the leader.
 APPEND = Method("ledger.append", AppendRequest, AppendResponse)
+REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
 LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)
 
