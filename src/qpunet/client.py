@@ -13,11 +13,11 @@ from typing import TYPE_CHECKING, Any, Literal, Self
 from urllib.parse import quote
 
 import httpx
+import msgspec
 
 from qpunet.analysis.results import Results
 from qpunet.api.connection import (
     CLIENT_FILE_VARIABLE,
-    REPLY_TIMEOUT_S,
     Connection,
     find_client_file,
 )
@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 Document = dict[str, Any]
 SampleKind = Literal["detectors", "observables", "measurements"]
 
-_LONG_POLL_S = 5
+_LONG_POLL_S = 3
 _MIN_POLL_INTERVAL_S = 0.1
 _SUBMISSION_BYTES_PER_SECOND = 1 << 20
 _REPLAY_TIMEOUT_S = 1800.0
@@ -101,8 +101,10 @@ class Client:
         """
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         body = sweep.submission.model_copy(update={"idempotency_key": key}).model_dump_json()
-        timeout = REPLY_TIMEOUT_S + len(body) / _SUBMISSION_BYTES_PER_SECOND
-        reply = self._connection.request("POST", "/v1/sweeps", json=body.encode(), timeout=timeout)
+        work_time = len(body) / _SUBMISSION_BYTES_PER_SECOND
+        reply = self._connection.request(
+            "POST", "/v1/sweeps", json=body.encode(), work_time=work_time
+        )
         return str(reply.json()["sweep_id"])
 
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
@@ -111,14 +113,13 @@ class Client:
         An earlier sweep that was cancelled or has failed is submitted again.
         """
         content = hashlib.sha256(f"{scope!r}{sweep.submission.model_dump_json()}".encode())
-        stopped_ids = {
-            summary["sweep_id"]
-            for summary in self.list_sweeps()
-            if summary["state"] in ("cancelled", "failed")
-        }
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
-        return next(sweep_id for sweep_id in sweep_ids if sweep_id not in stopped_ids)
+        return next(
+            sweep_id
+            for sweep_id in sweep_ids
+            if self.get_progress(sweep_id)["state"] not in ("cancelled", "failed")
+        )
 
     def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
         """Submit `sweep` and return its final results."""
@@ -142,7 +143,7 @@ class Client:
                 "GET",
                 f"{_get_sweep_path(sweep_id)}/progress",
                 params={"revision": revision, "wait": _LONG_POLL_S},
-                timeout=REPLY_TIMEOUT_S + _LONG_POLL_S,
+                work_time=_LONG_POLL_S,
             ).json()
             if progress["revision"] != revision or progress["state"] in FINAL_STATES:
                 yield progress
@@ -184,9 +185,11 @@ class Client:
         """Return one committed batch's raw shots, replayed and checked against its digest."""
         from qpunet.api.samples import SampleBatch
 
+        # A replay may take long, so a quick request first finds a host that is not paused.
+        self.list_sweeps(limit=1)
         path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
         reply = self._connection.request(
-            "GET", path, params={"kind": kind}, timeout=_REPLAY_TIMEOUT_S
+            "GET", path, params={"kind": kind}, work_time=_REPLAY_TIMEOUT_S
         )
         return SampleBatch.from_response(reply)
 
@@ -195,4 +198,4 @@ class Client:
         return self._get_document("/v1/cluster")
 
     def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
-        return dict(self.request("GET", path, params=params).json())
+        return msgspec.json.decode(self.request("GET", path, params=params).content, type=Document)

@@ -1,8 +1,10 @@
 import numpy as np
 import pytest
+from rich.console import Console
 
 from qpunet import Sweep
 from qpunet.analysis.comparison import are_distinguishable
+from qpunet.analysis.tables import build_comparison
 from qpunet.spec.rates import compute_confidence_interval
 from tests.support.results import SURFACE_CODE, build_results
 
@@ -53,6 +55,18 @@ def test_equal_rates_are_rarely_called_different(mean_errors):
 
     pairs = np.random.default_rng(0).binomial(10_000, mean_errors / 10_000, (4000, 2)).tolist()
     assert np.mean([are_distinguishable(*map(build_estimate, pair)) for pair in pairs]) < 0.06
+
+
+def test_narrow_terminal_loses_columns_instead_of_splitting_numbers():
+    axes = {"plan.partition": ["contiguous"], "plan.remote_gate": ["gate", "state"]}
+    results = build_results(
+        build_sweep(axes | {"plan.objective": ["accuracy", "ebits"]}), [(51,)] * 4
+    )
+    console = Console(width=70)
+    with console.capture() as capture:
+        console.print(build_comparison(results))
+    assert capture.get().count("5.10e-3  3.8e-3..6.7e-3") == 4
+    assert "10,000 committed shots each" in capture.get()
 
 
 def test_table_shows_users_text_literally():

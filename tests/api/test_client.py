@@ -85,7 +85,7 @@ def test_cancelled_sweep_is_submitted_again(client):
 
 
 def test_client_passes_a_dead_endpoint_and_returns_its_position(client, closed_endpoint):
-    endpoints = (closed_endpoint, *client.settings.endpoints)
+    endpoints = (*[closed_endpoint] * 200, client.settings.endpoints[0])
     with Client(dataclasses.replace(client.settings, endpoints=endpoints)) as other:
         first, second = (other.request("GET", "/v1/sweeps") for _ in range(2))
     assert second.request.headers[POSITION_HEADER] == first.headers[POSITION_HEADER]

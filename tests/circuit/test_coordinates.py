@@ -10,7 +10,7 @@ def test_coordinates_are_stims():
     circuit = stim.Circuit.generated("color_code:memory_xyz", distance=5, rounds=3)
     labels = parse_circuit(str(circuit)).qubit_labels
     expected = [circuit.get_final_qubit_coordinates()[label] for label in labels]
-    assert find_qubit_coordinates(str(circuit), labels) == expected
+    assert find_qubit_coordinates(str(circuit), labels) == np.transpose(expected).tolist()
 
 
 @pytest.mark.parametrize(

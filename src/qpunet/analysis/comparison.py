@@ -95,10 +95,10 @@ def _find_pareto_front(
 
 
 def _describe_verdict(best: Result, tied: list[int], ranked_count: int) -> str:
-    if best["logical_error_rate"] is None:
-        return "No error rate is measured, so the order is by expected faults per shot."
     if ranked_count == 1:
         return ""
+    if best["logical_error_rate"] is None:
+        return "No error rate is measured, so the order is by expected faults per shot."
     if not tied:
         return f"#{best['index']} has the lowest error rate, by more than sampling error."
     others = ", ".join(f"#{index}" for index in tied)

@@ -4,7 +4,6 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from rich.console import Group, RenderableType
-from rich.table import Table
 from rich.text import Text
 
 from qpunet.analysis.comparison import Result, sum_expected_faults
@@ -72,10 +71,7 @@ def _explain_plan(result: Result, swept_keys: Sequence[str]) -> Iterator[Rendera
     if result["plan"] is None:
         yield Text(make_printable(f"{result['state']}: {result['reason']}") + "\n")
         return
-    facts = Table.grid(padding=(0, 2))
-    for name, value in _list_facts(result):
-        facts.add_row(Text(name), Text(value))
-    yield facts
+    yield from (Text(f"{name:<18}{value}") for name, value in _list_facts(result))
     yield _build_section("Busiest QPUs", _sort_by_load(result["qpus"]))
     yield _build_section("Busiest links", _sort_by_load(result["links"]))
     yield _build_section("Alternatives considered", result["plan"]["alternatives"])

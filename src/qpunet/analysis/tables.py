@@ -2,10 +2,11 @@
 
 import io
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from rich import box
-from rich.console import Console, Group, RenderableType
+from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.table import Table
 from rich.text import Text
 
@@ -22,6 +23,9 @@ UNLIMITED_WIDTH = 1000
 """The console width for output that no terminal wraps."""
 
 _MAX_OUTCOME_COUNT = 4
+_COLUMN_GAP = 2
+_OPTIONAL_COLUMNS = ("errors", "faults", "duration", "95% interval")
+"""In the order in which they are left out."""
 
 
 def build_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Table:
@@ -34,11 +38,30 @@ def build_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Table:
     return table
 
 
+@dataclass(frozen=True)
+class _FittedTable:
+    """A table without empty columns, or optional ones for which the terminal is too narrow."""
+
+    rows: list[dict[str, str]]
+
+    def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
+        rows = self.rows
+        widths = {
+            key: max(len(shorten_key(key)), *(len(row[key]) for row in rows)) + _COLUMN_GAP
+            for key in rows[0]
+            if any(row[key] not in (MISSING, "") for row in rows)
+        }
+        for key in _OPTIONAL_COLUMNS:
+            if sum(widths.values()) - _COLUMN_GAP > options.max_width:
+                widths.pop(key, None)
+        yield build_table([*map(shorten_key, widths)], ([row[k] for k in widths] for row in rows))
+
+
 def _format_interval(interval: Sequence[float] | None) -> str:
     if interval is None:
         return MISSING
     low, high = (f"{bound:.1e}".replace("e-0", "e-") for bound in interval)
-    return f"{low} to {high}" if interval[0] else f"below {high}"
+    return f"{low}..{high}" if interval[0] else f"below {high}"
 
 
 def _format_rank(index: int, group: Document) -> str:
@@ -88,9 +111,14 @@ def _build_group(
         }
         for index in indices
     ]
-    columns = [key for key in rows[0] if any(row[key] not in (MISSING, "") for row in rows)]
-    yield Text(group["label"], style="bold") if group["label"] else Group()
-    yield build_table([*map(shorten_key, columns)], ([row[key] for key in columns] for row in rows))
+    shot_counts = {row["shots"] for row in rows}
+    title = [group["label"]]
+    if len(shot_counts) == 1 and shot_counts != {MISSING}:
+        title.append(f"{shot_counts.pop()} committed shots{' each' * (len(rows) > 1)}")
+        rows = [row | {"shots": MISSING} for row in rows]
+    if any(title):
+        yield Text("; ".join(filter(None, title)), style="bold")
+    yield _FittedTable(rows)
     for result in map(results.__getitem__, indices):
         if result["reason"]:
             yield Text(make_printable(f"#{result['index']} {result['state']}: {result['reason']}"))

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import ssl
 import threading
 import time
@@ -16,10 +17,11 @@ from qpunet.cluster.client_file import CLIENT_FILE_NAME, POSITION_HEADER, Client
 from qpunet.errors import InvalidInputError, QpunetError
 
 CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
-REPLY_TIMEOUT_S = 15.0
-"""A live host answers or declines an ordinary request within this time."""
 
-_CONNECT_TIMEOUT_S = 3.0
+_REPLY_TIMEOUTS_S = (2.0, 5.0, 15.0)
+"""By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
+so the first is short. A live host answers or declines within the last."""
+
 _FIRST_CONTACT_TIMEOUT_S = 5.0
 _MAX_RETRY_DELAY_S = 1.0
 _INVALID_INPUT_STATUSES = (400, 413, 422)
@@ -76,7 +78,7 @@ class Connection:
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
         self._session = _open_session(settings)
         self._retry_timeout = retry_timeout
-        self._preferred_index = 0
+        self._preferred_index = random.randrange(len(self._endpoints))
         self._has_reached_host = False
         self._position: tuple[int, ...] = ()
         self._position_lock = threading.Lock()
@@ -92,22 +94,23 @@ class Connection:
         *,
         params: Mapping[str, Any] | None = None,
         json: object = None,
-        timeout: float = REPLY_TIMEOUT_S,
+        work_time: float = 0.0,
     ) -> httpx.Response:
         """Return the successful response of the first host that gives one.
 
         Args:
             json: the body. `bytes` are sent as already encoded JSON.
-            timeout: seconds to wait for each host's reply.
+            work_time: seconds that the request itself may take, beyond the usual timeout.
         """
-        options = {
+        options: dict[str, Any] = {
             "params": params,
-            "timeout": httpx.Timeout(timeout, connect=_CONNECT_TIMEOUT_S),
             "content" if isinstance(json, bytes) else "json": json,
         }
         failures: dict[str, str] = {}
         start_time = time.monotonic()
         for pass_index in itertools.count():
+            timeout = _REPLY_TIMEOUTS_S[min(pass_index, len(_REPLY_TIMEOUTS_S) - 1)]
+            options["timeout"] = httpx.Timeout(timeout + work_time, connect=timeout)
             if response := self._try_endpoints(method, path, options, failures):
                 _raise_for_status(response)
                 return response
@@ -118,7 +121,7 @@ class Connection:
         raise ClusterUnavailableError(f"no host of the cluster answered ({causes})")
 
     def _get_retry_timeout(self) -> float:
-        """A cluster that has never answered is more likely stopped than failing over."""
+        """A cluster that has never been reached is more likely stopped than failing over."""
         if self._has_reached_host:
             return self._retry_timeout
         return min(self._retry_timeout, _FIRST_CONTACT_TIMEOUT_S)
@@ -134,6 +137,7 @@ class Connection:
             try:
                 response = self._send(method, endpoint + path, options)
             except (httpx.RequestError, httpx.InvalidURL) as error:
+                self._has_reached_host |= isinstance(error, httpx.ReadTimeout)
                 failures[endpoint] = str(error) or type(error).__name__
                 continue
             if response.status_code == HTTPStatus.TOO_MANY_REQUESTS:

@@ -17,7 +17,7 @@ def _parse_position(arguments: str) -> list[float]:
 
 
 def find_qubit_coordinates(text: str, qubit_labels: Array) -> list[list[float]] | None:
-    """Return [x, y] for each of `qubit_labels`, from valid Stim `text`.
+    """Return the x values and the y values of `qubit_labels`, from valid Stim `text`.
 
     Returns None unless every used qubit has `QUBIT_COORDS` before the first `SHIFT_COORDS`.
     """
@@ -30,4 +30,4 @@ def find_qubit_coordinates(text: str, qubit_labels: Array) -> list[list[float]] 
     labels = qubit_labels.tolist()
     if not labels or not positions.keys() >= set(labels):
         return None
-    return [positions[label] for label in labels]
+    return [[positions[label][axis] for label in labels] for axis in range(2)]

@@ -117,13 +117,23 @@ function buildReferenceTraces(references, metric) {
   }));
 }
 
-function buildMetricLayout(xAxis, metric, seriesCount) {
-  return {
+/** Over one to three decades Plotly labels every digit, and the labels overlap. */
+function buildLogAxis(title, traces) {
+  const heights = traces.flatMap((trace) => trace.y).filter((height) => height > 0);
+  const decades = Math.log10(Math.max(...heights) / Math.min(...heights));
+  const ticks = decades > 0.5 && decades < 4 ? { dtick: "D2" } : { dtick: null };
+  return buildAxis(title, { type: "log", minorloglabels: "complete", tickformat: ".3~e", ...ticks });
+}
+
+function buildMetricFigure(traces, xAxis, metric, references, seriesCount) {
+  const allTraces = [...traces, ...buildReferenceTraces(references, metric)];
+  const layout = {
     xaxis: xAxis,
     xaxis2: { overlaying: "x", visible: false, range: [0, 1], fixedrange: true },
-    yaxis: buildAxis(metric.title, { type: "log", minorloglabels: "complete", exponentformat: "e" }),
+    yaxis: metric === METRICS.faults ? buildAxis(metric.title) : buildLogAxis(metric.title, allTraces),
     showlegend: seriesCount <= COLORS.length,
   };
+  return { traces: allTraces, layout };
 }
 
 /** `fronts` are lists of rows by rising cost. */
@@ -145,10 +155,7 @@ function buildCostChart({ rows, references, fronts, metric, getSeriesName, costK
     buildPointTrace(members, (row) => row[costKey], metric, name, COLORS[position % COLORS.length]),
   );
   const xAxis = buildAxis(costTitle, { exponentformat: "none" });
-  return {
-    traces: [frontTrace, ...traces, ...buildReferenceTraces(references, metric)],
-    layout: buildMetricLayout(xAxis, metric, series.length),
-  };
+  return buildMetricFigure([frontTrace, ...traces], xAxis, metric, references, series.length);
 }
 
 /** `series` are [name, rows] entries whose rows differ only in `key`. */
@@ -165,10 +172,7 @@ function buildKeyChart({ series, references, metric, key }) {
     return { ...trace, mode: isNumeric ? "lines+markers" : "markers", line: { width: 1.5 } };
   });
   const xAxis = buildAxis(key, { type: isNumeric ? "linear" : "category" });
-  return {
-    traces: [...traces, ...buildReferenceTraces(references, metric)],
-    layout: buildMetricLayout(xAxis, metric, drawn.length),
-  };
+  return buildMetricFigure(traces, xAxis, metric, references, drawn.length);
 }
 
 function buildFaultChart(allRows) {

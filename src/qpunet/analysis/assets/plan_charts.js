@@ -15,9 +15,10 @@ function listUsedQubits(partition) {
   return [...partition.keys()].filter((qubit) => partition[qubit] != null);
 }
 
-/** Returns the coordinates by qubit index. The plan lists those of the used qubits, in order. */
-function indexCoordinates({ partition, qubit_coordinates: coordinates }) {
-  return coordinates && Object.fromEntries(listUsedQubits(partition).map((qubit, rank) => [qubit, coordinates[rank]]));
+/** Returns [x, y] by qubit index. The plan has a list for each axis, over the used qubits. */
+function indexCoordinates({ partition, qubit_coordinates: axes }) {
+  const getEntry = (qubit, rank) => [qubit, axes.map((values) => values[rank])];
+  return axes && Object.fromEntries(listUsedQubits(partition).map(getEntry));
 }
 
 /** A QPU is at the centroid of its qubits if they have coordinates, else on a circle. */
