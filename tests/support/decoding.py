@@ -90,9 +90,9 @@ def create_readout(text, postselected_detectors=()):
 
 
 def create_model(text, decoder_name):
-    return store_and_load(
-        add_lookup_tables(build_decoder_model(decoder_name, parse_circuit(text), lambda: text))
-    )
+    circuit = parse_circuit(text)
+    model = build_decoder_model(decoder_name, circuit, lambda: text, circuit)
+    return store_and_load(add_lookup_tables(model))
 
 
 def create_tallier(text, decoder_name, postselected_detectors=()):

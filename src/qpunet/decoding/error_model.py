@@ -58,6 +58,10 @@ class ErrorModel(NamedTuple):
         """Return the detectors of each fault."""
         return self.faults.keep_elements(self.faults.elements < self.detector_count)
 
+    def has_hyperedges(self) -> bool:
+        """Return whether any fault flips more than two detectors."""
+        return bool((self.list_detectors().sizes > 2).any())
+
     def pack_observables(self) -> Array:
         """Return each fault's observables as bit masks: uint64, shape (fault_count, words)."""
         is_observable = self.faults.elements >= self.detector_count

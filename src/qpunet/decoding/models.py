@@ -20,6 +20,7 @@ from qpunet.decoding.decoders import compile_correlated_matching
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
+from qpunet.decoding.matchability import is_matchable
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
@@ -30,7 +31,10 @@ MAX_BPOSD_ENTRY_COUNT = 1 << 22
 
 
 def build_decoder_model(
-    decoder_name: str, circuit: Circuit, export_text: Callable[[], str] | None = None
+    decoder_name: str,
+    circuit: Circuit,
+    export_text: Callable[[], str] | None = None,
+    input_circuit: Circuit | None = None,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
@@ -39,6 +43,8 @@ def build_decoder_model(
     Args:
         export_text: returns `circuit` as Stim text. Required only for the decoders that take a
             `stim.DetectorErrorModel`: `pymatching-correlated` and plug-ins.
+        input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
+            would mispredict single faults of the code itself.
 
     Raises:
         RefusalError: the circuit has no error model, the decoder cannot represent it, or the
@@ -56,7 +62,7 @@ def build_decoder_model(
             raise ValueError(f"decoder {decoder_name!r} needs export_text")
         arrays = _build_stim_arrays(decoder_name, circuit, export_text())
     else:
-        decoder_name, arrays = _build_native_arrays(decoder_name, circuit)
+        decoder_name, arrays = _build_native_arrays(decoder_name, circuit, input_circuit)
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
@@ -87,22 +93,24 @@ def _create_refusal(decoder_name: str, error: Exception) -> RefusalError:
     )
 
 
-def _build_native_arrays(decoder_name: str, circuit: Circuit) -> tuple[str, dict[str, Array]]:
+def _build_native_arrays(
+    decoder_name: str, circuit: Circuit, input_circuit: Circuit | None
+) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
     if decoder_name == "bposd":
         return decoder_name, _build_bposd_arrays(circuit)
     is_auto = decoder_name == "auto"
     model = build_error_model(circuit, should_decompose=True)
-    try:
-        model, flips = remove_likely_faults(split_hyperedges(model))
-    except HyperedgeError as error:
-        if not is_auto:
-            raise _create_refusal(decoder_name, error) from error
-        _check_bposd_size(model)
-        return "bposd", _build_bposd_arrays(circuit)
-    decoder_name = "matching" if is_auto else decoder_name
-    arrays = {"target_flips": flips, **build_matching_graph(model)}
-    return decoder_name, arrays
+    if not (is_auto and input_circuit and model.has_hyperedges()) or is_matchable(input_circuit):
+        try:
+            edges, flips = remove_likely_faults(split_hyperedges(model))
+            arrays = {"target_flips": flips, **build_matching_graph(edges)}
+            return "matching" if is_auto else decoder_name, arrays
+        except HyperedgeError as error:
+            if not is_auto:
+                raise _create_refusal(decoder_name, error) from error
+    _check_bposd_size(model)
+    return "bposd", _build_bposd_arrays(circuit)
 
 
 def _check_bposd_size(model: ErrorModel) -> None:
