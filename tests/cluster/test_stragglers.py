@@ -13,16 +13,16 @@ TICK_NS = int(TICK_S * 1e9)
 TICKS_IN_3_S = int(3 / TICK_S)
 
 
-def simulate_ticks(usages, tick_count=TICKS_IN_3_S):
+def simulate_ticks(usages, overload=1):
     """Return nodes that have answered every probe. A usage is (busy, CPU, queued) fractions."""
     nodes = [NodeHealth() for _ in usages]
-    for tick in range(1, tick_count):
+    for tick in range(1, TICKS_IN_3_S):
         now_ns = tick * TICK_NS
         for node, fractions in zip(nodes, usages, strict=True):
             if node.state == "running":
                 node.start_probe(now_ns, is_awaited=True)
                 node.record_status(Usage(now_ns, *(int(part * now_ns) for part in fractions)))
-        find_slow_nodes(nodes)
+        find_slow_nodes(nodes, overload)
     return nodes
 
 
@@ -74,3 +74,8 @@ def test_a_slow_node_returns_only_after_a_fast_test(slowdown, expected):
     nodes[0].record_status(Usage(now_ns + int(slowdown * SPIN_NS), 0, 0, 0))
     find_slow_nodes(nodes)
     assert nodes[0].state == expected
+
+
+def test_machine_load_excuses_time_in_the_run_queue_but_not_stopped_time():
+    nodes = simulate_ticks([(1, 0.05, 0.95), (1, 0.05, 0.05), *[(1, 1, 0)] * 3], overload=6)
+    assert [node.state for node in nodes[:2]] == ["running", "slow"]

@@ -1,7 +1,9 @@
 from collections import Counter
 
+import pytest
+
 from qpunet.nodes.messages import TaskHeader
-from qpunet.nodes.task import STEP_NS, FairQueue, StepSizer, Task
+from qpunet.nodes.task import STEP_NS, AmortizingStepSizer, FairQueue, StepSizer, Task
 
 
 class EndlessTask(Task):
@@ -46,9 +48,20 @@ def test_a_newcomer_has_no_credit_and_no_debt():
     assert measure_shares(queue, 300) == dict.fromkeys((first, second, newcomer), 0.33)
 
 
-def test_steps_settle_at_their_target_duration():
-    for unit_ns in (100, 1_000_000, 10 * STEP_NS):
-        sizer = StepSizer()
-        for _ in range(10):
-            sizer.record_step(sizer.unit_count, sizer.unit_count * unit_ns)
-        assert sizer.unit_count == max(STEP_NS // unit_ns, 1)
+def run_steps(sizer, unit_ns, fixed_ns=0, start_ns=0):
+    """Return the duration of a late step."""
+    for index in range(20):
+        duration_ns = fixed_ns + sizer.unit_count * unit_ns + (start_ns if index == 0 else 0)
+        sizer.record_step(sizer.unit_count, duration_ns)
+    return duration_ns
+
+
+@pytest.mark.parametrize("sizer_type", [StepSizer, AmortizingStepSizer])
+@pytest.mark.parametrize("unit_ns", [100, 1_000_000, 10 * STEP_NS])
+@pytest.mark.parametrize("start_ns", [0, 100 * STEP_NS])
+def test_steps_settle_at_their_target_duration(sizer_type, unit_ns, start_ns):
+    assert run_steps(sizer_type(), unit_ns, start_ns=start_ns) == max(STEP_NS, unit_ns)
+
+
+def test_steps_grow_until_a_fixed_cost_is_a_quarter():
+    assert run_steps(AmortizingStepSizer(), 1000, 10**9) == pytest.approx(4e9, rel=0.01)

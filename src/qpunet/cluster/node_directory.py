@@ -5,6 +5,7 @@ import bisect
 import contextlib
 import errno
 import logging
+import os
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -36,6 +37,12 @@ def sample_process(pid: int) -> stragglers.ProcessSample | None:
         )
     except OSError:
         return None
+
+
+def measure_overload() -> float:
+    """Return the number of runnable threads per core at this instant."""
+    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+    return runnable_count / (os.cpu_count() or 1)
 
 
 class NodeDirectory:
@@ -120,11 +127,15 @@ class NodeDirectory:
         for group_key in watched_groups:
             nodes = groups[group_key]
             previous_states = [node.health.state for node in nodes]
-            stragglers.find_slow_nodes([node.health for node in nodes])
+            overload = measure_overload() if nodes[0].is_local else 1.0
+            stragglers.find_slow_nodes([node.health for node in nodes], overload)
             for node, previous_state in zip(nodes, previous_states, strict=True):
                 _probe_node(node, now_ns)
                 if node.health.state not in ("running", previous_state):
-                    _logger.warning("node %s is %s", node.address.id, node.health.state)
+                    health = node.health
+                    _logger.warning(
+                        "node %s is %s: %s", node.address.id, health.state, health.reason
+                    )
                 if node.health.check_eviction():
                     node.fail_attempts(f"is {node.health.state}")
 

@@ -74,12 +74,14 @@ class NodeHealth:
     """The state machine of one node.
 
     Attributes:
+        reason: the evidence for the latest state other than `running`.
         usage: the latest whole window, if any.
         silent_ticks: ticks since the unanswered probe, or None if there is none.
     """
 
     def __init__(self) -> None:
         self.state: NodeState = "running"
+        self.reason = ""
         self.usage: Usage | None = None
         self.silent_ticks: int | None = None
         self._reported_samples: deque[Usage] = deque()
@@ -130,6 +132,7 @@ class NodeHealth:
             self._observe_process(now_ns, process)
         if self._motionless_ticks >= (_STALL_TICKS if process else _REMOTE_STALL_TICKS):
             self._set_state("stalled")
+            self.reason = f"it has not answered for {self.get_silence_ns() / 1e9:.1f} s"
             self._ticks_until_eviction = 1
 
     def compare_with_peers(self, typical_slowdown: float, typical_stop_slowdown: float) -> None:
@@ -146,6 +149,10 @@ class NodeHealth:
             )
             if is_starved or is_throttled:
                 self._set_state("slow")
+                self.reason = (
+                    f"in {usage.elapsed / 1e9:.1f} s it had work for {usage.busy / 1e9:.2f} s, ran "
+                    f"for {usage.cpu / 1e9:.2f} s and awaited a core for {usage.queued / 1e9:.2f} s"
+                )
                 self._ticks_until_eviction = _GRACE_TICKS
                 self._ticks_until_retest = self._retest_interval
         elif self.state == "slow" and self._spin_slowdown is not None:
@@ -182,17 +189,20 @@ class NodeHealth:
             self.usage = usage
 
 
-def find_slow_nodes(nodes: Sequence[NodeHealth]) -> None:
+def find_slow_nodes(nodes: Sequence[NodeHealth], overload: float = 1.0) -> None:
     """Update the state of `nodes`, which are those of one role on one machine.
 
     The reference is the lower median, so at most half of the running nodes become slow at once,
     and never the last one.
+
+    Args:
+        overload: runnable threads per core. It shows a rise in load before the peers' windows do.
     """
     running_nodes = [node for node in nodes if node.state == "running"]
     usages = [node.usage for node in running_nodes if node.usage is not None]
     if len(usages) < min(len(running_nodes), 2) or not usages:
         usages.append(Usage(1, 1, 1, 0))
-    typical_slowdown = statistics.median_low(usage.slowdown for usage in usages)
+    typical_slowdown = max(statistics.median_low(usage.slowdown for usage in usages), overload)
     typical_stop_slowdown = statistics.median_low(usage.stop_slowdown for usage in usages)
     for node in nodes:
         node.compare_with_peers(typical_slowdown, typical_stop_slowdown)

@@ -12,7 +12,7 @@ from qpunet.decoding.tally import Tallier
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import retain_payload
 from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
-from qpunet.nodes.task import LoadedProgram, ProgramCache, Task
+from qpunet.nodes.task import AmortizingStepSizer, ProgramCache, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
 
@@ -81,14 +81,13 @@ class DecoderTask(Task):
         self._report_deadline_s = 0.0
 
     @cached_property
-    def _loaded(self) -> LoadedProgram[Tallier]:
-        directory = Path(self.header.directory)
-        return self._programs.get(
-            self.header.program_key,
-            lambda: Tallier(
-                map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin")
-            ),
-        )
+    def _loaded(self) -> tuple[Tallier, StepSizer]:
+        """Held by the task, because other tasks may evict it from the cache between steps."""
+        return self._programs.get(self.header.program_key, self._load_tallier)
+
+    def _load_tallier(self) -> tuple[Tallier, StepSizer]:
+        paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
+        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer()
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)
@@ -109,7 +108,7 @@ class DecoderTask(Task):
         if self._unreported_tally.shot_count == 0:
             self._report_deadline_s = time.monotonic() + _REPORT_INTERVAL_S
         with self._clock.allow_sleep():
-            tallier, step_sizer = self._loaded.program, self._loaded.step_sizer
+            tallier, step_sizer = self._loaded
             start_ns = time.monotonic_ns()
             max_shot_count = min(step_sizer.unit_count, record_slice.count_cached_shots())
             records, shot_count = record_slice.take_records(max_shot_count)

@@ -1,14 +1,13 @@
 """The work of a link node: the link timeline for whole tiles of a batch's shots."""
 
 import time
-from functools import cached_property
 from pathlib import Path
 
 from qpunet.arrays import map_arrays
 from qpunet.engine.links import LinkProgram
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.nodes.messages import EVENT_FRAME, LinkResult, RunLinks
-from qpunet.nodes.task import LoadedProgram, ProgramCache, Task
+from qpunet.nodes.task import ProgramCache, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import LinkStatistics
 
@@ -25,10 +24,8 @@ class LinkTask(Task):
         self._next_shot = request.shots.first_shot
         self._statistics = LinkStatistics()
 
-    @cached_property
-    def _loaded(self) -> LoadedProgram[LinkProgram]:
-        path = Path(self.header.directory, "link.bin")
-        return self._programs.get(self.header.program_key, lambda: LinkProgram(map_arrays(path)))
+    def _load_program(self) -> tuple[LinkProgram, StepSizer]:
+        return LinkProgram(map_arrays(Path(self.header.directory, "link.bin"))), StepSizer()
 
     def is_runnable(self) -> bool:
         return not self.is_finished
@@ -37,7 +34,7 @@ class LinkTask(Task):
         return (self._request.shots.end_shot - self._next_shot) * self._request.shot_ns
 
     def run_step(self) -> None:
-        program, step_sizer = self._loaded.program, self._loaded.step_sizer
+        program, step_sizer = self._programs.get(self.header.program_key, self._load_program)
         first_shot, end_shot = self._next_shot, self._request.shots.end_shot
         shot_count = min(step_sizer.unit_count * TILE_SHOTS, end_shot - first_shot)
         batch_key = derive_batch_key(self.header.stream_key, self.header.batch_index)

@@ -25,7 +25,7 @@ from qpunet.nodes.transport import TlsEndpoint, Transport
 _FLUSH_INTERVAL_NS = 1_000_000
 """Short steps run back to back for this long, so that their frames share system calls."""
 
-_DRAIN_TIMEOUT_S = 0.005
+_DRAIN_TIMEOUT_S = 0.1
 """How long a link node delays its next step, a long one, for output that has not left yet."""
 
 _CLEANUP_INTERVAL_S = 20.0
@@ -108,10 +108,10 @@ class Node:
         while True:
             self._wait_for_input()
             self._transport.flush()
-            self._run_steps()
+            task = self._run_steps()
             self._transport.flush()
-            if self._queue and self._address.role == "link":
-                self._transport.drain(_DRAIN_TIMEOUT_S)
+            if isinstance(task, LinkTask) and self._queue:
+                self._drain_output(task.header.attempt_id)
             if self._reporting_tasks:
                 self._send_reports()
             if self._cleanup_time_s is not None and time.monotonic() > self._cleanup_time_s:
@@ -120,12 +120,23 @@ class Node:
     def _wait_for_input(self) -> None:
         if self._queue:
             self._transport.poll(0)
-            return
-        idle_start_ns = time.monotonic_ns()
-        timeout_s = None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S
-        self._clock.add_idle_time(self._transport.poll(timeout_s) - idle_start_ns)
+        else:
+            self._sleep(None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S)
 
-    def _run_steps(self) -> None:
+    def _sleep(self, timeout_s: float | None) -> None:
+        """Handle the next socket events. The time until they occurred is idle time."""
+        start_ns = time.monotonic_ns()
+        self._clock.add_idle_time(self._transport.poll(timeout_s) - start_ns)
+
+    def _drain_output(self, attempt_id: int) -> None:
+        deadline_s = time.monotonic() + _DRAIN_TIMEOUT_S
+        while self._transport.has_output(attempt_id) and (now_s := time.monotonic()) < deadline_s:
+            self._sleep(deadline_s - now_s)
+            self._transport.flush()
+
+    def _run_steps(self) -> Task | None:
+        """Return the task of the last step, if any."""
+        task = None
         deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
         while self._queue and time.monotonic_ns() < deadline_ns:
             task = self._queue.get_next()
@@ -141,6 +152,7 @@ class Node:
             task.costs[f"{task.role}_cpu_ns"] += cpu_ns
             self._queue.charge(task, cpu_ns)
             self._update_task(task)
+        return task
 
     def _update_task(self, task: Task) -> None:
         task.has_progressed = True

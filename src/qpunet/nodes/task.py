@@ -5,7 +5,7 @@ import time
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
-from typing import Any, ClassVar, Generic, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from qpunet.arrays import Array
 from qpunet.nodes.messages import Label, NodeAddress, Role, TaskHeader, TaskResult
@@ -14,7 +14,7 @@ from qpunet.nodes.transport import Transport
 STEP_NS = 50_000_000
 """The target duration of a step. It bounds how long one task delays another."""
 
-_Program = TypeVar("_Program")
+_Value = TypeVar("_Value")
 _arrival_counter = itertools.count()
 
 
@@ -124,37 +124,59 @@ class StepSizer:
         self.unit_count = 1
 
     def record_step(self, unit_count: int, duration_ns: int) -> None:
-        fitting_count = max(1, unit_count * STEP_NS // max(duration_ns, 1))
+        self._fit_step(unit_count, duration_ns, STEP_NS)
+
+    def _fit_step(self, unit_count: int, duration_ns: int, target_ns: float) -> None:
+        fitting_count = max(1, int(unit_count * target_ns / max(duration_ns, 1)))
         if fitting_count > self.unit_count:
             self.unit_count = min(fitting_count, self.unit_count * self._MAX_GROWTH)
-        elif duration_ns > STEP_NS:
+        elif duration_ns > target_ns:
             self.unit_count = fitting_count
 
 
-class LoadedProgram(Generic[_Program]):
-    def __init__(self, program: _Program) -> None:
-        self.program = program
-        self.step_sizer = StepSizer()
-        self.last_use_s = 0.0
+class AmortizingStepSizer(StepSizer):
+    """Takes longer steps if each has a large fixed cost, as for a decoder that runs a program.
+
+    The fixed cost is where the line through the shortest and the latest step meets zero units.
+    Until there is such a line, all of the shortest step is taken to be fixed.
+    """
+
+    _MIN_STEP_TO_FIXED_COST = 4
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._shortest_step: tuple[int, int] | None = None
+        self._fixed_ns: float | None = None
+
+    def record_step(self, unit_count: int, duration_ns: int) -> None:
+        step = (duration_ns, unit_count)
+        self._shortest_step = min(self._shortest_step or step, step)
+        shortest_ns, shortest_count = self._shortest_step
+        if unit_count > shortest_count:
+            unit_ns = (duration_ns - shortest_ns) / (unit_count - shortest_count)
+            self._fixed_ns = shortest_ns - shortest_count * unit_ns
+        fixed_ns = shortest_ns if self._fixed_ns is None else self._fixed_ns
+        self._fit_step(
+            unit_count, duration_ns, max(STEP_NS, self._MIN_STEP_TO_FIXED_COST * fixed_ns)
+        )
 
 
 class ProgramCache:
-    """The most recently used programs of a node, by the key of their content."""
+    """What a node has loaded for its most recent programs, by the key of their content."""
 
     _CAPACITY = 8
 
     def __init__(self) -> None:
-        self._entries: dict[str, LoadedProgram[Any]] = {}
+        self._entries: dict[str, tuple[Any, float]] = {}  # Each value, and its last use.
 
-    def get(self, key: str, load_program: Callable[[], _Program]) -> LoadedProgram[_Program]:
-        entry = self._entries.pop(key, None) or LoadedProgram(load_program())
-        entry.last_use_s = time.monotonic()
-        self._entries[key] = entry
+    def get(self, key: str, load_value: Callable[[], _Value]) -> _Value:
+        value: _Value = self._entries.pop(key)[0] if key in self._entries else load_value()
+        self._entries[key] = (value, time.monotonic())
         if len(self._entries) > self._CAPACITY:
             del self._entries[next(iter(self._entries))]
-        return entry
+        return value
 
     def evict(self, unused_since_s: float) -> None:
         self._entries = {
-            key: entry for key, entry in self._entries.items() if entry.last_use_s > unused_since_s
+            key: entry for key, entry in self._entries.items() if entry[1] > unused_since_s
         }

@@ -95,13 +95,6 @@ class Transport:
         for connection in connections:
             self._write(connection)
 
-    def drain(self, timeout_s: float) -> None:
-        """Poll until all output has left, for at most `timeout_s`."""
-        deadline = time.monotonic() + timeout_s
-        while self._blocked and (remaining_s := deadline - time.monotonic()) > 0:
-            self.poll(remaining_s)
-            self.flush()
-
     def has_output(self, attempt_id: int) -> bool:
         """Return whether the last `flush` left frames of `attempt_id` in this process."""
         return any(connection.has_output(attempt_id) for connection in self._blocked)
