@@ -19,7 +19,6 @@ from qpunet.engine.simd import (
     broadcast_short,
     convert,
     count_trailing_zeros,
-    get_lane,
     get_lane_indices,
     get_short_lane_indices,
     load,
@@ -31,7 +30,7 @@ from qpunet.engine.simd import (
     store,
     sum_lanes,
 )
-from qpunet.engine.streams import derive_key, draw_bits, to_exponential, to_uniform
+from qpunet.engine.streams import draw_bits, to_exponential, to_uniform
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.jit import inline_kernel, leaf_kernel
 
@@ -48,19 +47,6 @@ def _draw_attempts(bits: Vector, scale: float, ticks: float) -> tuple[Vector, Ve
     """Return the geometric number of attempts and their duration, both int32."""
     attempts = convert(to_exponential(bits) * scale, np.int32) + 1
     return attempts, convert(convert(attempts, np.float32) * ticks + 0.5, np.int32)
-
-
-@leaf_kernel
-def _regenerate_pair(registers: Array, hop: Row, key: Any, lane: int) -> int:
-    """Replace one lane's pair until it is young enough when needed. Returns how many expired."""
-    expired_count, lane_key = 0, derive_key(key, LANE_COUNT + lane)
-    while registers[NEED + lane] - registers[HERALD + lane] > hop.cutoff:
-        bits = broadcast_short(derive_key(lane_key, expired_count))
-        attempts, elapsed = _draw_attempts(bits, hop.attempt_scale, hop.attempt_ticks)
-        registers[HERALD + lane] += max(hop.cutoff + get_lane(elapsed, 0), 1)
-        registers[_ATTEMPTS + lane] += get_lane(attempts, 0)
-        expired_count += 1
-    return expired_count
 
 
 @leaf_kernel
@@ -88,15 +74,29 @@ def herald_pairs(registers: Array, hop: Row, key: Any, site_masks: Array) -> boo
 @leaf_kernel
 def expire_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
     """Replace the pairs that outlive the cutoff. Returns how many, in `shot_count` lanes."""
-    expired_count = 0
-    for block in range(0, LANE_COUNT, VECTOR_LANES):
-        age = load(registers, NEED + block) - load(registers, HERALD + block)
-        expired = pack_mask(hop.cutoff < age)
-        while expired:
-            lane = block + count_trailing_zeros(expired)
-            expired_count += _regenerate_pair(registers, hop, key, lane) * (lane < shot_count)
-            expired &= expired - np.uint64(1)
-    return expired_count
+    expired_counts, cutoff = broadcast_short(np.int32(0)), hop.cutoff
+    pending, first_index = (1 << LANE_COUNT // SHORT_LANES) - 1, 0
+    while pending:
+        first_index += LANE_COUNT
+        blocks, pending = pending, 0
+        while blocks:
+            block = count_trailing_zeros(blocks)
+            blocks &= blocks - 1
+            lane = block * SHORT_LANES
+            herald, need = load_short(registers, HERALD + lane), load_short(registers, NEED + lane)
+            is_expired = cutoff < need - herald
+            if not pack_mask(is_expired):
+                continue
+            bits = draw_bits(key, get_short_lane_indices(np.uint64) + (first_index + lane))
+            attempts, elapsed = _draw_attempts(bits, hop.attempt_scale, hop.attempt_ticks)
+            herald += select(is_expired, max(elapsed + cutoff, 1), 0)
+            attempts = select(is_expired, attempts, 0) + load_short(registers, _ATTEMPTS + lane)
+            store(registers, HERALD + lane, herald)
+            store(registers, _ATTEMPTS + lane, attempts)
+            is_counted = get_short_lane_indices(np.int32) < shot_count - lane
+            expired_counts = select(is_expired & is_counted, expired_counts + 1, expired_counts)
+            pending |= (pack_mask(cutoff < need - herald) != 0) << block
+    return int(sum_lanes(expired_counts))
 
 
 @leaf_kernel
