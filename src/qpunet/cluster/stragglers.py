@@ -148,7 +148,7 @@ class NodeHealth:
                 and usage.stop_slowdown > _MIN_STOP_SLOWDOWN * typical_stop_slowdown
             )
             if is_starved or is_throttled:
-                self._set_state("slow")
+                self.state = "slow"
                 self.reason = (
                     f"in {usage.elapsed / 1e9:.1f} s it had work for {usage.busy / 1e9:.2f} s, ran "
                     f"for {usage.cpu / 1e9:.2f} s and awaited a core for {usage.queued / 1e9:.2f} s"
@@ -192,15 +192,14 @@ class NodeHealth:
 def find_slow_nodes(nodes: Sequence[NodeHealth], overload: float = 1.0) -> None:
     """Update the state of `nodes`, which are those of one role on one machine.
 
-    The reference is the lower median, so at most half of the running nodes become slow at once,
-    and never the last one.
+    The reference is the lower median, so at most half of the nodes are slow at once.
 
     Args:
         overload: runnable threads per core. It shows a rise in load before the peers' windows do.
     """
-    running_nodes = [node for node in nodes if node.state == "running"]
-    usages = [node.usage for node in running_nodes if node.usage is not None]
-    if len(usages) < min(len(running_nodes), 2) or not usages:
+    live_nodes = [node for node in nodes if node.state != "stalled"]
+    usages = [node.usage for node in live_nodes if node.usage is not None]
+    if len(usages) < min(len(live_nodes), 2) or not usages:
         usages.append(Usage(1, 1, 1, 0))
     typical_slowdown = max(statistics.median_low(usage.slowdown for usage in usages), overload)
     typical_stop_slowdown = statistics.median_low(usage.stop_slowdown for usage in usages)
