@@ -1,5 +1,6 @@
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import psutil
 import pytest
 
 from qpunet import Client
-from tests.support.cluster import is_alive
+from tests.support.cluster import is_alive, wait_until
 from tests.support.commands import read_json_output
 
 SWEEP = """
@@ -49,3 +50,15 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
     assert results == json.loads((tmp_path / "out" / "results.json").read_text())
     assert results["sweep_id"] == sweep_id
     assert results["configurations"][0]["committed_shots"] == 1_000_000
+
+
+def test_interrupted_plan_leaves_no_process(tmp_path):
+    (tmp_path / "sweep.toml").write_text(SWEEP + f"[sweep]\nseed = {[*range(5000)]}")
+    with start_command("plan", tmp_path / "sweep.toml", "--workers", 2) as process:
+        next(line for line in process.stderr if re.match("Planning: [1-9]", line))
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        os.killpg(process.pid, signal.SIGINT)
+        assert "Traceback" not in process.stderr.read()
+    assert process.returncode == 130
+    assert len(descendants) >= 2
+    wait_until(lambda: not any(map(is_alive, descendants)))

@@ -46,6 +46,8 @@ def test_files_as_people_save_them(tmp_path, name, content):
         ("p.json", '{"0": 1}', "expected a list"),
         ("p.json", "[0,\n1,,]", "line 2"),
         pytest.param("p.json", "[" * 100_000, "flat list", id="nesting"),
+        pytest.param("p.json", str([0] * 300_000), "300,000 entries exceed", id="entries"),
+        pytest.param("p.csv", "qubit,qpu\n" + "0,0\n" * 300_000, "300,000 entries", id="rows"),
         ("p.json", "[null]", "assigns no qubit"),
         ("p.csv", "0,1\n1,1\n", "header line"),
         ("p.csv", "title\nqubit,qpu\n0,1\n0,2\n", "line 4: qubit 0 has qpu = 2, and 1 earlier"),

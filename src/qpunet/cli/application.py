@@ -16,6 +16,7 @@ import typer
 from qpunet.cli import cluster, file_commands, sweep_commands, user
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
 
 app = typer.Typer(
     name="qpunet",
@@ -83,6 +84,7 @@ def _get_exit_code(error: Exception) -> ExitCode:
 
 def main() -> None:
     """Run the command in `sys.argv`. SIGTERM cleans up as Ctrl-C does."""
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

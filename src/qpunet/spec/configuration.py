@@ -62,11 +62,13 @@ def _classify_circuit(value: object) -> str:
 
 
 _SCALAR, _LIST, _SCALAR_OR_LIST = Tag("@scalar"), Tag("@list"), Discriminator(_classify_list)
+_FAIL_FAST = Field(fail_fast=True)
 _Count = Annotated[int, Field(ge=1, le=MAX_SHOTS), NOT_BOOLEAN]
 _Index = Annotated[int, Field(ge=0, lt=1 << 31, strict=True)]
 _QubitCount = Annotated[int, Field(ge=0, le=MAX_QPU_SIZE), NOT_BOOLEAN]
 _QubitCounts = Annotated[
-    Annotated[_QubitCount, _SCALAR] | Annotated[tuple[_QubitCount, ...], _LIST], _SCALAR_OR_LIST
+    Annotated[_QubitCount, _SCALAR] | Annotated[tuple[_QubitCount, ...], _FAIL_FAST, _LIST],
+    _SCALAR_OR_LIST,
 ]
 _SuccessProbability = Annotated[float, Field(gt=0, le=1), NOT_BOOLEAN]
 _Fidelity = Annotated[float, Field(ge=0.25, le=1), NOT_BOOLEAN]
@@ -135,7 +137,7 @@ class Network(FrozenModel):
     comm_qubits: _QubitCounts = 4
     topology: Annotated[
         Annotated[TopologyName, build_choice_validator(get_args(TopologyName)), _SCALAR]
-        | Annotated[tuple[tuple[_Index, _Index], ...], _LIST],
+        | Annotated[tuple[tuple[_Index, _Index], ...], _FAIL_FAST, _LIST],
         _SCALAR_OR_LIST,
     ] = "all_to_all"
 
@@ -171,7 +173,7 @@ class Link(FrozenModel):
     cutoff: TimeLimit = 0.1
     purification_rounds: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 0
     max_parallel_attempts: Annotated[int, Field(ge=1, le=MAX_QPU_SIZE), NOT_BOOLEAN] | None = None
-    override: tuple[LinkOverride, ...] = ()
+    override: Annotated[tuple[LinkOverride, ...], _FAIL_FAST] = ()
 
     @model_validator(mode="after")
     def _check_memory(self) -> Self:
@@ -206,7 +208,7 @@ class PlanOptions(FrozenModel):
 
     partition: Annotated[
         Annotated[PartitionName, build_choice_validator(get_args(PartitionName)), _SCALAR]
-        | Annotated[tuple[_Index | None, ...], _LIST],
+        | Annotated[tuple[_Index | None, ...], _FAIL_FAST, _LIST],
         _SCALAR_OR_LIST,
     ] = "auto"
     partition_name: Label | None = None
@@ -243,7 +245,7 @@ class Configuration(FrozenModel):
     rounds: _Count | None = None
     postselected_detectors: Annotated[
         Annotated[Literal["all"], build_choice_validator(["all"]), _SCALAR]
-        | Annotated[tuple[_Index, ...], _LIST],
+        | Annotated[tuple[_Index, ...], _FAIL_FAST, _LIST],
         _SCALAR_OR_LIST,
     ] = ()
     network: Network

@@ -15,7 +15,7 @@ from qpunet.spec.validation import format_value
 
 PARTITION_SUFFIXES = (".json", ".csv")
 MAX_PARTITION_FILE_BYTES = 8 << 20
-MAX_PARTITION_LENGTH = 1 << 20
+MAX_PARTITION_LENGTH = 1 << 18
 
 _COLUMNS = ["qubit", "qpu"]
 _DELIMITERS = ",;\t| "
@@ -26,15 +26,18 @@ _MAX_HEADER_LINE = 100
 _NUMBER = re.compile(r"\+?[0-9]{1,9}(?![.,][0-9]{3}$)(?:[.,][0-9]{1,30})?(?:[eE]\+?[0-9]{1,2})?")
 
 
+def _check_entry_count(count: int) -> None:
+    if count > MAX_PARTITION_LENGTH:
+        raise ValueError(f"{count:,} entries exceed the limit of {MAX_PARTITION_LENGTH:,}")
+
+
 def _parse_json(text: str) -> list[int | None]:
-    try:
-        entries = json.loads(text)
-    except RecursionError as error:
-        raise ValueError("expected a flat list of QPU indices") from error
+    _check_entry_count(text.count(",") + 1)
+    if text.count("[") + text.count("{") > 1:
+        raise ValueError("expected a flat list of QPU indices")
+    entries = json.loads(text)
     if not isinstance(entries, list):
         raise ValueError(f"expected a list of QPU indices, found {format_value(entries)}")
-    if len(entries) > MAX_PARTITION_LENGTH:
-        raise ValueError(f"{len(entries):,} entries exceed the limit of {MAX_PARTITION_LENGTH:,}")
     for qubit, qpu in enumerate(entries):
         if qpu is not None and (type(qpu) not in (int, float) or qpu < 0 or qpu % 1 != 0):
             raise ValueError(f"entry {qubit} is {format_value(qpu)}: expected a QPU index or null")
@@ -75,6 +78,7 @@ def _parse_row(cells: list[str], names: list[str]) -> tuple[int, int | None]:
 
 
 def _parse_csv(text: str) -> list[int | None]:
+    _check_entry_count(text.count("\n") - 1)
     lines = io.StringIO(text)
     header_line_number, delimiter, names = _find_header(lines)
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)

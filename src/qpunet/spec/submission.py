@@ -23,7 +23,8 @@ class Submission(FrozenModel):
     version: Literal[1] = 1
     name: Label
     configurations: Annotated[
-        tuple[Configuration, ...], Field(min_length=1, max_length=MAX_CONFIGURATION_COUNT)
+        tuple[Configuration, ...],
+        Field(min_length=1, max_length=MAX_CONFIGURATION_COUNT, fail_fast=True),
     ]
     circuits: dict[str, str] = Field(default_factory=dict)
     swept_keys: Annotated[tuple[Label, ...], Field(max_length=100)] = ()

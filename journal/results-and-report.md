@@ -1,0 +1,49 @@
+# Results, the comparison and the report
+
+Times are CPU seconds for 300 configurations with the reference circuit's plan on 64 QPUs (152 links) and
+made-up totals. The machine was heavily loaded, so they vary by about 2x.
+
+## One comparison
+
+The terminal, `report.html` and the dashboard must rank cuts alike. Ranking in both Python and JavaScript would
+have been two copies, so Python computes groups, ties and Pareto fronts (0.02 s), and one set of scripts draws
+them. The report embeds that document, and the dashboard fetches it.
+
+Ranking a whole sweep at once would put the best hardware first, which says nothing about the cut. Hence
+groups in which only `[plan]` varies.
+
+Expected faults break ties at zero errors, and are a weak proxy. In one run of the distance-5 example, the cut
+with the lowest error rate had 4.5 expected faults, and one with 2.8 had a rate 1.4 times higher. So they never
+outrank a measured difference, and the table says when it has used them.
+
+## Size
+
+| Form | Build and encode | Size |
+|---|---|---|
+| With figures per QPU and link | 0.12 to 0.26 s | 16.4 MB |
+| Without (`detail=false`) | 0.03 s | 0.8 MB |
+
+Streaming, the dashboard and the terminal table use the second form. The report holds each configuration's
+details gzipped, and unpacks only the selected one: 7.8 MB, of which plotly.js is 4.7 MB.
+
+Reading the detailed form in the client, with each change by itself:
+
+| | `json` | msgspec |
+|---|---|---|
+| Qubit coordinates as 1,921 pairs | 1.32 s | 0.93 s |
+| As two lists (chosen) | 0.58 s | 0.26 s |
+
+The pairs were only 1.2 MB more text, but 576,000 more lists.
+
+## sinter's `strong_id`
+
+sinter adds rows with one ID. Leaving `seed` and `shots` out of the ID would let independent runs combine, but
+a run with more shots repeats the smaller run's shots, and would count them twice without a sign. The ID
+therefore covers every parameter, and equal configurations in one sweep give one row.
+
+## What looking at the output found
+
+- Plotly read the labels `#7`, `#3` as numbers and reordered the bars; the axis is now a category axis.
+- The uncut reference, drawn as a shape, sat on the plot's edge. As a trace it gets a margin.
+- Logarithmic axes over one to three decades had overlapping labels.
+- At 80 columns the table split `5.13e-3` over two lines. It now leaves out optional columns.
