@@ -152,10 +152,12 @@ def _measure_speed(problem: Problem, options: argparse.Namespace) -> list[list[f
 
 def _compare_speeds(problems: dict[str, CreateProblem], options: argparse.Namespace) -> None:
     compare_with_pymatching(create_random_problem(0, 10, 1))  # Compile the kernels.
+    with ProcessPoolExecutor(max(options.processes), _FORK) as pool:
+        created = {name: pool.submit(create) for name, create in problems.items()}
     rows = [
         (name, row)
-        for name, create in problems.items()
-        for row in _measure_speed(create(), options)
+        for name, future in created.items()
+        for row in _measure_speed(future.result(), options)
     ]
     columns = ["processes", "defects", "tables s", "fallback", "us/shot", "PyMatching", "ratio"]
     formats = ("d", ",.1f", ".2f", ".0%", ",.2f", ",.2f", ".1f", ".1f", ".1f")
@@ -196,8 +198,8 @@ def _list_exactness_problems(options: argparse.Namespace) -> dict[str, list[Crea
     partial = functools.partial
     families: dict[str, list[CreateProblem]] = {
         "main-job graphs": list(_list_main_job_problems(options).values()),
-        "random, up to 2,000 nodes": [
-            partial(create_random_problem, seed, 2000, 50) for seed in range(600)
+        "random, up to 500 nodes": [
+            partial(create_random_problem, seed, 500, 50) for seed in range(600)
         ],
         "random, up to 100 nodes": [
             partial(create_random_problem, seed, 100, 200) for seed in range(1000, 4000)

@@ -142,10 +142,10 @@ def test_result_does_not_depend_on_other_shots():
 
 
 def test_shots_over_the_budget_fall_back_and_leave_later_shots_exact():
-    problem = create_lattice_problem((200, 6, 6), [0.5, 0.002, 0.002], 6, is_periodic=False)
-    problem.syndromes[1::2, 100:] = False
+    problem = create_lattice_problem((1000, 3, 4), [0.5, 0.002, 0.002], 4, is_periodic=False)
+    problem.syndromes[1::2] = np.isin(np.arange(problem.graph.node_count), [1, 2, 13, 50])
     result = compare_with_pymatching(problem)
-    assert (result.wrong_count, result.fallback_count) == (0, 3)
+    assert (result.wrong_count, result.fallback_count) == (0, 2)
 
 
 def test_distance_beyond_the_kernels_range_falls_back():

@@ -22,7 +22,7 @@ UNSOLVED = -1
 """The weight of a shot that is invalid, has no matching, or exceeds a budget."""
 
 # The search budget of a shot. It depends on no other shot, and so neither does the result.
-_SEARCHED_NODES_PER_DEFECT = 512
+_SEARCHED_NODES_PER_DEFECT = 2048
 _SEARCHED_NODES_PER_NODE = 8
 _MIN_SEARCHED_NODES = 1 << 14
 

@@ -1,0 +1,62 @@
+# Tuning the matcher
+
+Graphs A to D and the method are those of `matcher-algorithm.md`. The machine has no hardware
+counters, so profiles come from timer samples mapped to the generated code.
+
+## Limits
+
+Under load this machine ran a dependent multiply-add chain at 2.3 GHz. A dependent load took 8 ns
+within 256 KB, 20 ns within 512 KB, 72 ns within 2 MB and about 200 ns beyond. The row scan ran at
+about 0.25 ns an instruction, with a flat profile.
+
+| Stage | Work per defect on A | Share on A | Share on C |
+|---|---|---|---|
+| Near rows and candidate lists | 1 cache line; about 85 instructions, and 50 per edge | 42% | 17% |
+| Mutual neighbours, input and output | three passes over the vertices | 16% | 5% |
+| Trees and blossoms | | 34% | 50% |
+| Far rows | | 2% | 10% |
+| Graph searches | | 2% | 18% |
+
+Reading one prefetched row and testing its 14 entries takes about 20 ns of A's 45 to 100, so no
+matcher of this kind can be more than a few times faster there. The first wrong guess was that
+branch mispredictions would dominate. In the first version two thirds of the time on a sparse graph
+were cache misses on rows that were not prefetched or not yet loaded.
+
+## Tried
+
+Time relative to the version before; differences under 3% are noise.
+
+| Change | Time | Decision |
+|---|---|---|
+| Far rows for 128 neighbours, not 256 | 1.08 (A) to 1.40 (C) | Rejected |
+| Far rows for 64 neighbours | 1.19 to 1.89 | Rejected |
+| 16 levels, not 8 | 0.98 to 0.84 | Rejected: 27 MB and 0.6 s more for each configuration, on every host |
+| Near rows of two cache lines | 1.12 | Rejected |
+| Levels of 16 entries, not 32 | 1.06 | Rejected |
+| AVX-512 gather and compress for rows (`experiments/matcher/gather_row_scan.py`) | 0.97 | Rejected: the gather alone took as long as 14 scalar tests |
+| Row hits as bit masks, not an array | 0.97 | Kept: less code |
+| Lists as (start, stop) at a stride of 16 | 0.97 | Kept |
+| Lists of 8 candidates | 1.02 | Rejected |
+| Event queue of 16 slots, not 32 | 0.97 | Kept |
+| No vectorising or unrolling in the inlined loops | 1.03 | Kept: it compiles about 1 s faster, and avoids gathers |
+| Leaders, so that a blossom's largest child is not relabelled | 1.00 | Kept for `matcher-worst-case.md` |
+| Second greedy pass (`experiments/matcher/greedy_second_pass.patch`) | 0.97 in two runs | Rejected: a second copy of the matching logic |
+| Prefetching the next root (`prefetch_next_root.patch`) | 1.00 | Rejected |
+| Non-temporal row prefetch (`non_temporal_prefetch.patch`) | 1.00 | Rejected |
+| Prefetch distance 12 or 64, not 24 | 1.00, 1.02 | Unchanged |
+
+The patches apply to commit d24e65e.
+
+## Table building
+
+A binary heap took 1.2 to 1.5 s for 256 neighbours of 26,400 nodes. A bucket queue gained less than
+expected (1.0 to 1.2 s), because the cost was the branch on each arc. Filtering the arcs without a
+branch first gave 0.6 to 0.8 s. The bucket queue is why edge weights are limited to 4,095.
+
+## Compile time
+
+A cold compilation took 18 s. Numba passes `forceinline` on to every function that an inlined kernel
+calls, so the blossom code was compiled into the tree loop several times. Setting it explicitly, and
+marking the large kernels `noinline`, gave 8 to 11 s for 4% in speed, and 2.5 s more for the tables.
+Numba also optimises each callee before it is inlined, so `optsize` on the caller alone did not stop
+LLVM from vectorising the candidate loop.
