@@ -187,6 +187,6 @@ def test_health_metrics_and_logs(shared_cluster):
     key = "qpunet_committed_shots_total"
     wait_until(lambda: read_metrics()[key] >= before[key] + 77)
     assert (before["qpunet_hosts"], before["qpunet_ready"]) == (3, 1)
-    lines = shared_cluster.directory.get_log_file("host-0").read_text().splitlines()
-    [record] = [record for record in map(json.loads, lines) if record.get("user") == name]
+    logs = [shared_cluster.directory.get_log_file(f"host-{i}").read_text() for i in range(3)]
+    [record] = [json.loads(line) for log in logs for line in log.splitlines() if name in line]
     assert (record["route"], record["status"]) == ("submit_sweep", 201)

@@ -18,9 +18,9 @@ from pathlib import Path
 
 import psutil
 
-from qpunet.cluster.logs import configure_logging
 from qpunet.cluster.machine import DataDirectory
 from qpunet.ledger.files import write_durably
+from qpunet.logs import configure_logging
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 
 _logger = logging.getLogger("qpunet.cluster.watchdog")

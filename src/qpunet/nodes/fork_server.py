@@ -18,6 +18,7 @@ import msgspec
 
 from qpunet.decoding import tally
 from qpunet.engine import frames, links
+from qpunet.logs import configure_logging
 from qpunet.nodes import process
 from qpunet.nodes.messages import Crash
 from qpunet.nodes.node import Node, NodeIdentity
@@ -157,7 +158,7 @@ def main() -> None:
     settings = msgspec.json.decode(sys.argv[1], type=process.ForkServerSettings)
     exit_with_parent(settings.agent_pid)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent handles Ctrl-C, and stops the nodes.
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s[%(process)d] %(message)s")
+    configure_logging()
     process.set_process_name("qpunet-fork")
     raise_descriptor_limit()
     _load_kernels()

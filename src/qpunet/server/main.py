@@ -14,9 +14,9 @@ import uvicorn
 import uvloop
 
 from qpunet.cluster.agent import Agent
-from qpunet.cluster.logs import configure_logging
 from qpunet.cluster.machine import DataDirectory, get_address_family
 from qpunet.ledger.files import write_durably
+from qpunet.logs import configure_logging
 from qpunet.processes import exit_with_parent
 from qpunet.server.app import create_app
 
