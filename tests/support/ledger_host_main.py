@@ -30,7 +30,7 @@ class View(msgspec.Struct):
 
 GET_STATUS = Method("test.get_status", NoneType, HostStatus)
 APPEND = Method("test.append", tuple[Entry, list[bytes], float], Outcome)
-READ = Method("test.read", float, View)
+READ = Method("test.read", tuple[Position | None, float], View)
 GET_BLOB = Method("test.get_blob", str, bytes)
 
 
@@ -40,8 +40,8 @@ async def run_host(data_directory, name, settings):
     async def get_status(_):
         return host.get_status()
 
-    async def read(timeout):
-        position = await host.synchronize(timeout=timeout)
+    async def read(arguments):
+        position = await host.synchronize(*arguments)
         shots = {sweep.name: sweep.committed_shots for sweep in host.state.list_sweeps()}
         return View(position, shots, host.state.members)
 

@@ -50,12 +50,14 @@ class Metadata(msgspec.Struct, frozen=True):
         row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
         promised_epoch: this host refuses the leaders of lower epochs.
         is_intact: the replica was complete once, as opposed to empty or still catching up.
+        lost_ranges: the open intervals of positions that restoring a backup has skipped.
     """
 
     position: Position = Position()
     row_checksum: int = 0
     promised_epoch: int = 0
     is_intact: bool = False
+    lost_ranges: tuple[tuple[Position, Position], ...] = ()
 
 
 def _compute_checksum(table_name: str, key: str, value: bytes) -> int:

@@ -12,6 +12,7 @@ import msgspec
 from qpunet.ledger.errors import UnavailableError
 
 _ATTEMPT_TIMEOUT_S = 0.6
+_DEFRAGMENT_TIMEOUT_S = 5.0
 _RETRY_DELAY_S = 0.05
 _MIN_ATTEMPT_COUNT = 3
 _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
@@ -46,7 +47,7 @@ class EtcdClient:
         """Close the connections."""
         await self._session.close()
 
-    async def call_endpoint(
+    async def _call_endpoint(
         self, endpoint: str, path: str, request: dict[str, Any], timeout: float
     ) -> Reply:
         """Send `request` to one member, once."""
@@ -71,10 +72,18 @@ class EtcdClient:
             raise EtcdUnavailableError("no etcd member is running")
         endpoint = min(endpoints, key=lambda url: self._failure_times.get(url, 0.0))
         try:
-            return await self.call_endpoint(endpoint, path, request, _ATTEMPT_TIMEOUT_S)
+            return await self._call_endpoint(endpoint, path, request, _ATTEMPT_TIMEOUT_S)
         except EtcdUnavailableError:
             self._failure_times[endpoint] = time.monotonic()
             raise
+
+    async def defragment(self, endpoint: str, max_unused_bytes: int) -> bool:
+        """Shrink one member's file if over `max_unused_bytes` are free, and return whether so."""
+        status = await self._call_endpoint(endpoint, "maintenance/status", {}, _ATTEMPT_TIMEOUT_S)
+        if int(status["dbSize"]) - int(status["dbSizeInUse"]) <= max_unused_bytes:
+            return False
+        await self._call_endpoint(endpoint, "maintenance/defragment", {}, _DEFRAGMENT_TIMEOUT_S)
+        return True
 
     async def wait_until_available(self, timeout: float) -> None:
         """Wait until a new etcd has elected its own leader."""

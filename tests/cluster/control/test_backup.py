@@ -8,6 +8,7 @@ from qpunet.cluster.control.administration import back_up_cluster
 from qpunet.cluster.control.backup import restore_backup
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 
@@ -25,8 +26,9 @@ async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
         load = asyncio.create_task(commit_batches())
         await asyncio.sleep(0.3)
         count_before = await cluster.count_batches(0)
-        await back_up_cluster(cluster.directory, backup)
+        backup_position = await back_up_cluster(cluster.directory, backup)
         load.cancel()
+        await cluster.append(0, create_batch(key, 10**6))
         with pytest.raises(InvalidInputError, match="already exists"):
             await back_up_cluster(cluster.directory, backup)
         old_position = (await cluster.read(0)).position
@@ -37,8 +39,12 @@ async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
     for source, host_count in [(backup, 3), (leader_directory, 1)]:
         await restore_backup(source, tmp_path / f"new-{host_count}")
         async with LedgerCluster(tmp_path / f"new-{host_count}", host_count) as cluster:
-            view = await cluster.read(0)
-            assert view.position > old_position
+            view = await cluster.read(0, minimum=backup_position)
+            if source == backup:
+                with pytest.raises(UnavailableError, match="older backup"):
+                    await cluster.read(0, minimum=old_position)
+            else:
+                assert (await cluster.read(0, minimum=old_position)).position > old_position
             assert list(view.members.values()) == [host.member for host in cluster.identities]
             assert await cluster.count_batches(0) >= count_before
             assert await cluster.get_blob(0, compute_digest(cluster.circuit)) == cluster.circuit

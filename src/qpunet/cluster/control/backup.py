@@ -29,7 +29,7 @@ from qpunet.ledger.state import LedgerState
 from qpunet.ledger.transitions import apply_record
 
 _RESTORED_EPOCH_GAP = 1_000_000
-"""Makes a restored cluster's positions exceed those that the lost cluster gave to its clients."""
+"""Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
 @contextmanager
@@ -83,8 +83,10 @@ async def restore_backup(backup: Path, data_directory: Path) -> Position:
         try:
             with closing(Database(directory / DATABASE_NAME)) as database:
                 position, digests = _read_contents(database)
-                epoch = max(position.epoch, database.metadata.promised_epoch)
-                database.update_metadata(promised_epoch=epoch + _RESTORED_EPOCH_GAP)
+                metadata = database.metadata
+                epoch = max(position.epoch, metadata.promised_epoch) + _RESTORED_EPOCH_GAP
+                lost_ranges = (*metadata.lost_ranges, (position, Position(epoch, 0)))
+                database.update_metadata(promised_epoch=epoch, lost_ranges=lost_ranges)
         except CorruptReplicaError as error:
             raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
         if position.index == 0:

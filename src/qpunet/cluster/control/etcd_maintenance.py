@@ -86,10 +86,7 @@ class EtcdMaintenance:
             await asyncio.sleep(_DEFRAGMENTATION_INTERVAL_S)
             for url in self._list_endpoints():
                 with suppress(UnavailableError):
-                    call = self._client.call_endpoint
-                    status = await call(url, "maintenance/status", {}, TRANSFER_TIMEOUT_S)
-                    if int(status["dbSize"]) - int(status["dbSizeInUse"]) > _MAX_UNUSED_BYTES:
-                        await call(url, "maintenance/defragment", {}, TRANSFER_TIMEOUT_S)
+                    await self._client.defragment(url, _MAX_UNUSED_BYTES)
 
     async def monitor_quorum(self) -> None:
         """Give up on etcd as soon as the hosts' reports show that it has no quorum."""

@@ -228,8 +228,12 @@ class LedgerHost:
             return self.state.position
 
         position = await self._retry(attempt, timeout)
-        if minimum and minimum > position:
-            raise UnavailableError(f"position {minimum} is beyond the ledger's end, {position}")
+        lost_ranges = self._participant.replica.metadata.lost_ranges
+        if minimum and (minimum > position or any(a < minimum < b for a, b in lost_ranges)):
+            raise UnavailableError(
+                f"the client has seen position {minimum}, which this ledger lacks: the cluster was "
+                "replaced or restored from an older backup, so its counts may be lower"
+            )
         return position
 
     async def _distribute_blobs(self, digests: set[str]) -> None:
