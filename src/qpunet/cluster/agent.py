@@ -25,6 +25,7 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.nodes.messages import NodeAddress, TlsFiles
 
 _Response = TypeVar("_Response")
+_BYTES_PER_COMPILE_SLOT = 1536 << 20
 _EVICTION_INTERVAL_S = 5.0
 _PEER_TIMEOUT_S = 1.0
 
@@ -79,13 +80,14 @@ class Agent:
         self.workers = WorkerPool(directory.cache_directory, memory_limit_bytes)
         self.programs = ProgramBuilder(self.host, self.workers, self._cache)
         self._dispatcher = Dispatcher(self.host)
+        machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
         self.executor = Executor(
             self.host,
             self._nodes,
             self.workers,
             self.programs,
             settings.machine_id,
-            compile_slot_count=math.ceil(counts.decoder / host_count),
+            compile_slot_count=math.ceil(max(machine_slot_count, 1) / host_count),
         )
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)

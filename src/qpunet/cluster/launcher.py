@@ -7,6 +7,7 @@ import json
 import os
 import signal
 import ssl
+import subprocess
 import sys
 import time
 from collections.abc import Iterator
@@ -234,19 +235,17 @@ def _get_watchdog_command(directory: DataDirectory) -> list[str]:
 def _spawn_watchdog(directory: DataDirectory, detach: bool) -> None:
     """Return once it holds its lock. In its own session it gets no Ctrl-C from the terminal."""
     log_file = directory.get_log_file("watchdog")
-    pid = os.posix_spawn(
-        sys.executable,
-        _get_watchdog_command(directory) + ([] if detach else [str(os.getpid())]),
-        os.environ,
-        file_actions=[
-            (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-            (os.POSIX_SPAWN_OPEN, 1, log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600),
-            (os.POSIX_SPAWN_DUP2, 1, 2),
-        ],
-        setsid=True,
-    )
+    # `os.posix_spawn` cannot start a session in conda's Python.
+    with open(os.open(log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600), "ab") as log:
+        watchdog = subprocess.Popen(
+            _get_watchdog_command(directory) + ([] if detach else [str(os.getpid())]),
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
     while directory.get_watchdog_pid() is None:
-        if os.waitpid(pid, os.WNOHANG)[0]:
+        if watchdog.poll() is not None:
             raise QpunetError(f"the watchdog exited; see {log_file}")
         time.sleep(_POLL_INTERVAL_S)
 

@@ -18,6 +18,7 @@ import psutil
 
 from qpunet.cluster.worker_tasks import Failure, Reply, Result, Task
 from qpunet.errors import QpunetError, RefusalError
+from qpunet.processes import create_memory_file
 
 _logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result", bound=Result)
@@ -128,7 +129,7 @@ class WorkerPool:
     async def _run_until_reply(self, task: Task) -> Reply:
         crash_count = 0
         for _ in range(_MAX_KILL_COUNT):
-            with open(os.memfd_create("task"), "r+b") as file:
+            with open(create_memory_file("task"), "r+b") as file:
                 file.write(msgspec.msgpack.encode(task))
                 file.seek(0)
                 if (exit_code := await self._run_worker(file)) == 0:
