@@ -168,7 +168,8 @@ class CandidateBuilder:
         loads = np.bincount(placement, minlength=hardware.qpu_count)
         initial_maximum = np.maximum(self._load_limits, loads)
         # Visitors may exceed `max_imbalance` a little, and no QPU is emptied to save pairs.
-        maximum = np.minimum(hardware.data_qubits, initial_maximum + 1 + initial_maximum // 8)
+        visitor_counts = 1 + initial_maximum // (8 if strategy.starts_with_visits else 32)
+        maximum = np.minimum(hardware.data_qubits, initial_maximum + visitor_counts)
         minimum = np.minimum(loads, (self._load_limits + 1) // 2) * self._is_spread
         limits = RootLimits(minimum, initial_maximum, maximum)
         attempt_limit = hardware.link.max_parallel_attempts or hardware.comm_qubits.max()
@@ -216,15 +217,12 @@ class CandidateBuilder:
             self._analyse(placement), sharing=sharing, is_placement_fixed=is_placement_fixed
         )
         interactions = problem.interactions
-        starts_with_visits = strategy.remote_gate == "state" or (
-            strategy.remote_gate == "auto" and strategy.refinement == "fault_paths"
-        )
-        if starts_with_visits:
+        if strategy.starts_with_visits:
             sides = choose_visiting_sides(interactions, placement)
         else:
             sides = choose_copied_sides(interactions, placement, sharing)
         solution = Solution(placement, placement[interactions.qubits], sides)
-        return Refiner(problem, costs, solution, not starts_with_visits)
+        return Refiner(problem, costs, solution, not strategy.starts_with_visits)
 
     def _refine(self, strategy: Strategy, placement: Array, costs: Costs) -> Refiner:
         refiner = self._start_refiner(strategy, placement, costs, not strategy.refines_placement)

@@ -21,6 +21,7 @@ class Weights(NamedTuple):
 
     Attributes:
         load: what a pair costs in addition at a QPU with 1.25 times its share of the pairs.
+        chain: how much a pair's cost rises in each stage in which `waves` finds it critical.
         hold: as in `Prices`.
         new_fault: the cost of a new fault; see `signatures`.
         edge: the mean cost of a fault on an edge of the path graph.
@@ -30,6 +31,7 @@ class Weights(NamedTuple):
     hold: int = 0
     new_fault: int = 0
     edge: int = 0
+    chain: int = 0
 
 
 class RootLimits(NamedTuple):

@@ -56,6 +56,7 @@ class Evaluator(NamedTuple):
         values: int32 per variable.
         fault_table: `Signatures.table`.
         fault_costs: int64 per fault class: what one part of a pair's error costs there.
+        label_costs: int64 per variable: what a pair at the gates with that label costs in addition.
         qpus: `QPU` rows.
         changed_qpus: int32: a count, and then the QPUs whose `is_changed` is set.
     """
@@ -66,6 +67,7 @@ class Evaluator(NamedTuple):
     pair_costs: Array
     fault_table: Array
     fault_costs: Array
+    label_costs: Array
     qpus: Array
     changed_qpus: Array
 
@@ -102,7 +104,9 @@ def _price_fault(evaluator: Evaluator, signature: int) -> int:
 def _price_pair(evaluator: Evaluator, source: int, target: int, entry: Row, flip: int) -> int:
     """Return the cost of a pair whose error has the parts `flip` and the phase fault of `entry`."""
     fault_cost = _price_fault(evaluator, flip) + _price_fault(evaluator, entry.phase_fault)
-    return int(evaluator.pair_costs[source, target] + fault_cost)
+    return int(
+        evaluator.pair_costs[source, target] + fault_cost + evaluator.label_costs[entry.label]
+    )
 
 
 @inline_int64_kernel

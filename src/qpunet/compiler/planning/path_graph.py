@@ -71,6 +71,15 @@ def _describe_sets(circuit: Circuit, sets: SetTable) -> tuple[Array, Array]:
     return sizes, keys
 
 
+def _mask_observables(circuit: Circuit, sets: SetTable) -> Array:
+    """Return a bit for each of the first few observables in each set."""
+    indices = sets.elements - len(circuit.detectors)
+    is_listed = (indices >= 0) & (indices < _MAX_CLASS_COUNT)
+    masks = np.zeros(sets.set_count, np.int64)
+    np.add.at(masks, sets.list_rows()[is_listed], 1 << indices[is_listed])
+    return masks
+
+
 def _label_node_pairs(pairs: list[tuple[int, int]]) -> dict[tuple[int, int], int]:
     """Return labels whose XOR is 0 around every triangle, with a bit for each cycle that remains.
 
@@ -151,6 +160,7 @@ def build_path_graph(
     edges = np.zeros(len(edge_keys), EDGE)
     edges["first"], edges["second"] = edge_keys >> 42, edge_keys >> 21 & (1 << 21) - 1
     np.add.at(edges["fault_count"], rows.ravel(), 1)
+    edges["observables"][rows] = _mask_observables(circuit, sets)[pin_sets[pins]]
     exposures = _measure_exposures(interactions, layers, pins) / (layers.depths.max() + 1)
     np.add.at(edges["x_exposure"], rows[:, 0], exposures)
     np.add.at(edges["z_exposure"], rows[:, 1], exposures)

@@ -16,6 +16,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.planning.candidates import Candidate, CandidateBuilder
 from qpunet.compiler.planning.scoring import Trial, score_classes, score_faults, select_trial
 from qpunet.compiler.planning.strategies import (
+    LOOKAHEAD,
     Strategy,
     list_fixed_strategies,
     list_refined_strategies,
@@ -23,8 +24,10 @@ from qpunet.compiler.planning.strategies import (
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
-from qpunet.spec.configuration import Configuration
+from qpunet.spec.configuration import Budget, Configuration
 
+_SMALL_GATE_COUNT = 1_000
+"""Up to this size, every fixed strategy is a candidate."""
 _LARGE_GATE_COUNT = 50_000
 """From this size, candidates that rarely win are not built, because each takes a second."""
 
@@ -40,7 +43,7 @@ class Plan:
 
 
 class _Search:
-    """The candidates and trials of one configuration, and why other strategies were refused."""
+    """The candidates and trials for one objective, and why other strategies were refused."""
 
     def __init__(
         self, circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
@@ -49,66 +52,87 @@ class _Search:
         self._configuration = configuration
         self._hardware = hardware
         self._builder = CandidateBuilder(circuit, configuration, hardware, cache)
-        self._is_large = len(self._builder.interactions.positions) >= _LARGE_GATE_COUNT
+        self._options = configuration.plan
+        gate_count = len(self._builder.interactions.positions)
+        self._is_exhaustive = gate_count <= _SMALL_GATE_COUNT
+        self._is_large = gate_count >= _LARGE_GATE_COUNT
+        # Full packing rarely wins where its faults reach detectors.
+        self._avoids_packing = self._builder.analyses_faults and self._options.packing == "auto"
         self._candidates: dict[Strategy, Candidate] = {}
         self._refusals: dict[Strategy, str] = {}
-        self._trials: list[Trial] = []
+        self._reserve: list[Strategy] = []
+        self.trials: list[Trial] = []
 
-    def find_plan(self) -> Plan:
-        """Search for the objective first, and then for whichever budget that exceeds."""
-        objective, budget = self._configuration.plan.objective, self._configuration.budget
-        self._search(objective)
-        for fallback, limit in (("ebits", budget.max_ebits), ("duration", budget.max_duration)):
-            if limit is not None and not self._list_feasible_trials():
-                self._search(fallback)
+    def run(self) -> list[Trial]:
+        """Return the trials within the budget. More candidates are piloted until there is one."""
+        self._pilot_each_kind(self._build_candidates())
+        if self.trials and select_trial(self.trials, "duration").candidate.strategy.is_fixed:
+            # A refinement that is slower than a fixed strategy ended in a bad local minimum.
+            self._pilot_each_kind(self._build(self._reserve))
         for candidate in sorted(self._candidates.values(), key=lambda item: item.cost):
-            if not self._list_feasible_trials():
+            if not _filter_feasible(self.trials):
                 self._pilot(candidate)
-        if not self._list_feasible_trials():
-            raise RefusalError(self._explain_refusal())
-        best = select_trial(self._list_feasible_trials(), objective)
-        if best.candidate.pair_count and objective != "duration":
-            options = ScheduleOptions(prefetch=False)
-            self._add_trial(best.candidate, options, change_options(best.evaluation, options))
-            best = select_trial(self._list_feasible_trials(), objective)
-        return Plan(best.candidate.routing, best.options, best.evaluation, self._describe(best))
+        return _filter_feasible(self.trials)
 
-    def _list_partitions(self, objective: str) -> list[str]:
-        partition = self._configuration.plan.partition
-        if partition != "auto":
+    def try_without_prefetch(self, trial: Trial) -> list[Trial]:
+        """Return the trial that generates each pair later, if it is within the budget."""
+        options = ScheduleOptions(prefetch=False)
+        self._add_trial(trial.candidate, options, change_options(trial.evaluation, options))
+        return _filter_feasible(self.trials[-1:])
+
+    def _list_partitions(self) -> list[str]:
+        if self._options.partition != "auto":
+            partition = self._options.partition
             return ["file" if isinstance(partition, tuple) else partition]
-        if self._is_large and self._avoids_packing(objective) and not self._builder.has_products:
-            return ["graph"]
+        if self._is_large and not self._builder.has_products:
+            return [
+                "graph" if self._avoids_packing or self._options.packing == "none" else "hypergraph"
+            ]
         return ["graph", "hypergraph", "contiguous"]
 
-    def _avoids_packing(self, objective: str) -> bool:
-        """Return whether full packing is unlikely to win, because its faults reach detectors."""
-        is_optional = self._configuration.plan.packing == "auto"
-        return objective == "accuracy" and self._builder.analyses_faults and is_optional
-
-    def _search(self, objective: str) -> None:
-        """Build the fixed strategies, refine the best of them, and pilot the best of each kind."""
-        options = self._configuration.plan
-        partitions = self._list_partitions(objective)
-        avoids_packing = self._avoids_packing(objective)
+    def _build_candidates(self) -> list[Candidate]:
+        """Build the fixed strategies, and refine the partition of the cheapest."""
+        options, partitions = self._options, self._list_partitions()
         strategies = list_fixed_strategies(options, partitions)
-        if self._is_large and avoids_packing:
-            strategies = [strategy for strategy in strategies if strategy.packing != "full"]
-        candidates = self._build(strategies)
-        starts = [c for c in candidates if not (avoids_packing and c.strategy.packing == "full")]
+        unpacked = [
+            item for item in strategies if item.packing != "full" or not self._avoids_packing
+        ]
+        candidates = self._build(unpacked if self._is_large else strategies)
+        starts = [candidate for candidate in candidates if candidate.strategy in unpacked]
         start = min(starts, key=lambda candidate: candidate.cost, default=None)
-        if start is None or start.cost:
-            partition = start.strategy.partition if start else partitions[0]
-            has_graph = start is not None and len(start.edges) > 0
-            strategies = list_refined_strategies(options, partition, objective, has_graph)
-            if self._is_large and options.remote_gate == "auto":
-                strategies = [strategy for strategy in strategies if not strategy.is_fixed]
-            candidates += self._build(strategies)
-        candidates.sort(key=lambda candidate: candidate.cost)
-        kinds = {c.strategy._replace(partition=""): c for c in reversed(candidates)}
-        is_decided = objective == "ebits" or not candidates or not candidates[0].cost
-        for candidate in candidates[:1] if is_decided else kinds.values():
-            self._pilot(candidate)
+        if start is not None and start.cost == 0:
+            return candidates
+        partition = start.strategy.partition if start else partitions[0]
+        has_path_graph = start is not None and len(start.edges) > 0
+        strategies = list_refined_strategies(options, partition, has_path_graph)
+        visits = [
+            candidate for candidate in candidates if candidate.strategy.remote_gate == "state"
+        ]
+        if visits:
+            # The cut that suits copies is not the one that suits visits.
+            partition = min(visits, key=lambda candidate: candidate.cost).strategy.partition
+            strategies = [
+                item._replace(partition=partition) if item.starts_with_visits else item
+                for item in strategies
+            ]
+        if self._is_large:
+            strategies, self._reserve = strategies[:1], strategies[1:2]
+        if options.remote_gate == "state" or (options.remote_gate == "auto" and not self._is_large):
+            names = partitions if self._is_exhaustive else [partition]
+            strategies += [Strategy(name, "state", "none", LOOKAHEAD) for name in names]
+        return candidates + self._build(strategies)
+
+    def _pilot_each_kind(self, candidates: list[Candidate]) -> None:
+        """Pilot the cheapest of the candidates that differ only in their partition."""
+        candidates = sorted(candidates, key=lambda candidate: candidate.cost)
+        if candidates and (self._options.objective == "ebits" or candidates[0].cost == 0):
+            candidates = candidates[:1]
+        kinds = set()
+        for candidate in candidates:
+            kind = candidate.strategy._replace(partition="")
+            if kind not in kinds or self._is_exhaustive:
+                self._pilot(candidate)
+            kinds.add(kind)
 
     def _build(self, strategies: list[Strategy]) -> list[Candidate]:
         for strategy in strategies:
@@ -122,7 +146,7 @@ class _Search:
         return [self._candidates[item] for item in strategies if item in self._candidates]
 
     def _pilot(self, candidate: Candidate) -> None:
-        is_piloted = any(trial.candidate is candidate for trial in self._trials)
+        is_piloted = any(trial.candidate is candidate for trial in self.trials)
         if is_piloted or candidate.strategy in self._refusals:
             return
         circuit = sort_products(self._circuit, candidate.routing.placement)
@@ -141,28 +165,15 @@ class _Search:
         fault_score = score_faults(candidate, evaluation)
         class_scores = score_classes(candidate, evaluation, noise)
         violation = check_budget(evaluation, self._configuration.budget)
-        self._trials.append(
+        self.trials.append(
             Trial(candidate, options, evaluation, fault_score, class_scores, violation)
         )
 
-    def _list_feasible_trials(self) -> list[Trial]:
-        return [trial for trial in self._trials if trial.violation is None]
+    def get_first_refusal(self) -> str:
+        """Return why the first strategy without a trial was refused."""
+        return next(iter(self._refusals.values()))
 
-    def _explain_refusal(self) -> str:
-        """Return the violation of the trial that is closest to the budget, or the first refusal."""
-        if not self._trials:
-            return next(iter(self._refusals.values()))
-        max_ebits = self._configuration.budget.max_ebits
-        within_ebits = [
-            trial
-            for trial in self._trials
-            if max_ebits is None or trial.evaluation.pilot.ebits_per_shot <= max_ebits
-        ]
-        if within_ebits:
-            return str(select_trial(within_ebits, "duration").violation)
-        return str(min(self._trials, key=lambda t: t.evaluation.pilot.ebits_per_shot).violation)
-
-    def _describe(self, best: Trial) -> list[dict[str, Any]]:
+    def describe(self, best: Trial) -> list[dict[str, Any]]:
         """Return a row for each trial, and one for each strategy that has none."""
         rows = [
             _describe_strategy(
@@ -171,15 +182,30 @@ class _Search:
                 trial.candidate,
                 trial,
             )
-            for trial in self._trials
+            for trial in self.trials
         ]
-        piloted = {trial.candidate.strategy for trial in self._trials}
+        piloted = {trial.candidate.strategy for trial in self.trials}
         for strategy in [*self._candidates, *self._refusals]:
             if strategy not in piloted:
                 piloted.add(strategy)
                 outcome = self._refusals.get(strategy, "not piloted")
                 rows.append(_describe_strategy(strategy, outcome, self._candidates.get(strategy)))
         return rows
+
+
+def _filter_feasible(trials: list[Trial]) -> list[Trial]:
+    return [trial for trial in trials if trial.violation is None]
+
+
+def _find_closest(trials: list[Trial], budget: Budget) -> str:
+    """Return the violation of the trial with the least excess of ebits, and then the shortest."""
+
+    def rank(trial: Trial) -> tuple[float, float]:
+        pilot = trial.evaluation.pilot
+        ebits = 0 if budget.max_ebits is None else max(pilot.ebits_per_shot, budget.max_ebits)
+        return ebits, pilot.mean_duration_s
+
+    return str(min(trials, key=rank).violation)
 
 
 def _describe_strategy(
@@ -194,7 +220,8 @@ def _describe_strategy(
         "pair_count": candidate and candidate.pair_count,
         "mean_duration_s": trial and trial.evaluation.pilot.mean_duration_s,
         "expected_faults": trial and sum(trial.evaluation.expected_faults.values()),
-        "log_path_sums": trial and [round(score / 1024, 2) for score in trial.class_scores],
+        "log_path_sums": trial
+        and {name: round(score / 1024, 2) for name, score in trial.class_scores.items()},
         "outcome": outcome,
     }
 
@@ -204,9 +231,29 @@ def choose_plan(
 ) -> Plan:
     """Return the best plan found for `plan.objective` within the budget.
 
+    If that search finds none, the planner searches for the quantities that the budget limits.
+
     Raises:
         InvalidInputError: an explicit partition does not match the circuit.
         RefusalError: the circuit does not fit, or no plan found meets the network's limits and the
             budget.
     """
-    return _Search(circuit, configuration, hardware, cache).find_plan()
+    objective, budget = configuration.plan.objective, configuration.budget
+    fallbacks = {"ebits": budget.max_ebits, "duration": budget.max_duration}
+    searches = []
+    for goal in dict.fromkeys(
+        [objective, *(k for k, limit in fallbacks.items() if limit is not None)]
+    ):
+        options = configuration.plan.model_copy(update={"objective": goal})
+        search = _Search(
+            circuit, configuration.model_copy(update={"plan": options}), hardware, cache
+        )
+        searches.append(search)
+        if trials := search.run():
+            best = select_trial(trials, objective)
+            if best.candidate.pair_count and objective != "duration":
+                best = select_trial(trials + search.try_without_prefetch(best), objective)
+            rows = [row for item in searches for row in item.describe(best)]
+            return Plan(best.candidate.routing, best.options, best.evaluation, rows)
+    trials = [trial for search in searches for trial in search.trials]
+    raise RefusalError(_find_closest(trials, budget) if trials else searches[0].get_first_refusal())

@@ -1,6 +1,8 @@
 """Improves a solution by annealing, one level at a time."""
 
 import math
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -18,22 +20,34 @@ from qpunet.compiler.planning.nets import QPU, Evaluator, count_faults, evaluate
 from qpunet.compiler.planning.network import PAIR_COST
 from qpunet.compiler.planning.partitions import enforce_load_limits
 from qpunet.compiler.planning.path_graph import FIRST_EDGE
+from qpunet.compiler.planning.waves import ChainFinder
 
 _MAX_NET_LENGTH = 32
 """Longer segments are split, which bounds the work of evaluating one change."""
 _MIN_STAGE_WORK = 50_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 16, 64
-_MAX_REPAIR_COUNT = 16
-"""Further stages, near zero temperature, that remove the last violations of the root limits."""
+_MAX_REPAIR_COUNT = 32
+"""Short stages near zero temperature that remove the last violations and long chains."""
 _VIOLATION_PERCENTAGE = 30
 """The roots beyond their limits at the first stage, per hundred QPUs and bins."""
+_TOLERATED_VIOLATION_RATIO = 32
 _EDGE_COST_MEMORY = 4
 """Edge costs are averaged over this many stages; otherwise faults oscillate between paths."""
+_LABEL_COST_MEMORY = 32
 
 
 def _count_violations(occupancies: Array) -> int:
     counts = occupancies["count"]
     return int(np.abs(counts.clip(occupancies["minimum"], occupancies["maximum"]) - counts).sum())
+
+
+def _rate_state(annealer: Annealer) -> tuple[int, int]:
+    """Return what a level must not make worse: the violations, and then the cost."""
+    nets, loads = annealer.nets, annealer.loads
+    excesses = (loads["load"] - loads["allowance"]).clip(0).astype(object)
+    load_cost = (excesses**2 * loads["price"]).sum() >> PRICE_BITS
+    cost = int((nets["cost"] * nets["weight"]).sum()) + load_cost
+    return _count_violations(annealer.occupancies), cost
 
 
 def _estimate_cost_scale(merged: Nets) -> int:
@@ -58,6 +72,7 @@ class Refiner:
         self.solution = solution
         self.may_copy = may_copy
         self._costs = costs
+        self._has_edge_costs = costs.weights.edge > 0 and len(problem.signatures.edges) > 0
         self._default_sides = solution.sides
         self._fault_costs = costs.create_fault_costs(len(problem.signatures.edges))
 
@@ -70,7 +85,8 @@ class Refiner:
         """Anneal at one level. The solution must not vary within the level's variables.
 
         Args:
-            period_count: if positive, edge costs follow the solution, which repeats this often.
+            period_count: if positive, edge and label costs follow the solution, which
+                repeats this often.
         """
         problem, costs = self.problem, self._costs
         variables = levels.define_variables(problem, binning)
@@ -93,10 +109,18 @@ class Refiner:
             changed_nets=np.zeros((len(merged.nets), 2), np.int64),
             search=np.zeros(1, SEARCH),
         )
-        period_count *= costs.weights.edge > 0 and len(problem.signatures.edges) > 0
-        before = self._rate_state(annealer, period_count)
-        self._cool(annealer, evaluator, cooling, _estimate_cost_scale(merged), period_count)
-        if self._rate_state(annealer, period_count) <= before:
+        scale, before = _estimate_cost_scale(merged), _rate_state(annealer)
+        adapt_costs = None
+        if period_count and (costs.weights.chain or self._has_edge_costs):
+            finder = ChainFinder(problem, variables, period_count)
+            adapt_costs = partial(self._adapt_costs, annealer, evaluator, finder, period_count)
+        self._cool(annealer, evaluator, cooling, scale, adapt_costs)
+        after = _rate_state(annealer)
+        # Where roots may move, the router resolves a few violations with a pair or two each.
+        tolerance = annealer.occupancies[1:].size // _TOLERATED_VIOLATION_RATIO
+        # Costs that have adapted cannot be compared.
+        is_cheaper = adapt_costs is not None or after[1] <= before[1]
+        if after[0] < before[0] or (is_cheaper and after[0] <= before[0] + tolerance):
             self.solution = variables.decode(values)
 
     def align_windows(self, binning: Binning) -> None:
@@ -138,6 +162,7 @@ class Refiner:
             self._costs.pair_costs,
             self.problem.signatures.table,
             self._fault_costs,
+            np.zeros(len(values), np.int64),
             np.zeros(qpu_count, QPU),
             np.zeros(qpu_count + 1, np.int32),
         )
@@ -154,24 +179,32 @@ class Refiner:
         count_faults(evaluator, nets, counts)
         return counts
 
-    def _rate_state(self, annealer: Annealer, period_count: int) -> tuple[int, int]:
-        """Return what a level must not make worse. Costs that adapt cannot be compared."""
-        nets, loads = annealer.nets, annealer.loads
-        excesses = (loads["load"] - loads["allowance"]).clip(0).astype(object)
-        cost = (nets["cost"] * nets["weight"]).sum()
-        cost += (excesses**2 * loads["price"]).sum() >> PRICE_BITS
-        return _count_violations(annealer.occupancies), 0 if period_count else int(cost)
+    def _adapt_costs(
+        self,
+        annealer: Annealer,
+        evaluator: Evaluator,
+        finder: ChainFinder,
+        period_count: int,
+        stage: int | None,
+    ) -> bool:
+        """Raise the cost of the faults and pairs that are critical. Return whether a pair is.
 
-    def _update_edge_costs(
-        self, annealer: Annealer, evaluator: Evaluator, period_count: int, memory: int
-    ) -> None:
-        evaluate_nets(evaluator, annealer.nets, 0)
-        counts = self._count_faults(evaluator, annealer.nets).sum(axis=0)[FIRST_EDGE:]
-        edges = self.problem.signatures.edges
-        change = self._costs.compute_edge_costs(edges, counts / period_count)
-        change -= self._fault_costs[FIRST_EDGE:]
-        self._fault_costs[FIRST_EDGE:] += (change + memory // 2) // memory
+        Args:
+            stage: None during repair, when the edge costs stay as they are.
+        """
+        if self._has_edge_costs and stage is not None:
+            evaluate_nets(evaluator, annealer.nets, 0)
+            counts = self._count_faults(evaluator, annealer.nets).sum(axis=0)[FIRST_EDGE:]
+            edges, edge_costs = self.problem.signatures.edges, self._fault_costs[FIRST_EDGE:]
+            change = self._costs.compute_edge_costs(edges, counts / period_count) - edge_costs
+            memory = min(stage + 1, _EDGE_COST_MEMORY)
+            edge_costs += (change + memory // 2) // memory
+        label_costs = evaluator.label_costs
+        label_costs -= label_costs // _LABEL_COST_MEMORY
+        labels = finder.find_critical_labels(evaluator.values, self.may_copy)
+        label_costs[labels] += self._costs.weights.chain
         annealer.loads[:] = self._price_loads(evaluator, annealer.nets)
+        return len(labels) > 0 and self._costs.weights.chain > 0
 
     def _cool(
         self,
@@ -179,37 +212,37 @@ class Refiner:
         evaluator: Evaluator,
         cooling: Cooling,
         scale: int,
-        period_count: int,
+        adapt_costs: Callable[[int | None], bool] | None,
     ) -> None:
         """Run every stage. The cost of a violation adapts so that their number falls to 0."""
         weights = self._costs.weights
         max_load_gain = 2 * scale * weights.load // PAIR_COST
-        if period_count:
+        if self._has_edge_costs:
             scale += 2 * scale * weights.edge // PAIR_COST
         work = cooling.get_work(len(annealer.proposals))
         stage_count = min(max(work // _MIN_STAGE_WORK, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
-        violation_cost = 2 * scale
+        violation_cost, violation_count = 2 * scale, 0
         for stage in range(stage_count + _MAX_REPAIR_COUNT):
             remaining_count = stage_count - 1 - stage
+            is_critical = adapt_costs is not None and adapt_costs(
+                stage if remaining_count > 0 else None
+            )
+            if remaining_count < 0 and not is_critical and not violation_count:
+                break
             temperature = scale // 32
             if remaining_count > 0:
                 temperature = cooling.get_temperature(scale, remaining_count, stage_count)
-                if period_count:
-                    memory = min(stage + 1, _EDGE_COST_MEMORY)
-                    self._update_edge_costs(annealer, evaluator, period_count, memory)
             anneal_stage(
                 annealer,
                 evaluator,
                 list_thresholds(temperature),
                 violation_cost // 16,
                 max_load_gain,
-                work // stage_count,
+                work // (stage_count if remaining_count >= 0 else 4 * stage_count),
             )
             violation_count = _count_violations(annealer.occupancies)
             allowance = annealer.occupancies.size * _VIOLATION_PERCENTAGE * remaining_count
-            if remaining_count <= 0 and violation_count == 0:
-                break
-            if 100 * stage_count * violation_count > allowance:
-                violation_cost += violation_cost // (4 if remaining_count > 0 else 2) + 1
-            else:
+            if 100 * stage_count * violation_count > max(allowance, 0):
+                violation_cost += violation_cost // 4 + 1
+            elif remaining_count > 0:
                 violation_cost = max(violation_cost - violation_cost // 8, scale // 8)

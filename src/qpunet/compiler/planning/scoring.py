@@ -1,5 +1,6 @@
 """Ranks candidates after their pilot runs, by integer scores. Lower is better."""
 
+import math
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,8 +15,9 @@ _NEW_FAULT_WEIGHT = 8
 """How many ordinary faults a new one counts as; see `signatures`."""
 _DISTANCE_LOSS = 1.3
 """The share of the distance that is lost for each new fault per remote gate."""
-_REGRET_WEIGHT = 2
-"""What a logical class counts in addition where it is worse than under a fixed strategy."""
+_CLASS_WEIGHT = 2
+_REGRET_WEIGHT = 8
+"""The weight of being worse than a fixed strategy in what the circuit measures."""
 
 
 @dataclass(frozen=True)
@@ -24,7 +26,8 @@ class Trial:
 
     Attributes:
         fault_score: `compute_logarithm` of the weighted number of faults in a shot.
-        class_scores: `compute_logarithm` of each logical class's sum in `path_model`.
+        class_scores: `compute_logarithm` of the sums of `path_model`: the mean over "all" logical
+            classes, and the total that flips a "measured" observable, where they exist.
         violation: why the trial exceeds the budget, or None.
     """
 
@@ -32,7 +35,7 @@ class Trial:
     options: ScheduleOptions
     evaluation: Evaluation
     fault_score: int
-    class_scores: list[int]
+    class_scores: dict[str, int]
     violation: str | None
 
 
@@ -48,10 +51,10 @@ def score_faults(candidate: Candidate, evaluation: Evaluation) -> int:
     return compute_logarithm(sum(evaluation.expected_faults.values()) + new_faults + 1e-9)
 
 
-def score_classes(candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise) -> list[int]:
+def score_classes(candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise) -> dict[str, int]:
     """Return `Trial.class_scores`. Pairs that the router added raise every pair's probability."""
     if not len(candidate.edges):
-        return []
+        return {}
     flips, phases = candidate.fault_counts[:, FIRST_EDGE:] / candidate.period_count
     pair_count = max(int(candidate.fault_counts[0].sum()), 1)
     # Each part is in two of a pair's three errors. Ageing is mostly dephasing.
@@ -66,25 +69,33 @@ def score_classes(candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise
     remote_gate_count = max(evaluation.protocols.remote_gate_count, 1)
     new_share = candidate.fault_counts[:, NEW_FAULT].sum() / remote_gate_count
     exponent = max(1 - _DISTANCE_LOSS * new_share * min(100 * part_probability, 1), 0.5)
-    return [int(compute_logarithm(total) * exponent) for total in totals.tolist() if total > 0]
+    logarithms = [compute_logarithm(total) for total in totals.tolist() if total]
+    scores = {"all": sum(logarithms) // max(len(logarithms), 1)}
+    measured_edges = candidate.edges.copy()
+    measured_edges["label"] = measured_edges["observables"]
+    if total := math.fsum(sum_walks(measured_edges, probabilities)[0].tolist()):
+        scores["measured"] = compute_logarithm(total)
+    return {name: int(score * exponent) for name, score in scores.items()}
 
 
 def select_trial(trials: list[Trial], objective: str) -> Trial:
     """Return the best of `trials` for `objective`; among equals, the first.
 
-    For accuracy, that is the lowest geometric mean over the logical classes, where all trials have
-    them, and it must not rest on making one class worse than a fixed strategy does.
+    For accuracy, that is the lowest geometric mean over all logical classes, measured or not,
+    unless it makes the measured ones worse than a fixed strategy does. Circuits without a path
+    graph are ranked by their number of faults.
     """
-    has_classes = len({len(trial.class_scores) for trial in trials}) == 1
-    fixed = [trial.class_scores for trial in trials if trial.candidate.strategy.is_fixed]
-    best_scores = [min(scores) for scores in zip(*fixed, strict=False)]
+    fixed_scores = [
+        trial.class_scores["measured"]
+        for trial in trials
+        if trial.candidate.strategy.is_fixed and "measured" in trial.class_scores
+    ]
 
     def rank(trial: Trial) -> tuple[Any, ...]:
-        pilot, accuracy = trial.evaluation.pilot, trial.fault_score
-        if has_classes:
-            pairs = zip(trial.class_scores, best_scores, strict=False)
-            regret = sum(max(score - best, 0) for score, best in pairs)
-            accuracy += sum(trial.class_scores) + _REGRET_WEIGHT * regret
+        pilot, scores = trial.evaluation.pilot, trial.class_scores
+        accuracy = trial.fault_score + _CLASS_WEIGHT * scores.get("all", 0)
+        if fixed_scores and "measured" in scores:
+            accuracy += _REGRET_WEIGHT * max(scores["measured"] - min(fixed_scores), 0)
         if objective == "accuracy":
             return accuracy, pilot.ebits_per_shot, pilot.mean_duration_s
         if objective == "duration":

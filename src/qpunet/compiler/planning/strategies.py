@@ -5,6 +5,7 @@ from typing import NamedTuple
 from qpunet.compiler.planning.cooling import Cooling
 from qpunet.compiler.planning.costs import Weights
 from qpunet.compiler.planning.layers import (
+    Binning,
     bin_by_window,
     bin_periodically,
     bin_statically,
@@ -15,20 +16,24 @@ from qpunet.compiler.planning.refinement import Refiner
 from qpunet.spec.configuration import PlanOptions
 
 NO_REFINEMENT = "none"
+LOOKAHEAD = "lookahead"
+FROM_VISITS = "fault_paths_from_visits"
 
 WEIGHTS = {
     NO_REFINEMENT: Weights(),
     "ebits": Weights(),
-    "lookahead": Weights(load=32),
-    "duration": Weights(load=96, hold=4),
-    "accuracy": Weights(load=32, hold=6, new_fault=256, edge=32),
-    "fault_paths": Weights(load=32, hold=6, new_fault=256, edge=128),
+    LOOKAHEAD: Weights(load=32),
+    "duration": Weights(load=160, hold=4, chain=24),
+    "accuracy": Weights(load=160, hold=6, new_fault=256, edge=32, chain=32),
+    "fault_paths": Weights(load=128, hold=6, new_fault=256, edge=128, chain=64),
+    FROM_VISITS: Weights(load=64, hold=6, new_fault=256, edge=128),
 }
-"""Each refinement's objective. "fault_paths" spends pairs and time to keep faults apart."""
+"""Each refinement's objective. The last two spend pairs and time to keep faults apart, and the last
+starts from state teleportation, whose faults fall on other edges than those of copies."""
 
 _MILLION = 1_000_000
+_MAX_UNFOLDED_GATE_COUNT = 20_000
 _MAX_VARIABLE_COUNT = 4 * _MILLION
-_MAX_POLISHED_GATE_COUNT = 20_000
 
 
 class Strategy(NamedTuple):
@@ -47,9 +52,14 @@ class Strategy(NamedTuple):
     refines_placement: bool = False
 
     @property
+    def starts_with_visits(self) -> bool:
+        """Whether the first solution uses state teleportation."""
+        return self.remote_gate == "state" or self.refinement == FROM_VISITS
+
+    @property
     def is_fixed(self) -> bool:
         """Whether options without any "auto" can select this strategy."""
-        return self.refinement in (NO_REFINEMENT, "lookahead")
+        return self.refinement in (NO_REFINEMENT, LOOKAHEAD)
 
 
 def list_fixed_strategies(options: PlanOptions, partitions: list[str]) -> list[Strategy]:
@@ -63,76 +73,80 @@ def list_fixed_strategies(options: PlanOptions, partitions: list[str]) -> list[S
 
 
 def list_refined_strategies(
-    options: PlanOptions, partition: str, objective: str, has_path_graph: bool
+    options: PlanOptions, partition: str, has_path_graph: bool
 ) -> list[Strategy]:
-    """Return the refinements from `partition` that `options` allows."""
+    """Return the refinements from `partition` of whatever `options` leave to "auto"."""
     is_free = options.partition == "auto"
-    strategies = []
-    if options.remote_gate != "gate":
-        strategies.append(Strategy(partition, "state", "none", "lookahead"))
     packing = "none" if options.remote_gate == "state" else options.packing
-    if is_free or options.remote_gate == "auto" or packing == "auto":
-        # Full packing shares every copy that it can, whatever its faults.
-        refinements = ["ebits" if objective == "accuracy" and packing == "full" else objective]
-        if refinements == ["accuracy"] and has_path_graph:
-            refinements.append("fault_paths")
-        strategies += [
-            Strategy(partition, options.remote_gate, packing, refinement, is_free)
-            for refinement in refinements
-        ]
-    return strategies
+    if not is_free and "auto" not in (options.remote_gate, packing):
+        return []
+    refinements: list[str] = [options.objective]
+    if options.objective == "accuracy" and packing == "full":
+        refinements = ["ebits"]  # Full packing shares every copy that it can, whatever its faults.
+    elif options.objective == "accuracy" and has_path_graph:
+        refinements.append("fault_paths")
+        if options.remote_gate == "auto":
+            refinements.append(FROM_VISITS)
+    return [
+        Strategy(partition, options.remote_gate, packing, name, is_free) for name in refinements
+    ]
 
 
 def _get_effort(strategy: Strategy) -> int:
     """Return a multiple of the basic work. Only "ebits" is asked for the last percent."""
-    return {"lookahead": 1, "ebits": 8}.get(strategy.refinement, 2)
+    return {LOOKAHEAD: 1, "ebits": 7}.get(strategy.refinement, 2)
+
+
+def _bin_if_periodic(refiner: Refiner) -> tuple[Binning, int]:
+    """Return the periodic level and the number of periods, which is 0 if that level is useless."""
+    binning = bin_periodically(refiner.problem.interactions, refiner.problem.layers)
+    period_count = count_periods(binning)
+    variable_count = len(binning.bin_weights) * len(refiner.solution.placement)
+    is_periodic = period_count >= MIN_PERIOD_COUNT and variable_count <= _MAX_VARIABLE_COUNT
+    return binning, period_count * is_periodic
 
 
 def refine_statically(refiner: Refiner, strategy: Strategy) -> None:
     """Refine the placement, if it is free, and the copied operands, with no qubit moving."""
-    problem, effort = refiner.problem, _get_effort(strategy)
-    period_count = count_periods(bin_periodically(problem.interactions, problem.layers))
-    if period_count >= MIN_PERIOD_COUNT and not problem.is_placement_fixed:
-        first_temperature, last_temperature = (
-            (30, 4) if WEIGHTS[strategy.refinement].edge else (45, 18)
-        )
-        cooling = Cooling(
-            first_temperature, last_temperature, 4000 * effort, 30 * _MILLION * effort
-        )
-        if strategy.refinement == "ebits":
-            cooling = cooling._replace(max_work=2 * cooling.max_work, work_per_pin=60_000)
+    _, period_count = _bin_if_periodic(refiner)
+    if period_count and not refiner.problem.is_placement_fixed:
+        cooling = Cooling(30, 8, 6000, 45 * _MILLION)
+        if strategy.refinement == FROM_VISITS:
+            cooling = cooling._replace(first_temperature=12, last_temperature=4)
+        elif strategy.refinement == "ebits":
+            cooling = Cooling(48, 26, 60_000, 400 * _MILLION)
     elif strategy.remote_gate == "gate":
+        effort = _get_effort(strategy)
         cooling = Cooling(20, 2, 1500 * effort, 15 * _MILLION * effort)
     else:
         return
-    refiner.anneal(bin_statically(problem.interactions), cooling, period_count)
+    refiner.anneal(bin_statically(refiner.problem.interactions), cooling, period_count)
+
+
+def _list_window_lengths(refiner: Refiner) -> list[int]:
+    """Return descending numbers of layers: about 16, 4, 2 and 1 gates per qubit."""
+    layer_count = int(refiner.problem.layers.indices[-1]) + 1
+    cell_count = layer_count * len(refiner.solution.placement)
+    finest = 1 + cell_count // _MAX_VARIABLE_COUNT
+    unit = max(cell_count // len(refiner.solution.roots), finest)
+    lengths = {min(unit * factor, layer_count // 4) for factor in (16, 4, 2)}
+    return [*sorted((length for length in lengths if length > finest), reverse=True), finest]
 
 
 def refine_in_time(refiner: Refiner, strategy: Strategy) -> None:
     """Let roots move: alike in every period, or else at ever finer windows of layers."""
-    problem, effort = refiner.problem, _get_effort(strategy)
-    periodic = bin_periodically(problem.interactions, problem.layers)
-    period_count = count_periods(periodic)
-    qubit_count, layer_count = len(refiner.solution.placement), int(problem.layers.indices[-1]) + 1
-    finest = 1 + layer_count * qubit_count // _MAX_VARIABLE_COUNT
-    is_small = len(periodic.gate_bins) <= _MAX_POLISHED_GATE_COUNT
-    if (
-        period_count >= MIN_PERIOD_COUNT
-        and len(periodic.bin_weights) * qubit_count <= _MAX_VARIABLE_COUNT
-    ):
-        cooling = Cooling(15, 2, 2000 * min(effort, 2), 15 * _MILLION * min(effort, 2))
-        refiner.anneal(periodic, cooling, period_count)
-        if is_small and not len(problem.signatures.edges):
-            cooling = Cooling(40, 10, 1000 * effort, 5 * _MILLION * effort)
-            refiner.anneal(bin_by_window(problem.layers, finest), cooling)
-        return
-    coarsest = min(
-        max(layer_count // 4, 1),
-        16 * finest * max(layer_count * qubit_count // (32 * len(periodic.gate_bins) * finest), 1),
-    )
+    effort, layers = _get_effort(strategy), refiner.problem.layers
+    periodic, period_count = _bin_if_periodic(refiner)
+    lengths = _list_window_lengths(refiner)
     cooling = Cooling(60, 15, 700 * effort, 4 * _MILLION * effort)
-    for length in sorted({max(coarsest // ratio, finest) for ratio in (1, 4, 8)} | {finest})[::-1]:
-        binning = bin_by_window(problem.layers, length)
+    if period_count:
+        refiner.anneal(periodic, Cooling(20, 2, 4000, 30 * _MILLION), period_count)
+        if strategy.refinement != "ebits" or len(layers.indices) > _MAX_UNFOLDED_GATE_COUNT:
+            return
+        # Only the first and the last period can still gain.
+        lengths, cooling = lengths[-1:], Cooling(40, 10, 7000, 35 * _MILLION)
+    for length in lengths:
+        binning = bin_by_window(layers, length)
         refiner.anneal(binning, cooling)
-        if length > finest:
+        if length != lengths[-1]:
             refiner.align_windows(binning)
