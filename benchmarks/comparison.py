@@ -94,7 +94,7 @@ def check_deterministic_waits(client: Client) -> bool:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "export.stim")
         path.write_text(sweep.export())
-        (peer_count,) = run_sinter([path], shot_count, 1024).error_counts
+        (peer_count,) = run_sinter([path], shot_count).error_counts
     is_equal = are_rates_consistent((error_count, shot_count), (peer_count, shot_count), 1.0)
     print(
         f"Deterministic waits, distance 5, {shot_count:,} shots: {error_count} errors, "
@@ -103,7 +103,7 @@ def check_deterministic_waits(client: Client) -> bool:
     return is_equal
 
 
-def _measure_sinter(sweep: Sweep, options: argparse.Namespace, batch_size: int) -> dict[str, Any]:
+def _measure_sinter(sweep: Sweep, options: argparse.Namespace) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as directory:
         print("Exporting the circuits", file=sys.stderr)
         exports = export_circuits(
@@ -116,13 +116,13 @@ def _measure_sinter(sweep: Sweep, options: argparse.Namespace, batch_size: int) 
         for name, paths in variants.items():
             print(f"Running {name}", file=sys.stderr)
             shot_count = sweep.configurations[0].shots
-            run = run_sinter(paths, shot_count, batch_size, options.sinter_seconds)
+            run = run_sinter(paths, shot_count, options.sinter_seconds)
             runs[name] = dataclasses.asdict(run)
     return {"plans": [export.plan_signature for export in exports], "runs": runs}
 
 
 def _get_sinter_figures(
-    sweep: Sweep, labels: list[str], options: argparse.Namespace, batch_size: int
+    sweep: Sweep, labels: list[str], options: argparse.Namespace
 ) -> dict[str, Any]:
     path: Path | None = options.sinter_file
     if path is not None and path.exists():
@@ -132,7 +132,7 @@ def _get_sinter_figures(
         print(f"sinter's figures are those saved in {path}")
         return figures
     figures = {"version": _FILE_VERSION, "labels": labels}
-    figures |= _measure_sinter(sweep, options, batch_size)
+    figures |= _measure_sinter(sweep, options)
     if path is not None:
         path.write_text(json.dumps(figures))
     return figures
@@ -220,9 +220,7 @@ def _print_peer_run(name: str, peer: SinterRun, run: ClusterRun, labels: list[st
     return _INCONSISTENT not in verdicts
 
 
-def compare_with_sinter(
-    sweep: Sweep, labels: list[str], options: argparse.Namespace, sinter_batch_size: int
-) -> None:
+def compare_with_sinter(sweep: Sweep, labels: list[str], options: argparse.Namespace) -> None:
     """Run the comparison, and exit with code 1 if the error rates disagree."""
     with connect_client(options.client_file) as client:
         is_consistent = options.no_sinter or check_deterministic_waits(client)
@@ -230,7 +228,7 @@ def compare_with_sinter(
     _print_cluster_run(run, labels)
     figures: dict[str, Any] = {"plans": [], "runs": {}}
     if not options.no_sinter:
-        figures = _get_sinter_figures(sweep, labels, options, sinter_batch_size)
+        figures = _get_sinter_figures(sweep, labels, options)
     for label, plan, result in zip(labels, figures["plans"], run.results, strict=False):
         if plan != get_plan_signature(result["plan"]):
             print(f"{label}: sinter ran the export of another plan, so it is not comparable")

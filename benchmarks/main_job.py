@@ -20,7 +20,6 @@ PLANS = {
     "state": {"remote_gate": "state"},
     "auto": {},
 }
-_SINTER_BATCH_SIZE = 1024
 
 
 def build_case(basis: str, network: tuple[int, float], plan: str, distance: int) -> dict[str, Any]:
@@ -70,7 +69,7 @@ def main() -> None:
         decoder=options.decoder,
         sweep={"case": cases},
     )
-    compare_with_sinter(sweep, labels, options, _SINTER_BATCH_SIZE)
+    compare_with_sinter(sweep, labels, options)
 
 
 if __name__ == "__main__":

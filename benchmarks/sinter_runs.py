@@ -18,6 +18,9 @@ import stim
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.spec.configuration import Configuration
 
+_BATCH_SIZE = 1024
+"""Batches of up to 65,536 shots were no faster at distance 3 to 11."""
+
 _WARM_UP_S = 4.0
 """sinter ramps its batches up from one shot, so its first seconds understate its speed."""
 
@@ -105,13 +108,11 @@ def export_circuits(
         return [future.result() for future in futures]
 
 
-def run_sinter(
-    paths: list[Path], shot_count: int, max_batch_size: int, duration_s: float | None = None
-) -> SinterRun:
+def run_sinter(paths: list[Path], shot_count: int, duration_s: float | None = None) -> SinterRun:
     """Collect `shot_count` shots of each circuit, or for `duration_s` of steady state."""
     cores = sorted(os.sched_getaffinity(0))
     if duration_s is not None and len(paths) > len(cores):
-        return _run_in_groups(paths, len(cores), max_batch_size, duration_s)
+        return _run_in_groups(paths, len(cores), duration_s)
     totals = [sinter.AnonTaskStats() for _ in paths]
     steady_totals = list(totals)
     start_s, startup_s = time.monotonic(), None
@@ -122,7 +123,7 @@ def run_sinter(
             for index, path in enumerate(paths)
         ],
         max_shots=shot_count if duration_s is None else 1 << 60,
-        max_batch_size=max_batch_size,
+        max_batch_size=_BATCH_SIZE,
         max_batch_seconds=1,
         allowed_cpu_affinity_ids=cores,
     ):
@@ -148,12 +149,10 @@ def run_sinter(
     )
 
 
-def _run_in_groups(
-    paths: list[Path], group_size: int, max_batch_size: int, duration_s: float
-) -> SinterRun:
+def _run_in_groups(paths: list[Path], group_size: int, duration_s: float) -> SinterRun:
     """sinter gives a worker one circuit until that is finished, so no run may have more."""
     runs = [
-        run_sinter(paths[start : start + group_size], 0, max_batch_size, duration_s)
+        run_sinter(paths[start : start + group_size], 0, duration_s)
         for start in range(0, len(paths), group_size)
     ]
     return SinterRun(

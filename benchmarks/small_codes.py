@@ -11,8 +11,6 @@ from comparison import add_comparison_options, compare_with_sinter
 from qpunet import Sweep
 
 _QUBITS_PER_QPU = 45
-_SINTER_BATCH_SIZE = 16384
-"""sinter's default of 1,024 is slower on circuits of this size."""
 
 
 def main() -> None:
@@ -42,7 +40,7 @@ def main() -> None:
         name="small-codes", shots=options.shots, qpu={"t2": "60 s"}, sweep={"case": cases}
     )
     labels = [f"d={distance} {qpu_count} QPUs" for distance, qpu_count in qpu_counts.items()]
-    compare_with_sinter(sweep, labels, options, _SINTER_BATCH_SIZE)
+    compare_with_sinter(sweep, labels, options)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,16 @@ import signal
 import pytest
 
 from qpunet.cluster.gang_program import BatchFailedError
-from qpunet.nodes.messages import CORRECTION_FRAME, FRAME_HEADER
+from qpunet.nodes.messages import (
+    CONTROL_LABEL,
+    CORRECTION_FRAME,
+    FRAME_HEADER,
+    PROTOCOL_VERSION,
+    REPLY_DECODER,
+    Connect,
+    Probe,
+    encode_message,
+)
 from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,
@@ -256,3 +265,28 @@ def test_a_decoder_that_never_returns_blocks_nobody_and_is_freed_by_cancelling(
             return result
 
     assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 9001)
+
+
+def test_idle_time_before_a_probe_is_not_busy_time(tmp_path):
+    async def run():
+        async with start_pool(tmp_path, counts=(1, 0, 0)) as pool:
+            with contextlib.chdir(tmp_path):
+                reader, writer = await asyncio.open_unix_connection(
+                    pool.list_addresses()[0].socket_name
+                )
+            with contextlib.closing(writer):
+                replies = []
+                for delay_s, request in [
+                    (0, Connect(PROTOCOL_VERSION)),
+                    (0, Probe()),
+                    (2, Probe()),
+                ]:
+                    await asyncio.sleep(delay_s)
+                    payload = encode_message(request)
+                    writer.write(FRAME_HEADER.pack(0, len(payload), 0, *CONTROL_LABEL) + payload)
+                    size = FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size))[1]
+                    replies.append(REPLY_DECODER.decode(await reader.readexactly(size)))
+                return replies[1:]
+
+    first, second = asyncio.run(run())
+    assert second.busy_ns - first.busy_ns < 1e9 + second.queued_ns - first.queued_ns

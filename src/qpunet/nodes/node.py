@@ -95,6 +95,7 @@ class Node:
         self._programs = ProgramCache()
         self._queue = FairQueue()
         self._coordinators: dict[Connection, _Coordinator] = {}
+        self._probes: list[tuple[_Coordinator, messages.Probe]] = []
         self._tasks: dict[int, Task] = {}
         self._task_owners: dict[Task, _Coordinator] = {}
         self._reporting_tasks: dict[Task, None] = {}
@@ -107,6 +108,8 @@ class Node:
         """Serve until the process is killed."""
         while True:
             self._wait_for_input()
+            while self._probes:  # Not answered on arrival, when the idle time is not counted yet.
+                self._answer_probe(*self._probes.pop())
             self._transport.flush()
             task = self._run_steps()
             self._transport.flush()
@@ -118,7 +121,7 @@ class Node:
                 self._clean_up()
 
     def _wait_for_input(self) -> None:
-        if self._queue:
+        if self._queue or self._probes:
             self._transport.poll(0)
         else:
             self._sleep(None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S)
@@ -241,7 +244,7 @@ class Node:
                 hello = messages.Hello(self._address, self._marker.location, self._crash)
                 self._reply(coordinator, hello)
             case messages.Probe():
-                self._answer_probe(coordinator, request)
+                self._probes.append((coordinator, request))
             case messages.OpenGang():
                 membership = GangMembership(request, self._address.socket_name)
                 coordinator.gangs[request.gang_id] = membership

@@ -11,6 +11,7 @@ import zlib
 from typing import NamedTuple
 
 from qpunet.nodes.messages import TaskHeader
+from qpunet.processes import create_memory_file
 
 _MARKER = struct.Struct("QQ")
 _MARKER_STRIDE = 64  # A cache line, so that nodes do not contend.
@@ -47,7 +48,7 @@ class TaskMarker:
 
 def create_markers(count: int) -> list[TaskMarker]:
     """Return markers that this process shares with the children that it forks."""
-    descriptor = os.memfd_create("task-markers")
+    descriptor = create_memory_file("task-markers")
     os.ftruncate(descriptor, max(count, 1) * _MARKER_STRIDE)
     memory = mmap.mmap(descriptor, 0)
     return [TaskMarker(memory, (descriptor, index * _MARKER_STRIDE)) for index in range(count)]

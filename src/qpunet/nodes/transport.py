@@ -84,7 +84,9 @@ class Transport:
     def reply(
         self, connection: Connection, attempt_id: int, label: Label, payload: memoryview
     ) -> None:
-        """Queue a frame on an open connection."""
+        """Queue a frame on `connection`, unless it has been closed."""
+        if connection.socket.fileno() < 0:
+            return
         connection.enqueue(attempt_id, label, payload)
         if connection not in self._blocked:
             self._unflushed[connection] = None
