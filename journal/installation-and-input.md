@@ -9,6 +9,12 @@ a cold cache, but the kernel cache showed that those workers had compiled nothin
 `(?>(?:...)*)`, the circuit and spec tests pass on 3.11.2. A test now rejects possessive groups, because CI's
 Python does not show the fault.
 
+## conda's Python
+
+A wheel installed into conda-forge's Python 3.13 could plan, but not start a cluster. That build has no
+`os.memfd_create`, and its `os.posix_spawn` rejects `setsid`. The launcher now uses `subprocess`, and memory
+files come from libc. The example then ran in 29 s on four cores, with an empty cache for the nodes' kernels.
+
 ## Kernels
 
 Numba compiles on first use, and one configuration meets the stages one after another. `qpunet setup` starts
