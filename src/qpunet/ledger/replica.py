@@ -59,10 +59,13 @@ class Replica:
 
         return await asyncio.shield(run())
 
+    def _require_open(self) -> None:
+        if self.is_damaged or not self._is_open:
+            raise UnavailableError(f"replica {self._path} is not open")
+
     async def _write(self, operation: Callable[[], Awaitable[None]]) -> None:
         async def check_and_write() -> None:
-            if self.is_damaged or not self._is_open:
-                raise UnavailableError(f"replica {self._path} is not open")
+            self._require_open()
             await operation()
 
         await self._run_exclusively(check_and_write)
@@ -252,6 +255,7 @@ class Replica:
             checkpoint.release_buffers()
 
         async with self._checkpoint_lock:
+            self._require_open()
             state, position = self.state, self.state.position
             if position == self.metadata.position and trim_index <= self._trim_index:
                 return

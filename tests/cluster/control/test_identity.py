@@ -3,6 +3,7 @@ import shutil
 import pytest
 
 from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.control.identity import (
     create_first_host,
     create_joining_host,
@@ -11,6 +12,7 @@ from qpunet.cluster.control.identity import (
     lock_identity,
 )
 from qpunet.errors import InvalidInputError, QpunetError
+from tests.support.ledger_cluster import run_async
 
 
 def test_creation_is_idempotent_and_never_refills_a_wiped_host(tmp_path):
@@ -43,13 +45,21 @@ def test_invalid_host_is_refused(tmp_path, address, port, name, message):
     assert not list(tmp_path.iterdir())
 
 
-def test_directory_holds_one_member_which_runs_once(tmp_path):
+def test_directory_holds_one_member(tmp_path):
     host = create_first_host(tmp_path, "127.0.0.1", 7000)
     assert create_first_host(tmp_path, "127.0.0.1", 7000) == host
     with pytest.raises(InvalidInputError, match="already holds host"):
         create_joining_host(tmp_path, tmp_path / "join.json", "127.0.0.1", 7010)
-    with lock_identity(host, is_blocking=False), pytest.raises(QpunetError, match="running"):
-        lock_identity(host, is_blocking=False)
+
+
+@run_async
+async def test_host_that_never_started_stops_and_releases_its_identity(tmp_path):
+    (identity,) = create_local_hosts(tmp_path, 1)
+    host = LedgerHost(identity, tmp_path / "etcd")
+    with pytest.raises(QpunetError, match="already running"):
+        LedgerHost(identity, tmp_path / "etcd")
+    await host.stop()
+    lock_identity(identity, is_blocking=False).close()
 
 
 def test_malformed_join_file_is_named(tmp_path):

@@ -60,6 +60,19 @@ async def test_disk_that_is_wiped_under_a_running_host_is_rebuilt(tmp_path):
 
 
 @run_async
+async def test_leader_alone_neither_acknowledges_nor_answers_even_before_its_timeout(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        followers = [index for index in range(3) if index != leader]
+        cluster.send_signal(signal.SIGSTOP, *followers)
+        await assert_unavailable(cluster, leader, key)
+        cluster.send_signal(signal.SIGCONT, *followers)
+        await cluster.append(leader, create_batch(key, 0))
+        assert await cluster.count_batches(followers[0]) == 1
+
+
+@run_async
 async def test_paused_leader_serves_no_old_state(tmp_path):
     async with LedgerCluster(tmp_path, 3) as cluster:
         key = await cluster.start_configuration()

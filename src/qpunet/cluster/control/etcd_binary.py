@@ -12,7 +12,7 @@ from pathlib import Path
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.paths import get_cache_directory
 
-_PACKAGE_SPEC = "etcd >=3.4.16,<3.7"
+_PACKAGE_SPEC = "etcd >=3.4.16,<3.5"
 
 _logger = logging.getLogger(__name__)
 
