@@ -67,11 +67,12 @@ def test_samples_hold_the_committed_events(config, results, tmp_path, sample_for
 def test_samples_that_cannot_be_written_leave_no_file(config, results, tmp_path):
     command = ["samples", results["sweep_id"], "--index", 0, "--kind", "observables"]
     command += ["--out", tmp_path / "shots"]
-    missing = run_qpunet(*command, "--batch", 3, config=config, expected_code=1)
+    missing = run_qpunet(*command, "--batch", 3, config=config, expected_code=2)
+    assert "--index 1" in run_qpunet(*command, "--index", 1, config=config, expected_code=2).stderr
     ragged = run_qpunet(
         *command, "--batch", 2, "--out-format", "ptb64", config=config, expected_code=2
     )
-    assert "no batch 3" in missing.stderr and "multiple of 64" in ragged.stderr
+    assert "--batch 3" in missing.stderr and "multiple of 64" in ragged.stderr
     assert not any(tmp_path.iterdir())
 
 

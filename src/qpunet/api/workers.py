@@ -14,6 +14,8 @@ from qpunet.errors import QpunetError
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, exit_with_parent
 
 _Result = TypeVar("_Result")
+# loky would take a large circuit after a small one for a leak, and restart the worker.
+_ENVIRONMENT = SINGLE_THREAD_ENVIRONMENT | {"LOKY_MAX_MEMORY_LEAK_SIZE": "1e15"}
 
 
 def _initialize_worker(parent_pid: int) -> None:
@@ -43,7 +45,7 @@ def run_in_workers(
         worker_count,
         initializer=_initialize_worker,
         initargs=(os.getpid(),),
-        env=SINGLE_THREAD_ENVIRONMENT,
+        env=_ENVIRONMENT,
     )
     try:
         futures = [executor.submit(task) for task in tasks]
@@ -53,6 +55,7 @@ def run_in_workers(
         with contextlib.closing(finished):
             for future in finished:
                 future.result()
+        executor.shutdown()  # Killed workers can leave semaphores behind, which loky warns of.
         return [future.result() for future in futures]
     except loky.BrokenProcessPool as error:
         raise QpunetError(

@@ -22,7 +22,7 @@ from qpunet.cli.output import (
     print_results,
     print_rich,
 )
-from qpunet.errors import QpunetError
+from qpunet.errors import InvalidInputError, QpunetError
 
 SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
 
@@ -109,6 +109,20 @@ def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format
         _print_summaries([summary])
 
 
+def _select_batches(
+    client: "qpunet.Client", sweep_id: str, index: int, batch: int | None
+) -> list[dict[str, Any]]:
+    count = client.get_progress(sweep_id)["configuration_count"]
+    if index >= count:
+        raise InvalidInputError(f"--index {index}: sweep {sweep_id} has indices 0 to {count - 1}")
+    committed = client.list_batches(sweep_id, index)
+    if not committed:
+        raise QpunetError(f"configuration {index} of sweep {sweep_id} has committed no batch")
+    if selected := [entry for entry in committed if batch in (None, entry["batch"])]:
+        return selected
+    raise InvalidInputError(f"--batch {batch}: configuration {index} has not committed it")
+
+
 def download_samples(
     sweep_id: SweepIdArgument,
     index: Annotated[int, typer.Option(min=0, help="The configuration's index in the sweep.")],
@@ -130,10 +144,7 @@ def download_samples(
     from qpunet.api.samples import write_samples
 
     with qpunet.Client() as client:
-        batches = [b for b in client.list_batches(sweep_id, index) if batch in (None, b["batch"])]
-        if not batches:
-            missing = "no batch" if batch is None else f"no batch {batch}"
-            raise QpunetError(f"configuration {index} of sweep {sweep_id} has committed {missing}")
+        batches = _select_batches(client, sweep_id, index, batch)
         samples = (
             client.get_samples(sweep_id, index, b["batch"], kind=kind.value) for b in batches
         )

@@ -70,7 +70,7 @@ _QubitCounts = Annotated[
     Annotated[_QubitCount, _SCALAR] | Annotated[tuple[_QubitCount, ...], _FAIL_FAST, _LIST],
     _SCALAR_OR_LIST,
 ]
-_SuccessProbability = Annotated[float, Field(gt=0, le=1), NOT_BOOLEAN]
+_SuccessProbability = Annotated[float, Field(ge=1e-12, le=1), NOT_BOOLEAN]
 _Fidelity = Annotated[float, Field(ge=0.25, le=1), NOT_BOOLEAN]
 
 

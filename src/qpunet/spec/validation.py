@@ -28,6 +28,7 @@ MAX_LABEL_LENGTH = 300
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 
 _Model = TypeVar("_Model", bound=BaseModel)
+_MIN_TIME_S, _MAX_DURATION_S = 1e-15, 10**9
 _MAX_REPORTED_ERRORS = 5
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = 100
@@ -74,6 +75,12 @@ def _convert_time(value: object) -> object:
     return parse_time(value) if isinstance(value, str) else _reject_boolean(value)
 
 
+def _reject_tiny_time(seconds: float) -> float:
+    if 0 < seconds < _MIN_TIME_S:
+        raise ValueError(f"a positive time must be at least {_MIN_TIME_S} s")
+    return seconds
+
+
 def _reject_control_characters(text: str) -> str:
     if CONTROL_CHARACTER.search(text):
         raise ValueError("expected no control characters")
@@ -89,8 +96,19 @@ NOT_BOOLEAN = BeforeValidator(_reject_boolean)
 
 Probability = Annotated[float, Field(ge=0, le=1), NOT_BOOLEAN]
 UnboundedRatio = Annotated[float, Field(ge=0), NOT_BOOLEAN, _INFINITY_AS_TEXT]
-Duration = Annotated[float, Field(ge=0, allow_inf_nan=False), BeforeValidator(_convert_time)]
-TimeLimit = Annotated[float, Field(gt=0), BeforeValidator(_convert_time), _INFINITY_AS_TEXT]
+Duration = Annotated[
+    float,
+    Field(ge=0, le=_MAX_DURATION_S),
+    AfterValidator(_reject_tiny_time),
+    BeforeValidator(_convert_time),
+]
+TimeLimit = Annotated[
+    float,
+    Field(gt=0),
+    AfterValidator(_reject_tiny_time),
+    BeforeValidator(_convert_time),
+    _INFINITY_AS_TEXT,
+]
 Label = Annotated[
     str,
     Field(min_length=1, max_length=MAX_LABEL_LENGTH),
