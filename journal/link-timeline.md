@@ -43,6 +43,16 @@ without prefetching, and left it at 100 us with it (best of four, two alternatio
 the idle groups, and the pairs cost 1.4 ns each. The next step would be to test one envelope interval per
 step and thin its hits, which might save 15 us.
 
+Expired pairs are regenerated 16 lanes at a time, because expiries cluster in the requests that wait
+longest. With 880 expiries a shot the best of four runs went from 166 to 138 us, on a machine too
+busy to repeat that.
+
+On 32 cores of a Zen 3 machine (AVX2, 512 KiB L2 a core) the links take 163 us a shot in one process
+and 290 to 296 us in 32, while Stim's own sampler goes from 166 to 238 us. Cache misses on the
+clocks were suspected, but lane groups of 128 shots, which halve them, gave only 272 to 278 us, so
+the groups stayed at 256. Without AVX-512 the 64-bit multiplications of the generator are emulated
+and are the largest single cost.
+
 ## Swapping
 
 The first version swapped when every hop of a route held a pair at once. A test with 30 hops and a cutoff

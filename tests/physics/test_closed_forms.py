@@ -11,6 +11,7 @@ from tests.support.distributions import assert_rate, assert_same_rates, sample_m
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 SHOT_COUNT = 200_000
+PREFETCHING = {"objective": "duration"}
 ATTEMPT_TIME = 1e-3
 OPERATION_TIMES = ["one_qubit_gate_time", "two_qubit_gate_time", "measurement_time", "reset_time"]
 
@@ -178,7 +179,7 @@ def test_qubits_that_share_a_geometric_wait_dephase_together(t2):
 
 def simulate_early_pair(**link):
     """Generate a pair during a 50 ms gate. Returns the batch and the plan's lead in seconds."""
-    batch = simulate_choi_circuit(qpu={"one_qubit_gate_time": 0.05}, link=link)
+    batch = simulate_choi_circuit(qpu={"one_qubit_gate_time": 0.05}, link=link, plan=PREFETCHING)
     request = batch.compiled.plan.evaluation.pilot.timeline.requests[0]
     lead = batch.to_seconds(request["begin_offsets"].max() - request["trigger_offsets"].max())
     assert lead > 2 * ATTEMPT_TIME
@@ -227,6 +228,7 @@ def test_no_consumed_pair_is_below_the_minimum_fidelity(hop_count):
         link={"fidelity": 0.99, "memory_t2": 0.2},
         qpu={"one_qubit_gate_time": 0.05},
         budget={"min_pair_fidelity": 0.94},
+        plan=PREFETCHING,
     )
     assert batch.get_mean("link_expired_count") > 0
     assert batch.statistics.max_infidelity / INFIDELITY_SCALE <= 0.06

@@ -106,7 +106,9 @@ class CompiledConfiguration:
             RefusalError: the decoder cannot represent the circuit's errors.
         """
         distributed = self.plan.evaluation.distributed.circuit
-        model = build_decoder_model(self.configuration.decoder, distributed, self.export)
+        model = build_decoder_model(
+            self.configuration.decoder, distributed, self.export, self.circuit
+        )
         return pack_arrays(model)
 
     def export(self) -> str:

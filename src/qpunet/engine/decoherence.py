@@ -22,7 +22,7 @@ from qpunet.engine.streams import (
     TILE_BITS,
     TILE_SHOTS,
     compute_decay,
-    draw_bits,
+    draw_vector,
     to_exponential,
     to_uniform,
 )
@@ -100,7 +100,7 @@ def sample_packed_group(
         x_total += probabilities[0]
         z_total += probabilities[1]
         for site in sites:
-            bits = draw_bits(key, get_lane_indices(np.uint64) + (site * LANE_COUNT + lane))
+            bits = draw_vector(key, site * LANE_COUNT + lane, get_lane_indices(np.uint64))
             write_error_masks(masks[site], lane, to_uniform(bits), probabilities)
     return sum_lanes(x_total) / LANE_COUNT, sum_lanes(z_total) / LANE_COUNT
 
@@ -109,7 +109,7 @@ def sample_packed_group(
 def draw_gaps(process: PoissonProcess, key: Any, first_index: int) -> None:
     """Refill `gaps` and `choices` from position `first_index` of the stream."""
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        bits = draw_bits(key, get_lane_indices(np.uint64) + (first_index + lane))
+        bits = draw_vector(key, first_index + lane, get_lane_indices(np.uint64))
         store(process.gaps, lane, to_exponential(bits >> 32))
         store(process.choices, lane, convert(bits, np.int32) & 0x7FFFFFFF)
 

@@ -24,7 +24,7 @@ from qpunet.engine.streams import (
     TILE_SHOTS,
     TILE_WORDS,
     derive_key,
-    draw_bits,
+    draw_vector,
     to_exponential,
 )
 from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS
@@ -37,7 +37,7 @@ _SITE_BLOCK = 64
 @inline_kernel
 def _draw_hits(key: int, first_index: int, scale: float, hits: Array, address: int) -> None:
     """Store a vector of gaps between occurrences at `address`, followed by their outcome bits."""
-    bits = draw_bits(key, get_short_lane_indices(np.uint64) + first_index)
+    bits = draw_vector(key, first_index, get_short_lane_indices(np.uint64))
     store(hits, address, convert(min(to_exponential(bits >> 32) * scale, TILE_SHOTS), np.int32) + 1)
     store(hits, address + SHORT_LANES, convert(bits, np.int32) & (THRESHOLD_SCALE - 1))
 
@@ -157,7 +157,7 @@ def execute_instructions(
             store(rows, target, 0)
         elif opcode == opcodes.RANDOM:
             key = derive_key(batch_key, FRAME_STREAMS + argument)
-            store(rows, target, draw_bits(key, get_lane_indices(np.uint64) + tile * TILE_WORDS))
+            store(rows, target, draw_vector(key, tile * TILE_WORDS, get_lane_indices(np.uint64)))
         elif opcode == opcodes.RECEIVE:
             store(rows, target, load(ports, argument * ports.shape[1] + tile * TILE_WORDS))
         else:

@@ -30,7 +30,7 @@ from qpunet.engine.simd import (
     store,
     sum_lanes,
 )
-from qpunet.engine.streams import draw_bits, to_exponential, to_uniform
+from qpunet.engine.streams import draw_vector, to_exponential, to_uniform
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.jit import inline_kernel, leaf_kernel
 
@@ -58,7 +58,7 @@ def herald_pairs(registers: Array, hop: Row, key: Any, site_masks: Array) -> boo
     scale, ticks, is_early = hop.attempt_scale, hop.attempt_ticks, False
     probability = hop.depolarization * np.float32(0.25)
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        bits = draw_bits(key, get_lane_indices(np.uint64) + lane)
+        bits = draw_vector(key, lane, get_lane_indices(np.uint64))
         store(registers, _ATTEMPTS + lane, convert(bits >> 32, np.int32))
         store(registers, _ERROR_BITS + lane, convert(bits, np.int32))
         write_error_masks(site_masks, lane, to_uniform(bits), (probability, probability))
@@ -87,7 +87,7 @@ def expire_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
             is_expired = cutoff < need - herald
             if not pack_mask(is_expired):
                 continue
-            bits = draw_bits(key, get_short_lane_indices(np.uint64) + (first_index + lane))
+            bits = draw_vector(key, first_index + lane, get_short_lane_indices(np.uint64))
             attempts, elapsed = _draw_attempts(bits, hop.attempt_scale, hop.attempt_ticks)
             herald += select(is_expired, max(elapsed + cutoff, 1), 0)
             attempts = select(is_expired, attempts, 0) + load_short(registers, _ATTEMPTS + lane)

@@ -66,6 +66,12 @@ def draw_bits(key: Any, index: Any) -> Any:
 
 
 @inline_kernel
+def draw_vector(key: Any, first_index: int, lane_indices: Vector) -> Vector:
+    """Return `draw_bits` at `first_index + lane_indices`, with one vector multiplication less."""
+    return draw_bits(key + np.uint64(first_index) * _INCREMENT, lane_indices)
+
+
+@inline_kernel
 def derive_key(key: Any, stream: int) -> Any:
     """Return the uint64 key of the numbered child stream of `key`."""
     return draw_bits(np.uint64(key), np.uint64(stream))
