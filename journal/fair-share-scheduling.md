@@ -67,3 +67,13 @@ both pass through the leader's one event loop, and by the figures above reports 
 near 1,000 hosts; the ledger's replication to every host comes before that. Longer leases would cut the
 reports in proportion. On one machine, every agent holds a connection to every node, so descriptors grow
 with hosts times nodes: 16,000 at 16 hosts and 1,024 nodes.
+
+## Under load
+
+`benchmarks/load.py` with reference-size sweeps ran once, sized for 16 cores, while other work held the
+machine's load average near 190 and before workers lowered their priority. It missed most targets:
+acknowledgement p99 1.0 s, reads p99 1.1 s, a small job's first result p95 7.0 s, two new reference jobs
+29 s and 71 s, and shares from -48% to +277% over 120 s. The high share was probably the first user's,
+who had started 18 compilations on the idle cluster; they were charged when they ended, inside the
+measured period. A user's share of those 120 s was about 40 CPU seconds, which is only a few batches. The
+figures in the manual use distance 7, and the run at reference size on a quiet machine is still to do.

@@ -39,3 +39,10 @@ also a subreaper, so `cluster down` returns only when orphans have ended too.
 
 Programs are not synced, so a power loss could leave a file with the right name and wrong contents.
 Rather than sync or hash them, the watchdog deletes the cache at every start.
+
+## Replies for large sweeps
+
+The agent's event loop also sends the ledger's heartbeats, and ended configurations live only in SQLite.
+A reply therefore reads them in 5 ms slices, since they no longer change, and only the running ones in one
+step. For 10,000 configurations the first read of the results took 1.8 s and a second 0.19 s, while
+`/health` on the same host never waited more than 7 ms.
