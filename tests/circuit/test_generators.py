@@ -2,6 +2,7 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import validate_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import GENERATOR_NAMES
 
@@ -32,3 +33,16 @@ def test_text_equals_stims_circuit_in_full_precision(generator, noise):
 def test_invalid_value_is_named(arguments, message):
     with pytest.raises(InvalidInputError, match=message):
         generate_circuit_text(*arguments)
+
+
+@pytest.mark.parametrize("generator", GENERATOR_NAMES)
+def test_distance_limit_is_the_largest_code_within_the_qubit_limit(generator):
+    with pytest.raises(InvalidInputError, match="from 2 to") as error:
+        generate_circuit_text(generator, 100_000, 2, 0)
+    max_distance = int(str(error.value).split()[-1].replace(",", ""))
+    validate_circuit_text(generate_circuit_text(generator, max_distance, 2, 0))
+    next_distance = max_distance + 1 + generator.startswith("color_code")
+    with pytest.raises(InvalidInputError, match="qubits; the limit"):
+        validate_circuit_text(
+            str(stim.Circuit.generated(generator, distance=next_distance, rounds=2))
+        )

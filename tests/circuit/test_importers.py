@@ -197,3 +197,16 @@ def test_unsupported_cirq_operation_is_refused_by_name_and_moment(gate, message)
     qubits = cirq.LineQubit.range(cirq.num_qubits(gate))
     with pytest.raises(InvalidInputError, match=f"moment 1: .*{message}"):
         convert_circuit_object(cirq.Circuit(cirq.H(qubits[0]), gate(*qubits)))
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        'OPENQASM 2.0; include "qelib1.inc"; qreg q[40000]; qreg r[1];',
+        'OPENQASM 3.0; include "stdgates.inc"; qubit[40000] q; qubit[1] r;',
+    ],
+)
+@pytest.mark.parametrize("statement", ["h q;", "cx q, r[0];"])
+def test_gates_on_whole_registers_count_before_they_are_expanded(header, statement):
+    with pytest.raises(InvalidInputError, match="or more imported operations"):
+        convert_qasm(header + statement * 100_000)

@@ -98,6 +98,7 @@ def test_text_of_several_chunks_keeps_blocks_and_line_numbers():
         ("H 16777216", "too large"),
         ("H \u0663", "outside printable ASCII"),
         ("H[1][2] 0", r"at most one \[tag\]"),
+        ("C[tag]X 0 1", "expected the name"),
         ("X_ERROR(1.5) 0", "probabilit"),
         ("[network]", "expected the name"),
         ("DETECTOR rec[-2]", r"rec\[-2\]"),
@@ -139,6 +140,10 @@ def test_size_limits():
         validate_circuit_text("H 0\nH" + " 0" * (limits.MAX_LINE_LENGTH // 2))
     with pytest.raises(InvalidInputError, match="or more instructions and targets; the limit"):
         validate_circuit_text(f"H{' 0' * 1000}\n" * (limits.MAX_EXPANDED_SIZE // 1000 + 1))
+    with pytest.raises(InvalidInputError, match="or more instructions and targets; the limit"):
+        validate_circuit_text("CX 0 1\n" * (limits.MAX_EXPANDED_SIZE // 3 + 1))
+    with pytest.raises(InvalidInputError, match="or more qubit indices; the limit"):
+        validate_circuit_text("".join(f"H {qubit}\n" for qubit in range(600_000)))
     with pytest.raises(InvalidInputError, match="characters; the limit"):
         validate_circuit_text("#" * (limits.MAX_TEXT_SIZE + 1))
 

@@ -1,6 +1,5 @@
 """Stim's generated memory experiments, as text."""
 
-import math
 import re
 
 import stim
@@ -11,6 +10,13 @@ from qpunet.errors import InvalidInputError
 _PLACEHOLDER = 0.125
 """Stim prints six digits, so the text is generated with this probability and then edited."""
 _NOISE_ARGUMENT = re.compile(rf"(DEPOLARIZE[12]|_ERROR)\({re.escape(str(_PLACEHOLDER))}\)")
+_MAX_DISTANCES = {
+    "repetition_code:": 25_000,
+    "surface_code:rotated_": 158,
+    "surface_code:unrotated_": 112,
+    "color_code:": 209,
+}
+"""The largest codes within `limits.MAX_QUBIT_COUNT`, by the start of the generator's name."""
 
 
 def generate_circuit_text(generator: str, distance: int, rounds: int, noise: float) -> str:
@@ -22,11 +28,8 @@ def generate_circuit_text(generator: str, distance: int, rounds: int, noise: flo
     Raises:
         InvalidInputError: Stim rejects a value, or the circuit would exceed a limit.
     """
-    # A repetition code has at least `distance` qubits, and the others at least `distance ** 2`.
-    is_linear = generator.startswith("repetition_code")
-    max_distance = limits.MAX_QUBIT_COUNT if is_linear else math.isqrt(limits.MAX_QUBIT_COUNT)
     for key, value, minimum, maximum in (
-        ("distance", distance, 2, max_distance),
+        ("distance", distance, 2, _MAX_DISTANCES.get(generator.partition("memory")[0], distance)),
         ("rounds", rounds, 1, limits.MAX_EXPANDED_SIZE),
         ("noise", noise, 0, 1),
     ):

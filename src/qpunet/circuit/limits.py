@@ -14,6 +14,9 @@ MAX_REPEAT_DEPTH = 32
 MAX_QUBIT_COUNT = 50_000
 """Distinct qubits that operations act on. Their indices may be as large as Stim allows."""
 
+MAX_NAMED_QUBIT_COUNT = 500_000
+"""Distinct qubit indices in the text, including those that only annotations name."""
+
 MAX_OBSERVABLE_COUNT = 50_000
 
 MAX_EXPANDED_SIZE = 32_000_000

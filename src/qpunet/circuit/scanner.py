@@ -42,6 +42,7 @@ _IGNORES_ARGUMENTS = np.isin(
 _TYPE_BY_PREFIX = np.zeros(256, np.uint8)
 _TYPE_BY_PREFIX[list(b"xyz-[")] = PAULI_X, PAULI_Y, PAULI_Z, RECORD_TARGET, SWEEP_TARGET
 _KEEP_DIGITS = bytes(byte if byte in b"0123456789" else ord(" ") for byte in range(256))
+_IS_WORD_BYTE = bytes(byte not in b" \t\n*{}" for byte in range(256))
 
 # Groups are atomic rather than possessive: before Python 3.11.5, a possessive group that fails
 # partway leaves the position corrupt, and `split` then allocates without end.
@@ -49,7 +50,8 @@ _TAG = r"(?>\[[^\]\n]*+\]|)"
 _DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
     rf"^((?>(?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*))[ \t]*+"
-    rf"([a-z][a-z0-9_]*+(?={_TAG}(?!\[))|)(?>(?<=\w){_TAG}|)((?>\([^)\n]*+\)|))([^#\n]*+).*+",
+    rf"([a-z][a-z0-9_]*+(?={_TAG}(?![\[a-z0-9_]))|)(?>(?<=\w){_TAG}|)"
+    r"((?>\([^)\n]*+\)|))([^#\n]*+).*+",
     re.MULTILINE,
 )
 """Block delimiters, name, parenthesized arguments and targets. It matches every line."""
@@ -149,10 +151,9 @@ def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | Non
     return _find_stim_error(name + arguments + targets)
 
 
-def _mark_number_starts(data: Array) -> Array:
-    """Return whether each byte of `data` after the first starts a run of digits."""
-    is_digit = data - np.uint8(ord("0")) < 10
-    is_start: Array = is_digit[1:] & ~is_digit[:-1]
+def _mark_run_starts(is_member: Array) -> Array:
+    """Return whether each entry of `is_member` after the first starts a run of true entries."""
+    is_start: Array = is_member[1:] & ~is_member[:-1]
     return is_start
 
 
@@ -160,7 +161,7 @@ def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
     """Return the `TARGET` array of valid, lower-case target lists, one per instruction."""
     text = (" " + "\n".join(lines)).encode()
     data, digits = np.frombuffer(text, np.uint8), text.translate(_KEEP_DIGITS)
-    starts = np.flatnonzero(_mark_number_starts(data)) + 1
+    starts = np.flatnonzero(_mark_run_starts(data - np.uint8(ord("0")) < 10)) + 1
     targets = np.zeros(len(starts), TARGET)
     if len(starts):
         line_ends = np.flatnonzero(data == ord("\n"))
@@ -184,6 +185,7 @@ class _Scanner:
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
+        self.is_qubit_named = np.zeros(0, np.bool_)
 
     def scan_chunk(self, chunk: str) -> None:
         delimiters, names, arguments, targets = split_columns(chunk)
@@ -206,8 +208,18 @@ class _Scanner:
         self.instructions.append(instructions)
         target_lists = [targets[row] for row in rows.tolist()]
         self.targets.append(_scan_targets(target_lists, self.instruction_count))
+        self._count_qubits(self.targets[-1])
         self.next_line += len(names)
         self.instruction_count += len(rows)
+
+    def _count_qubits(self, targets: Array) -> None:
+        """Stop early in a text far above the limit on used qubits, which needs a whole scan."""
+        qubits = targets["value"][targets["type"] < RECORD_TARGET]
+        if (size := int(qubits.max(initial=0)) + 1) > len(self.is_qubit_named):
+            self.is_qubit_named = np.pad(self.is_qubit_named, (0, size - len(self.is_qubit_named)))
+        self.is_qubit_named[qubits] = True
+        qubit_count = int(np.count_nonzero(self.is_qubit_named))
+        limits.check_limit(qubit_count, limits.MAX_NAMED_QUBIT_COUNT, "or more qubit indices")
 
     def _check_syntax(
         self, names: Sequence[str], arguments: Sequence[str], targets: Sequence[str]
@@ -248,21 +260,19 @@ class _Scanner:
 
 
 def _check_chunk_sizes(text: str) -> None:
-    """Refuse long lines and too many targets before the scan, which is many times slower."""
+    """Refuse long lines and too many words before the scan, which is many times slower."""
     if len(text) <= min(limits.MAX_LINE_LENGTH, limits.MAX_EXPANDED_SIZE):
         return
-    target_count = 0
+    word_count = 0
     for chunk in _split_chunks(text):
         limits.check_limit(
             len(chunk) - chunk.rfind("\n") - 1, limits.MAX_LINE_LENGTH, "characters a line"
         )
         for pattern in _NOT_TARGETS:
             chunk = pattern.sub("", chunk)
-        data = np.frombuffer(chunk.encode(errors="replace"), np.uint8)
-        target_count += int(np.count_nonzero(_mark_number_starts(data)))
-        limits.check_limit(
-            target_count, limits.MAX_EXPANDED_SIZE, "or more instructions and targets"
-        )
+        is_word = f" {chunk}".encode(errors="replace").translate(_IS_WORD_BYTE)
+        word_count += int(np.count_nonzero(_mark_run_starts(np.frombuffer(is_word, np.bool_))))
+        limits.check_limit(word_count, limits.MAX_EXPANDED_SIZE, "or more instructions and targets")
 
 
 def scan_text(text: str) -> ScannedText:

@@ -26,6 +26,10 @@ _WITHOUT_EFFECT = ("barrier", "delay", "global_phase")
 _COMMENT = re.compile(r"//.*|/\*(?s:.*?)(?:\*/|\Z)")
 _GATE_DEFINITION = re.compile(r"\bgate\s+(\w+)[^{};]*+\{([^{}]*+)")
 _REGISTER = re.compile(r"\b(?:[qc]reg\s+\w+|(?:qu)?bit)\s*\[\s*([0-9]{1,30})")
+_QUBIT_REGISTER = re.compile(
+    r"\bqreg\s+(\w+)\s*\[\s*([0-9]{1,30})|\bqubit\s*\[\s*([0-9]{1,30})\s*\]\s*(\w+)"
+)
+_WHOLE_OPERAND = re.compile(r"\b(\w++)\s*+(?:,|->|$)")
 
 
 def _list_instructions(circuit: Any) -> Iterator[tuple[Any, list[int], list[int]]]:
@@ -201,6 +205,21 @@ def _check_declarations(code: str) -> None:
         check_operation_count(sizes[name])
 
 
+def _check_broadcasts(code: str) -> None:
+    """While Qiskit parses, it expands a gate on a whole register to one gate per qubit."""
+    sizes = {
+        old_name or name: int(old_size or size)
+        for old_name, old_size, size, name in _QUBIT_REGISTER.findall(code)
+    }
+    if code.count(";") * max(sizes.values(), default=1) <= limits.MAX_IMPORTED_OPERATION_COUNT:
+        return
+    operation_count = 0
+    for statement in re.finditer("[^;]+", _GATE_DEFINITION.sub("", code)):
+        operands = _WHOLE_OPERAND.findall(statement[0])
+        operation_count += max((sizes.get(operand, 1) for operand in operands), default=1)
+        check_operation_count(operation_count)
+
+
 def convert_qasm_text(text: str) -> str:
     """Return the Stim text of an OpenQASM 2 or 3 program. It can include only standard gates.
 
@@ -209,6 +228,7 @@ def convert_qasm_text(text: str) -> str:
     """
     code = _COMMENT.sub(" ", text)
     _check_declarations(code)
+    _check_broadcasts(code)
     is_version_2 = re.match(r"\s*OPENQASM\s+2", code) or '"qelib1.inc"' in code
     try:
         if is_version_2:
