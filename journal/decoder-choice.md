@@ -28,3 +28,38 @@ Small tests hid that the combination sweep is quadratic in the number of faults.
 memory (219,688 matrix entries) it took 4.0 GB and 11 s a shot, in every decoder node. The exhaustive
 search of order 7 took 46 MB and 0.6 s a shot. Models with more than 8,192 faults therefore use it.
 Its accuracy against the sweep was not measured at that size.
+
+# The rule of `auto`
+
+## Problem
+
+`auto` chose matching whenever every hyperedge split into edges. Small codes split by coincidence,
+so their default error rates were several times too high.
+
+## Measurements
+
+Uncut circuits, 3,000 shots each. "Single faults" is the summed probability of the single faults that
+matching mispredicts, and of those that any decoder must. `tests/decoding/test_matchability.py` keeps
+the color code.
+
+| Circuit | Hyperedges left after a channel's own cases | Single faults: matching, best | Errors: matching, BP+OSD |
+|---|---|---|---|
+| Steane, MPP | 6 | 0.015, 0 | 56, 5 |
+| Steane, ancillas | 14 | 0.035, 0.019 | 78, 21 |
+| Stim's color code, d = 3 | 13 | 0.013, 0.007 | 27, 7 |
+| Hamming x repetition product | 83 | 0.004, 0 | 35, 4 |
+| Transversal CX, d = 3 | 18 | 0, 0 | 110, 71 |
+| Color d >= 5, [[72,12,6]], transversal CX d >= 5 | 42 to 646 | do not split | |
+| Rotated, planar, toric, published seam | 0 | | |
+
+## Options
+
+- **Any hyperedge means BP+OSD.** It would also gain the 1.5x on the transversal CX, but one
+  correlated error in a large surface code would then cost 0.6 s a shot. Rejected.
+- **Single faults of the distributed circuit.** Shared pairs add hyperedges, so the cuts of one
+  surface code would be ranked under different decoders. Rejected.
+- **The distributed circuit without its flagged network noise.** Tried. Constant waits carry no flag, and 5 of
+  25 circuits still changed decoder with the plan.
+- **Single faults of the input circuit.** Chosen. 25 circuits, with and without noise, under three
+  styles: no decoder depends on the plan, and every surface code stays on matching. It runs only if the
+  distributed model has a hyperedge. The transversal CX at d = 3 remains on matching.
