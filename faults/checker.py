@@ -1,0 +1,230 @@
+"""Checks a history against the promises. It reads nothing but the history and the truth."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from faults.history import NO_REPLY, Call, Event, Note
+from faults.truth import Truth
+
+FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
+_RETRYABLE_STATUSES = (NO_REPLY, 429, 503, 507)
+_STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
+
+
+class Violation(NamedTuple):
+    """A broken promise. docs/fault-testing.md lists the rules."""
+
+    rule: str
+    time_s: float
+    message: str
+
+
+@dataclass(frozen=True)
+class View:
+    """What one reply showed of one configuration. None is a field that the reply lacks."""
+
+    call: Call
+    shot_count: int
+    error_count: int | None = None
+    state: str | None = None
+    batches: frozenset[int] | None = None
+
+    def includes(self, earlier: "View") -> bool:
+        """Return whether this view can follow `earlier`."""
+        if self.state and earlier.state:
+            if _STATE_RANKS[self.state] < _STATE_RANKS[earlier.state]:
+                return False
+            if earlier.state in FINAL_STATES and self.state != earlier.state:
+                return False
+        if self.batches is not None and not self.batches >= (earlier.batches or set()):
+            return False
+        if self.shot_count == earlier.shot_count:
+            return len({self.error_count, earlier.error_count} - {None}) <= 1
+        return self.shot_count > earlier.shot_count and earlier.state not in FINAL_STATES
+
+    def __str__(self) -> str:
+        batches = "" if self.batches is None else f" in batches {sorted(self.batches)}"
+        return (
+            f"{self.state}, {self.error_count} errors, {self.shot_count} shots{batches} "
+            f"({_describe_call(self.call)})"
+        )
+
+
+def _describe_call(call: Call) -> str:
+    return f"{call.operation} {call.key} on {call.endpoint}, {call.start_s:.3f}-{call.end_s:.3f} s"
+
+
+def _report(rule: str, call: Call, message: str) -> Violation:
+    return Violation(rule, call.end_s, f"{message} ({_describe_call(call)})")
+
+
+def _pair_with_predecessors(calls: Sequence[Call]) -> Iterator[tuple[int, list[int]]]:
+    """Yield each call's index by start time, with those that newly ended before its start."""
+    open_calls: list[tuple[float, int]] = []
+    for index in sorted(range(len(calls)), key=lambda index: calls[index].start_s):
+        ended = []
+        while open_calls and open_calls[0][0] < calls[index].start_s:
+            ended.append(heapq.heappop(open_calls)[1])
+        yield index, ended
+        heapq.heappush(open_calls, (calls[index].end_s, index))
+
+
+def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
+    """The clients send only valid requests, about acknowledged sweeps."""
+    for call in calls:
+        if call.operation == "authenticate" and call.status == 401:
+            continue
+        if call.status == 404:
+            yield _report("lost_acknowledgement", call, f"404: {call.reply}")
+        elif not call.is_successful and call.status not in _RETRYABLE_STATUSES:
+            yield _report("unexpected_status", call, f"{call.status}: {call.reply}")
+        elif call.is_successful and (call.position or (-1, -1)) < (call.sent_position or (0, 0)):
+            yield _report("stale_read", call, f"position {call.position} < {call.sent_position}")
+
+
+def _check_sweeps(calls: Sequence[Call]) -> Iterator[Violation]:
+    """A key has one sweep, which every list has once any client has learned of it."""
+    sweep_ids: dict[str, str] = {}
+    known_keys: set[str] = set()
+    shown = [[(c.key, c.reply)] if c.operation == "submit" else c.reply for c in calls]
+    for index, ended in _pair_with_predecessors(calls):
+        call = calls[index]
+        known_keys.update(key for earlier in ended for key, _ in shown[earlier])
+        for key, sweep_id in shown[index]:
+            if sweep_ids.setdefault(key, sweep_id) != sweep_id:
+                yield _report("duplicate_sweep", call, f"{key} is {sweep_ids[key]} and {sweep_id}")
+        if call.operation == "list" and (missing := known_keys - {key for key, _ in call.reply}):
+            yield _report("lost_acknowledgement", call, f"the list lacks {sorted(missing)}")
+
+
+def _check_account(calls: Sequence[Call]) -> Iterator[Violation]:
+    """One client adds the user, tries its token, revokes it and tries again, in that order."""
+    is_revoked = False
+    for call in calls:
+        is_revoked |= call.operation == "revoke_user"
+        is_wrong = call.is_successful if is_revoked else call.status == 401
+        if call.operation == "authenticate" and is_wrong:
+            yield _report("lost_acknowledgement", call, f"{call.status}, is_revoked = {is_revoked}")
+
+
+def _check_order(views: Sequence[View]) -> Iterator[Violation]:
+    """Every view includes each one that ended before it began, whichever client and host."""
+    earlier_views: dict[tuple[Any, ...], View] = {}
+    for index, ended in _pair_with_predecessors([view.call for view in views]):
+        for view in (views[earlier] for earlier in ended):
+            earlier_views[view.shot_count, view.error_count, view.state, view.batches] = view
+        view = views[index]
+        if stale := [earlier for earlier in earlier_views.values() if not view.includes(earlier)]:
+            yield Violation("stale_read", view.call.end_s, f"{view} follows {stale[-1]}")
+
+
+class _ConfigurationChecker:
+    """Checks every reply about one configuration of one sweep."""
+
+    def __init__(self, truth: Truth, cancellations: Sequence[Call]) -> None:
+        self.violations: list[Violation] = []
+        self.views: list[View] = []
+        self._truth = truth
+        self._cancellations = cancellations
+
+    def add_batches(self, call: Call) -> None:
+        expected = dict(enumerate(self._truth.batches or ()))
+        indices = frozenset(index for index, _, _ in call.reply)
+        if len(indices) < len(call.reply):
+            self._fail("wrong_count", call, f"a batch is listed twice: {call.reply}")
+        for index, shot_count, digest in call.reply:
+            batch = expected.get(index)
+            if not batch or (digest, shot_count) != (batch.digest, batch.counts["committed_shots"]):
+                self._fail("wrong_digest", call, f"batch {index} has digest {digest}")
+        self._add_view(View(call, sum(row[1] for row in call.reply), batches=indices))
+
+    def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
+        batches = self._truth.subsets.get(result["outcome_digest"])
+        counts = result["counts"]
+        if batches is None:
+            self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
+        elif counts != (expected := self._truth.sum_counts(batches)):
+            self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
+        if (result["min_pair_fidelity"] or 1.0) < self._truth.min_pair_fidelity:
+            self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
+        shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
+        self._add_view(View(call, shot_count, error_count, result["state"], batches))
+        self._check_state(self.views[-1], result["reason"])
+
+    def add_progress(self, call: Call, progress: Mapping[str, Any]) -> None:
+        view = View(call, progress["committed_shots"], progress["errors"], progress["state"])
+        if (view.shot_count, view.error_count) not in self._truth.shot_and_error_counts:
+            self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
+        self._add_view(view)
+        self._check_state(view, progress["reason"])
+
+    def _fail(self, rule: str, call: Call, message: str) -> None:
+        self.violations.append(_report(rule, call, message))
+
+    def _add_view(self, view: View) -> None:
+        self.views.append(view)
+        if self._truth.is_ordered and view.batches and max(view.batches) >= len(view.batches):
+            self._fail("wrong_count", view.call, f"{sorted(view.batches)} is not a prefix")
+
+    def _check_state(self, view: View, reason: str | None) -> None:
+        call, batches = view.call, self._truth.batches
+        allowed = {"queued", "refused"} if batches is None else {"queued", "running", "completed"}
+        if any(c.is_successful and c.end_s < call.start_s for c in self._cancellations):
+            allowed &= FINAL_STATES
+        if any(c.start_s < call.end_s for c in self._cancellations):
+            allowed.add("cancelled")
+        if view.state not in allowed:
+            self._fail("wrong_state", call, f"{view.state} ({reason}), expected {sorted(allowed)}")
+        if view.state in ("queued", "refused", "failed") and not reason:
+            self._fail("missing_reason", call, f"{view.state} has no reason")
+        shot_count = sum(batch.counts["committed_shots"] for batch in batches or ())
+        if view.state == "completed" and view.shot_count != shot_count:
+            self._fail("wrong_count", call, f"completed at {view.shot_count} of {shot_count} shots")
+
+
+def _check_configurations(
+    calls: Sequence[Call], truths: Mapping[str, Truth]
+) -> Iterator[Violation]:
+    """Check the calls about one sweep."""
+    names = next(call.argument for call in calls if call.operation == "submit")
+    cancellations = [call for call in calls if call.operation == "cancel"]
+    checkers = [_ConfigurationChecker(truths[name], cancellations) for name in names]
+    for call in (call for call in calls if call.is_successful):
+        if call.operation == "batches":
+            checkers[call.argument].add_batches(call)
+        elif call.operation in ("results", "progress"):
+            if len(call.reply) != len(names):
+                yield _report("wrong_count", call, f"it has {len(call.reply)} configurations")
+            for checker, row in zip(checkers, call.reply, strict=False):
+                add_row = (
+                    checker.add_result if call.operation == "results" else checker.add_progress
+                )
+                add_row(call, row)
+    for checker in checkers:
+        yield from checker.violations
+        yield from _check_order(checker.views)
+
+
+def check_history(events: Iterable[Event], truths: Mapping[str, Truth]) -> list[Violation]:
+    """Return every violation in `events`, in the order of time."""
+    calls: list[Call] = []
+    violations: list[Violation] = []
+    calls_by_key: dict[str, list[Call]] = defaultdict(list)
+    for event in events:
+        if isinstance(event, Call):
+            calls.append(event)
+            calls_by_key[event.key].append(event)
+        elif isinstance(event, Note) and event.kind == "violation":
+            violations.append(Violation(event.name, event.time_s, event.detail))
+    violations += _check_protocol(calls)
+    successes = [call for call in calls if call.is_successful]
+    violations += _check_sweeps([c for c in successes if c.operation in ("submit", "list")])
+    for key_calls in calls_by_key.values():
+        if key_calls[0].operation == "add_user":
+            violations += _check_account(key_calls)
+        elif key_calls[0].operation == "submit":
+            violations += _check_configurations(key_calls, truths)
+    return sorted(violations, key=lambda violation: violation.time_s)

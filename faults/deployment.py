@@ -1,0 +1,230 @@
+"""A cluster under test, operated through the `qpunet` command, signals and its files."""
+
+import contextlib
+import os
+import random
+import signal
+import subprocess
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import httpx
+import psutil
+
+from faults.network import Network
+from faults.session import open_http_client
+from faults.workload import LivenessError, wait_until
+from qpunet.cluster.client_file import ClientSettings, read_client_file
+from qpunet.cluster.machine import DataDirectory
+
+_PORT = 7420
+_FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def send_signal(processes: Iterable[psutil.Process], signal_number: int) -> None:
+    """Signal those of `processes` that still exist. `psutil` guards against a reused ID."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def list_process_tree(root: psutil.Process) -> list[psutil.Process]:
+    """Return `root` and its descendants, or nothing if it has exited."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return [root, *root.children(recursive=True)]
+    return []
+
+
+def _has_exited(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def kill_processes(processes: Sequence[psutil.Process]) -> None:
+    """Stop all of `processes` first, so that none sees another exit, then kill them."""
+    send_signal(processes, signal.SIGSTOP)
+    send_signal(processes, signal.SIGKILL)
+    wait_until(lambda: all(map(_has_exited, processes)), "killed processes still run")
+
+
+@dataclass
+class Machine:
+    """A data directory with its watchdog.
+
+    Attributes:
+        clock_file: holds the offset of the machine's wall clock, if libfaketime is installed.
+    """
+
+    directory: Path
+    options: Sequence[str]
+    environment: dict[str, str]
+    address: str = ""
+    command_prefix: Sequence[str] = ()
+    clock_file: Path | None = None
+
+    def run_command(self, *arguments: object, may_fail: bool = False) -> None:
+        """Run `qpunet cluster` with `arguments` on this machine's data directory."""
+        command = [*self.command_prefix, sys.executable, "-m", "qpunet", "cluster"]
+        command += [*map(str, arguments), "--data-dir", str(self.directory)]
+        environment = os.environ | self.environment
+        process = subprocess.run(command, env=environment, capture_output=True, check=False)
+        if process.returncode and not may_fail:
+            raise LivenessError(f"{command} failed: {process.stderr.decode()}")
+
+    def list_watchdogs(self) -> list[psutil.Process]:
+        """Return the watchdog, if it runs."""
+        pid = DataDirectory(self.directory).get_watchdog_pid()
+        return [psutil.Process(pid)] if pid else []
+
+    def list_processes(self) -> list[psutil.Process]:
+        return [p for watchdog in self.list_watchdogs() for p in list_process_tree(watchdog)]
+
+    def enable_clock_jumps(self) -> None:
+        """Preload libfaketime. The monotonic clock cannot jump on Linux, so it stays real."""
+        if _FAKETIME_LIBRARY:
+            self.clock_file = self.directory.with_suffix(".clock")
+            self.clock_file.write_text("+0")
+            self.environment = self.environment | {
+                "LD_PRELOAD": str(_FAKETIME_LIBRARY),
+                "FAKETIME_TIMESTAMP_FILE": str(self.clock_file),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "NO_FAKE_STAT": "1",
+            }
+
+
+@dataclass(frozen=True, eq=False)
+class Host:
+    """An agent with its disk."""
+
+    name: str
+    machine: Machine
+    endpoint: str
+
+    @property
+    def disk(self) -> Path:
+        return self.machine.directory / self.name
+
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the agent, then its descendants."""
+        for agent in (child for w in self.machine.list_watchdogs() for child in w.children()):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "qpunet.server.main" in (command := agent.cmdline()) and self.name in command:
+                    return list_process_tree(agent)
+        return []
+
+
+@dataclass
+class Deployment:
+    """All hosts on one machine or, with a `network`, one machine per host."""
+
+    directory: Path
+    environment: Mapping[str, str]
+    network: Network | None = None
+    hosts: list[Host] = field(default_factory=list)
+    machines: list[Machine] = field(default_factory=list)
+
+    @property
+    def settings(self) -> ClientSettings:
+        """The administrator's settings, with every host."""
+        settings = read_client_file(self.machines[0].directory / "client.toml")
+        return replace(settings, endpoints=tuple(host.endpoint for host in self.hosts))
+
+    def grow(self, host_count: int) -> None:
+        """Add hosts until there are `host_count`, and return once they are ready."""
+        if self.network:
+            while len(self.hosts) < host_count:
+                self._add_member(self.network)
+            return
+        machine = self.machines[0] if self.machines else self._add_machine("--qpu-nodes", "6")
+        machine.run_command("up", "--hosts", host_count, *machine.options)
+        endpoints = read_client_file(machine.directory / "client.toml").endpoints
+        for index in range(len(self.hosts), host_count):
+            self.hosts.append(Host(f"host-{index}", machine, endpoints[index]))
+
+    def start_machines(self, may_fail: bool = False) -> None:
+        """Run `cluster up` on every machine at once, because each waits for the others."""
+        with ThreadPoolExecutor(len(self.machines)) as executor:
+            starts = [
+                executor.submit(machine.run_command, "up", *machine.options, may_fail=may_fail)
+                for machine in self.machines
+            ]
+        for start in starts:
+            start.result()
+
+    def kill_machines(self) -> None:
+        kill_processes([p for machine in self.machines for p in machine.list_processes()])
+
+    def get_document(self, host: Host, path: str) -> dict[str, Any]:
+        """Return a host's reply to `GET path`, whatever its status, or {} if there is none."""
+        with open_http_client(self.settings, 3) as http, contextlib.suppress(httpx.TransportError):
+            return dict(http.get(host.endpoint + path).json())
+        return {}
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the status from a host that is ready."""
+        statuses: list[dict[str, Any]] = []
+
+        def poll_status() -> object:
+            statuses.append(self.get_document(random.choice(self.hosts), "/v1/cluster"))
+            return statuses[-1].get("is_ready")
+
+        wait_until(poll_status, "no host is ready")
+        return statuses[-1]
+
+    def find_leader(self) -> Host:
+        names = [row["host"] for row in self.get_status()["hosts"] if row["is_leader"]]
+        return next((host for host in self.hosts if host.name in names), self.hosts[0])
+
+    def list_etcd_hosts(self) -> list[Host]:
+        names = {row["host"] for row in self.get_status()["processes"] if row["role"] == "etcd"}
+        return [host for host in self.hosts if host.name in names]
+
+    def list_role_processes(self, role: str, hosts: Sequence[Host]) -> list[psutil.Process]:
+        """Return the processes of `hosts` that the status lists with `role`."""
+        names = {host.name for host in hosts}
+        rows = [row for row in self.get_status()["processes"] if row["role"] == role]
+        pids = [row["pid"] for row in rows if row["host"] in names and row["pid"]]
+        watchdogs = {watchdog for host in hosts for watchdog in host.machine.list_watchdogs()}
+        processes = []
+        for pid in pids:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if watchdogs.intersection((process := psutil.Process(pid)).parents()):
+                    processes.append(process)
+        return processes
+
+    def wait_until_ready(self) -> None:
+        """Return once every host is ready."""
+        health: dict[str, Any] = {}
+
+        def poll_health() -> bool:
+            health.update((host.name, self.get_document(host, "/health")) for host in self.hosts)
+            return all(reply.get("is_ready") for reply in health.values())
+
+        try:
+            wait_until(poll_health, "not every host is ready")
+        except LivenessError as error:
+            raise LivenessError(f"{error}: {health}") from None
+
+    def _add_machine(self, *options: str) -> Machine:
+        directory = self.directory / f"machine-{len(self.machines)}"
+        self.machines.append(Machine(directory, ("--cores", "1", *options), {**self.environment}))
+        return self.machines[-1]
+
+    def _add_member(self, network: Network) -> None:
+        """With 2 QPU nodes a machine and one QPU a node, every gang spans machines."""
+        machine = self._add_machine("--qpu-nodes", "2", "--qpus-per-node", "1")
+        machine.address = network.add_machine()
+        machine.command_prefix = network.get_command_prefix(machine.address)
+        machine.enable_clock_jumps()
+        name = f"host-{len(self.hosts)}"
+        command = ("join", self.machines[0].directory / "join.json") if self.hosts else ("init",)
+        machine.run_command(
+            *command, "--address", machine.address, "--name", name, *machine.options
+        )
+        self.hosts.append(Host(name, machine, f"https://{machine.address}:{_PORT}"))

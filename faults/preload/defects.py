@@ -1,0 +1,111 @@
+"""Defects that the checker must find. They replace functions inside the cluster's processes."""
+
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+_AGENT_MODULE = "qpunet.server.main"
+_NODE_MODULE = "qpunet.nodes.fork_server"
+
+
+def _wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+    """Replace `owner.name` with `wrapper`, whose first argument is the original."""
+    original = getattr(owner, name)
+    setattr(owner, name, lambda *args, **kwargs: wrapper(original, *args, **kwargs))
+
+
+def _plant_double_count() -> None:
+    """One batch's errors are added twice. Shot counts and digests stay right."""
+    from msgspec.structs import replace
+
+    from qpunet.ledger import transitions
+
+    def count_batch(original: Any, state: Any, key: Any, batch_index: int, result: Any) -> None:
+        if batch_index == 1:
+            result = replace(result, tally=replace(result.tally, errors=2 * result.tally.errors))
+        original(state, key, batch_index, result)
+
+    _wrap_function(transitions, "_count_batch", count_batch)
+
+
+def _plant_lost_acknowledgement() -> None:
+    """About a quarter of the sweeps are acknowledged but never appended."""
+    from qpunet.cluster.control.host import LedgerHost
+    from qpunet.ledger.entries import Outcome, SubmitSweep
+
+    async def append(original: Any, host: Any, entry: Any, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(entry, SubmitSweep) and int(entry.sweep_id, 16) % 4 == 0:
+            return Outcome("applied")
+        return await original(host, entry, *args, **kwargs)
+
+    _wrap_function(LedgerHost, "append", append)
+
+
+def _plant_stale_read() -> None:
+    """A host answers every request for a sweep's results with its previous reply."""
+    from qpunet.server.views import SweepViews
+
+    previous_replies: dict[str, Any] = {}
+
+    async def build_results(original: Any, views: Any, sweep_id: str, *args: Any) -> Any:
+        current = await original(views, sweep_id, *args)
+        previous = previous_replies.get(sweep_id, current)
+        previous_replies[sweep_id] = current
+        return previous
+
+    _wrap_function(SweepViews, "build_results", build_results)
+
+
+def _plant_missing_read_barrier() -> None:
+    """A host answers from its replica at once. Only a fault makes that replica old for long."""
+    from qpunet.cluster.control.host import LedgerHost
+
+    async def synchronize(_: Any, host: Any, *args: Any, **kwargs: Any) -> Any:
+        return host.state.position
+
+    _wrap_function(LedgerHost, "synchronize", synchronize)
+
+
+def _plant_partial_commit() -> None:
+    """One batch commits without its last QPU's record."""
+    from msgspec.structs import replace
+
+    from qpunet.ledger import transitions
+
+    def commit_batch(original: Any, state: Any, entry: Any) -> Any:
+        if entry.batch_index == 1:
+            result = replace(entry.result, qpu_records=entry.result.qpu_records[:-1])
+            entry = replace(entry, result=result)
+        return original(state, entry)
+
+    _wrap_function(transitions, "_commit_batch", commit_batch)
+    _wrap_function(transitions, "_require_complete_batch", lambda *_: None)
+
+
+def _plant_clock_seeded_link() -> None:
+    """Link nodes mix the time into their random streams."""
+    from qpunet.engine.links import LinkProgram
+
+    def simulate(original: Any, program: Any, batch_key: int, *args: Any) -> Any:
+        return original(program, batch_key ^ int(time.time()), *args)
+
+    _wrap_function(LinkProgram, "simulate", simulate)
+
+
+_DEFECTS = {
+    "double-count": (_AGENT_MODULE, _plant_double_count),
+    "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
+    "stale-read": (_AGENT_MODULE, _plant_stale_read),
+    "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
+    "partial-commit": (_AGENT_MODULE, _plant_partial_commit),
+    "clock-seeded-link": (_NODE_MODULE, _plant_clock_seeded_link),
+}
+DEFECT_NAMES = tuple(_DEFECTS)
+
+
+def plant_defect(name: str) -> None:
+    """Plant the defect `name`, if this process is of the kind that it affects."""
+    module_name, plant = _DEFECTS[name]
+    if module_name in sys.orig_argv:
+        plant()

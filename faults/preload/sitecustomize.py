@@ -1,0 +1,19 @@
+"""Runs at the start of every Python process of a cluster under test."""
+
+import os
+import select
+import time
+
+
+def _sleep(duration_s: float) -> None:
+    select.select([], [], [], duration_s)
+
+
+if "FAKETIME_TIMESTAMP_FILE" in os.environ:
+    # libfaketime 0.9.10 fails `time.sleep`, whose absolute monotonic deadline it shifts.
+    time.sleep = _sleep  # type: ignore[assignment]
+
+if defect := os.environ.get("FAULTS_DEFECT"):
+    import defects
+
+    defects.plant_defect(defect)

@@ -1,0 +1,106 @@
+"""Runs one scenario on a new cluster, or the clients alone on an existing one."""
+
+import contextlib
+import os
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from faults.checker import Violation, check_history
+from faults.deployment import Deployment
+from faults.history import Call, Event, History, Note
+from faults.injector import Injector
+from faults.network import Network
+from faults.scenarios import Run, Scenario
+from faults.truth import Truth
+from faults.workload import LivenessError, Workload
+from qpunet.cluster.client_file import ClientSettings
+
+HISTORY_FILE_NAME = "history.jsonl"
+REPORT_FILE_NAME = "report.json"
+_PRELOAD_DIRECTORY = Path(__file__).with_name("preload")
+
+
+class Report(msgspec.Struct):
+    """The outcome of a run. `partial_result_count` counts those with some but not all batches."""
+
+    duration_s: float
+    fault_counts: dict[str, int]
+    request_count: int
+    reply_count: int
+    sweep_count: int
+    partial_result_count: int
+    commit_delays_s: dict[str, list[float]]
+    violations: list[Violation]
+
+
+def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report:
+    """Check `events`, and count what they cover."""
+    calls = [event for event in events if isinstance(event, Call)]
+    replies = [call for call in calls if call.is_successful]
+    results = [row for call in replies if call.operation == "results" for row in call.reply]
+    notes = [event for event in events if isinstance(event, Note)]
+    commit_delays_s = defaultdict(list)
+    for note in notes:
+        if note.kind == "measurement":
+            commit_delays_s[note.name].append(float(note.detail))
+    return Report(
+        duration_s=max((call.end_s for call in calls), default=0.0),
+        fault_counts=Counter(note.name for note in notes if note.kind == "fault"),
+        request_count=len(calls),
+        reply_count=len(replies),
+        sweep_count=len({call.key for call in replies if call.operation == "submit"}),
+        partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
+        commit_delays_s=commit_delays_s,
+        violations=check_history(events, truths),
+    )
+
+
+@contextlib.contextmanager
+def _record_liveness_errors(history: History) -> Iterator[None]:
+    try:
+        yield
+    except LivenessError as error:
+        history.add_note("violation", "liveness", str(error))
+
+
+def run_scenario(
+    scenario: Scenario, seed: int, duration_s: float, directory: Path, defect: str = ""
+) -> list[Event]:
+    """Return the history of one run. `directory` gets a copy, and the cluster's files.
+
+    Args:
+        defect: the name of a defect in preload/defects.py to plant in the cluster's processes.
+    """
+    history = History(directory / HISTORY_FILE_NAME)
+    python_path = [str(_PRELOAD_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
+    environment = {"PYTHONPATH": os.pathsep.join(python_path), "FAULTS_DEFECT": defect}
+    deployment = Deployment(directory, environment, Network() if scenario.has_network else None)
+    with contextlib.ExitStack() as stack:
+        stack.callback(deployment.kill_machines)
+        stack.enter_context(_record_liveness_errors(history))
+        deployment.grow(scenario.host_count)
+        workload = Workload(deployment.settings, history, seed)
+        with workload.run_clients():
+            injector = Injector(deployment, history)
+            scenario.schedule(run := Run(deployment, injector, workload, seed, duration_s))
+            run.wait_for_recovery()
+        workload.read_final_state()
+    return history.events
+
+
+def observe_cluster(
+    settings: ClientSettings, seed: int, duration_s: float, directory: Path
+) -> list[Event]:
+    """Return the history of the clients on a cluster into which the caller injects faults."""
+    history = History(directory / HISTORY_FILE_NAME)
+    workload = Workload(settings, history, seed)
+    with _record_liveness_errors(history):
+        with workload.run_clients():
+            time.sleep(duration_s)
+            workload.wait_for_new_sweep()
+        workload.read_final_state()
+    return history.events

@@ -1,0 +1,301 @@
+"""Schedules of faults. None exceeds what the promises cover, so each must end without violation."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from faults.deployment import Deployment, Host
+from faults.injector import DISK_DAMAGES, Injector, roll_back_disk, wipe_disk
+from faults.measurements import CommitProbe
+from faults.workload import Workload, wait_until
+
+_ACTIONS = ("kill", "pause", "slow")
+_NODE_ROLES = ("qpu", "link", "decoder")
+_DIRECTIONS = ("both", "outbound", "inbound")
+_LOSS_PERCENT = 5
+_CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
+
+Fault = contextlib.AbstractContextManager[None]
+
+
+@dataclass(frozen=True)
+class Run:
+    """What a scenario acts on. Its random schedules end after `duration_s`."""
+
+    deployment: Deployment
+    injector: Injector
+    workload: Workload
+    seed: int
+    duration_s: float
+
+    def create_generator(self, purpose: str) -> random.Random:
+        return random.Random(f"{self.seed} {purpose}")
+
+    def choose_minority(self, generator: random.Random) -> list[Host]:
+        """Return a random minority of the hosts, which has the leader half of the time."""
+        hosts = generator.sample(self.deployment.hosts, len(self.deployment.hosts))
+        if generator.random() < 0.5:
+            leader = self.deployment.find_leader()
+            hosts.sort(key=lambda host: host is not leader)
+        return hosts[: generator.randint(1, (len(hosts) - 1) // 2)]
+
+    def wait_for_recovery(self) -> None:
+        """Return once every host is ready, and a new sweep has committed a batch."""
+        self.deployment.wait_until_ready()
+        self.workload.wait_for_new_sweep()
+
+
+def _cycle_shuffled(
+    generator: random.Random, items: Sequence[tuple[str, str]]
+) -> Iterator[tuple[str, str]]:
+    """Yield every item once, in a random order, before any repeats."""
+    while True:
+        yield from generator.sample(items, len(items))
+
+
+def _disturb_nodes(run: Run, is_stopping: threading.Event) -> None:
+    generator = run.create_generator("nodes")
+    for action, role in _cycle_shuffled(generator, [*itertools.product(_ACTIONS, _NODE_ROLES)]):
+        nodes = run.deployment.list_role_processes(role, run.deployment.hosts)
+        index, duration_s = generator.randrange(1 << 16), generator.uniform(0.3, 3)
+        with run.injector.disturb_processes(action, role, nodes and [nodes[index % len(nodes)]]):
+            is_stopping.wait(0 if action == "kill" else duration_s)
+        if is_stopping.wait(generator.uniform(0.5, 2)):
+            return
+
+
+@contextlib.contextmanager
+def _disturb_nodes_in_background(run: Run) -> Iterator[None]:
+    is_stopping = threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(_disturb_nodes, run, is_stopping)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+    future.result()
+
+
+def _create_fault(run: Run, action: str, target: str, minority: Sequence[Host]) -> Fault:
+    deployment, injector = run.deployment, run.injector
+    majority = [host for host in deployment.hosts if host not in minority]
+    hosts = {"majority": majority, "every etcd": deployment.hosts}.get(target, minority)
+    every_link = [*itertools.permutations(deployment.hosts, 2)]
+    match action, target:
+        case _, "agent" | "etcd" | "every etcd":
+            processes = deployment.list_role_processes(target.removeprefix("every "), hosts)
+            return injector.disturb_processes(action, target, processes)
+        case "kill", "host" | "majority":
+            return injector.crash_hosts(hosts, f"crash {target}")
+        case _, "host" | "majority":
+            processes = [process for host in hosts for process in host.list_processes()]
+            return injector.disturb_processes(action, target, processes)
+        case _, "disk":
+            return injector.damage_disks(action, hosts)
+        case _, "partition":
+            return injector.partition_hosts(action, hosts)
+        case "cut", "link":
+            return injector.cut_links(
+                "cut link", [(hosts[0], majority[0]), (majority[0], hosts[0])]
+            )
+        case "cut", "every link":
+            return injector.cut_links("cut every link", every_link)
+        case "lose", "every link":
+            return injector.cut_links("lose packets", every_link, _LOSS_PERCENT)
+    raise ValueError(f"action {action!r} does not apply to target {target!r}")
+
+
+def _save_disks(run: Run) -> None:
+    run.workload.wait_for_new_sweep()
+    for host in run.deployment.hosts:
+        run.injector.save_disk(host)
+
+
+def run_without_faults(run: Run) -> None:
+    """Shows that the truth, which is computed without a cluster, equals a cluster's results."""
+    time.sleep(run.duration_s)
+
+
+def inject_random_faults(run: Run) -> None:
+    """Faults of hosts, one after another, while nodes fail independently.
+
+    A fault may begin before the hosts have recovered from the last one, unless either damages
+    disks: those would add up to more than a minority.
+    """
+    kinds = [*itertools.product(_ACTIONS, ("agent", "etcd", "host"))]
+    kinds += [(damage, "disk") for damage in DISK_DAMAGES]
+    kinds += [("kill", "majority"), ("pause", "majority"), ("kill", "every etcd")]
+    if run.deployment.network:
+        kinds += [(direction, "partition") for direction in _DIRECTIONS] * 2
+        kinds += [("cut", "link"), ("cut", "every link"), ("lose", "every link")]
+    generator = run.create_generator("hosts")
+    deadline = time.monotonic() + run.duration_s
+    _save_disks(run)
+    with _disturb_nodes_in_background(run):
+        for action, target in _cycle_shuffled(generator, kinds):
+            if target == "disk":
+                run.deployment.wait_until_ready()
+            hosts = run.choose_minority(generator)
+            run.injector.set_clock(hosts[0], generator.choice(_CLOCK_OFFSETS_S))
+            with _create_fault(run, action, target, hosts):
+                time.sleep(generator.uniform(0.5, 5))
+            if target == "disk":
+                run.deployment.wait_until_ready()
+            if time.monotonic() > deadline:
+                return
+            time.sleep(generator.uniform(0, 2))
+
+
+def wipe_every_minority(run: Run) -> None:
+    """Each minority in turn loses its disks. The others must serve before it returns."""
+    hosts = run.deployment.hosts
+    for size in range(1, (len(hosts) + 1) // 2):
+        for minority in itertools.combinations(hosts, size):
+            with run.injector.damage_disks("wipe", minority):
+                run.workload.wait_for_new_sweep()
+            run.deployment.wait_until_ready()
+
+
+def partition_every_minority(run: Run) -> None:
+    """Each minority in turn is cut off. The others must serve before it returns."""
+    hosts, directions = run.deployment.hosts, itertools.cycle(_DIRECTIONS)
+    for size in range(1, (len(hosts) + 1) // 2):
+        for minority in itertools.combinations(hosts, size):
+            with run.injector.partition_hosts(next(directions), minority):
+                run.workload.wait_for_new_sweep()
+            run.deployment.wait_until_ready()
+
+
+def _choose_etcd_quorum(run: Run) -> list[Host]:
+    """Return the largest minority of the hosts, with as many etcd members as possible."""
+    hosts = run.deployment.hosts
+    size = (len(hosts) - 1) // 2
+    wait_until(lambda: len(run.deployment.list_etcd_hosts()) >= 5, "etcd has under 5 members")
+    leader = run.deployment.find_leader()
+    return sorted(run.deployment.list_etcd_hosts(), key=lambda host: host is not leader)[:size]
+
+
+def _recover_cluster(run: Run, survivors: Sequence[Host]) -> None:
+    """Run `cluster recover` once the restarted `survivors`, a bare majority, ask for it."""
+    wait_until(
+        lambda: "cluster recover" in str(run.deployment.get_document(survivors[0], "/health")),
+        f"{survivors[0].name} does not ask for `cluster recover`",
+    )
+    survivors[0].machine.run_command("recover")
+    run.workload.wait_for_new_sweep()
+
+
+def lose_etcd_quorum(run: Run) -> None:
+    """A minority with the leader and etcd's quorum is lost three times.
+
+    It is wiped while the others run. It is paused while the others restart, and returns with its
+    old leader and etcd after `cluster recover`. It is wiped while the whole cluster is down.
+    """
+    run.workload.wait_for_new_sweep()
+    with run.injector.damage_disks("wipe", _choose_etcd_quorum(run)):
+        run.workload.wait_for_new_sweep()
+    run.wait_for_recovery()
+    with _create_fault(run, "pause", "host", hosts := _choose_etcd_quorum(run)):
+        survivors = [host for host in run.deployment.hosts if host not in hosts]
+        with run.injector.crash_hosts(survivors, "crash majority"):
+            time.sleep(1)
+        _recover_cluster(run, survivors)
+    run.wait_for_recovery()
+    hosts = _choose_etcd_quorum(run)
+    with run.injector.crash_cluster():
+        for host in hosts:
+            wipe_disk(host)
+    run.deployment.start_machines(may_fail=True)
+    _recover_cluster(run, [host for host in run.deployment.hosts if host not in hosts])
+
+
+def grow_under_faults(run: Run) -> None:
+    """Two hosts join while nodes fail and the leader is killed and paused.
+
+    Two of the first three then return with disks from when they were a majority, and then empty.
+    """
+    deployment, generator = run.deployment, run.create_generator("growth")
+    _save_disks(run)
+    with _disturb_nodes_in_background(run), ThreadPoolExecutor(1) as executor:
+        growth = executor.submit(deployment.grow, 5)
+        for action in itertools.cycle(("kill", "pause")):
+            time.sleep(generator.uniform(0.5, 3))
+            if growth.done():
+                break
+            with _create_fault(run, action, "agent", [deployment.find_leader()]):
+                time.sleep(3)
+            run.workload.wait_for_new_sweep()
+        growth.result()
+    run.workload.settings = deployment.settings
+    for damage in ("roll back", "wipe"):
+        deployment.wait_until_ready()
+        with run.injector.damage_disks(damage, deployment.hosts[:2]):
+            run.workload.wait_for_new_sweep()
+
+
+def restart_with_old_disk(run: Run) -> None:
+    """Each host's disk in turn is rolled back while the whole cluster is down.
+
+    Before that, the next host is paused, so only one intact disk has the newest commits.
+    """
+    deployment = run.deployment
+    for host, lagging_host in itertools.pairwise([*deployment.hosts, deployment.hosts[0]]):
+        run.wait_for_recovery()
+        run.injector.save_disk(host)
+        with _create_fault(run, "pause", "host", [lagging_host]):
+            run.workload.wait_for_new_sweep()
+            with run.injector.crash_cluster():
+                roll_back_disk(host)
+        deployment.start_machines()
+
+
+def measure_failover(run: Run) -> None:
+    """Lose the leader repeatedly, and record how long another host shows no new commit."""
+    deployment, generator = run.deployment, run.create_generator("failover")
+    kinds = [("kill", "host"), ("pause", "host"), ("kill", "etcd")]
+    if deployment.network:
+        kinds += [(direction, "partition") for direction in _DIRECTIONS]
+    probe = CommitProbe(deployment)
+    deadline = time.monotonic() + run.duration_s
+    for action, target in _cycle_shuffled(generator, kinds):
+        run.wait_for_recovery()
+        wait_until(lambda: len(deployment.list_etcd_hosts()) >= 3, "etcd has under 3 members")
+        if time.monotonic() > deadline:
+            return
+        leader = deployment.find_leader()
+        observer = generator.choice([host for host in deployment.hosts if host is not leader])
+        with _create_fault(run, action, target, [leader]):
+            start_s = time.monotonic()
+            probe.wait_for_commit(observer)
+            delay_s = time.monotonic() - start_s
+            run.workload.history.add_note("measurement", f"{action} {target}", f"{delay_s:.3f}")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """A schedule with its cluster. `has_network` gives each host its own machine."""
+
+    schedule: Callable[[Run], None]
+    host_count: int
+    has_network: bool = False
+
+
+SCENARIOS = {
+    "healthy": Scenario(run_without_faults, 3),
+    "random-3": Scenario(inject_random_faults, 3),
+    "random-5": Scenario(inject_random_faults, 5),
+    "network-3": Scenario(inject_random_faults, 3, has_network=True),
+    "network-5": Scenario(inject_random_faults, 5, has_network=True),
+    "wiped-minorities": Scenario(wipe_every_minority, 5),
+    "partitioned-minorities": Scenario(partition_every_minority, 5, has_network=True),
+    "etcd-quorum": Scenario(lose_etcd_quorum, 9),
+    "growth": Scenario(grow_under_faults, 3),
+    "cold-start": Scenario(restart_with_old_disk, 3),
+    "failover": Scenario(measure_failover, 3),
+    "network-failover": Scenario(measure_failover, 5, has_network=True),
+}

@@ -1,0 +1,116 @@
+"""An HTTP client without failover or retries, which records every request and its reply."""
+
+import hashlib
+import ssl
+from collections.abc import Sequence
+from typing import Any
+
+import httpx
+
+from faults.history import NO_REPLY, Call, History
+from faults.truth import build_submission, extract_counts
+from qpunet.cluster.client_file import POSITION_HEADER, ClientSettings
+
+_AVOIDANCE_TIME_S = 5
+_RESULT_KEYS = ("state", "reason", "outcome_digest", "min_pair_fidelity")
+_PROGRESS_KEYS = ("state", "reason", "committed_shots", "errors")
+ROUTES = {
+    "submit": ("POST", "/v1/sweeps"),
+    "list": ("GET", "/v1/sweeps?limit=1000000"),
+    "cancel": ("POST", "/v1/sweeps/{sweep_id}/cancel"),
+    "results": ("GET", "/v1/sweeps/{sweep_id}?detail=false"),
+    "progress": ("GET", "/v1/sweeps/{sweep_id}/progress"),
+    "batches": ("GET", "/v1/sweeps/{sweep_id}/configurations/{argument}/batches"),
+    "add_user": ("POST", "/v1/users"),
+    "revoke_user": ("DELETE", "/v1/users/{key}"),
+    "authenticate": ("GET", "/v1/sweeps?limit=1"),
+}
+
+
+def open_http_client(settings: ClientSettings, timeout_s: float) -> httpx.Client:
+    """Return a client that has the token and the certificate authority of `settings`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if settings.ca_certificate:
+        context.load_verify_locations(cadata=settings.ca_certificate)
+    headers = {"Authorization": f"Bearer {settings.token}"}
+    return httpx.Client(headers=headers, verify=context, timeout=timeout_s, trust_env=False)
+
+
+def _summarize_reply(operation: str, body: Any) -> Any:
+    match operation:
+        case "submit":
+            return body["sweep_id"]
+        case "list":
+            return [(sweep["name"], sweep["sweep_id"]) for sweep in body["sweeps"]]
+        case "results":
+            return [
+                {key: result[key] for key in _RESULT_KEYS} | {"counts": extract_counts(result)}
+                for result in body["configurations"]
+            ]
+        case "progress":
+            return [{key: row[key] for key in _PROGRESS_KEYS} for row in body["configurations"]]
+        case "batches":
+            return [(row["batch"], row["shot_count"], row["digest"]) for row in body["batches"]]
+    return None
+
+
+def _derive_token(user_name: str, administrator_header: str) -> str:
+    return hashlib.sha256((user_name + administrator_header).encode()).hexdigest()
+
+
+class Session:
+    """One client. Unless it `sends_position`, nothing but the hosts prevents a stale read."""
+
+    def __init__(
+        self, name: str, http: httpx.Client, history: History, sends_position: bool
+    ) -> None:
+        self.name = name
+        self.sends_position = sends_position
+        self._http = http
+        self._failure_times_s: dict[str, float] = {}
+        self._history = history
+        self._position = (0, 0) if sends_position else None
+
+    def select_responsive(self, endpoints: Sequence[str]) -> Sequence[str]:
+        """Return the endpoints that have not failed recently, or all of them if there is none."""
+        since_s = self._history.get_time() - _AVOIDANCE_TIME_S
+        avoided = {endpoint for endpoint, t in self._failure_times_s.items() if t > since_s}
+        return [endpoint for endpoint in endpoints if endpoint not in avoided] or endpoints
+
+    def call(
+        self, endpoint: str, operation: str, key: str = "", sweep_id: str = "", argument: Any = None
+    ) -> Call:
+        """Send one request. The arguments are described in `Call`."""
+        method, path = ROUTES[operation]
+        url = endpoint + path.format(key=key, sweep_id=sweep_id, argument=argument)
+        body = build_submission(key, argument) if operation == "submit" else None
+        headers = {POSITION_HEADER: "{}.{}".format(*self._position)} if self._position else {}
+        token = _derive_token(key, self._http.headers["Authorization"])
+        if operation == "add_user":
+            body = {"name": key, "token": token}
+        elif operation == "authenticate":
+            headers["Authorization"] = f"Bearer {token}"
+        start_s = self._history.get_time()
+        call = Call(self.name, endpoint, operation, key, argument, start_s, 0.0, NO_REPLY, None)
+        call.sent_position = self._position
+        try:
+            response = self._http.request(method, url, json=body, headers=headers)
+            call.end_s = self._history.get_time()
+            self._read_response(call, response)
+        except httpx.TransportError as error:
+            call.end_s, call.reply = self._history.get_time(), repr(error)
+        if call.status in (NO_REPLY, 503):
+            self._failure_times_s[endpoint] = call.end_s
+        self._history.add_event(call)
+        return call
+
+    def _read_response(self, call: Call, response: httpx.Response) -> None:
+        call.status = response.status_code
+        if not call.is_successful:
+            call.reply = response.text
+            return
+        call.reply = _summarize_reply(call.operation, response.content and response.json())
+        epoch, index = response.headers[POSITION_HEADER].split(".")
+        call.position = (int(epoch), int(index))
+        if self._position:
+            self._position = max(self._position, call.position)

@@ -1,0 +1,182 @@
+"""Concurrent clients that keep a cluster busy with sweeps, and read them from every host."""
+
+import contextlib
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from faults.checker import FINAL_STATES
+from faults.history import Call, History
+from faults.session import Session, open_http_client
+from faults.truth import CONFIGURATION_NAMES
+from qpunet.cluster.client_file import ClientSettings
+
+LIVENESS_TIMEOUT_S = 120
+"""How long a cluster may take for anything that the injected faults must not prevent."""
+
+_WRITER_COUNT = 3
+_READER_COUNT = 6
+_REQUEST_TIMEOUT_S = 2.0
+"""Shorter than most faults, so that requests also begin on a host that is already behind."""
+
+_REQUEST_INTERVAL_S = 0.15
+_CANCEL_PROBABILITY = 0.15
+
+
+class LivenessError(Exception):
+    """The cluster did not do in time what it must."""
+
+
+def wait_until(predicate: Callable[[], object], description: str, interval_s: float = 0.1) -> None:
+    """Return once `predicate()` is true, or raise `LivenessError` with `description`."""
+    deadline = time.monotonic() + LIVENESS_TIMEOUT_S
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise LivenessError(f"timeout after {LIVENESS_TIMEOUT_S} s: {description}")
+        time.sleep(interval_s)
+
+
+@dataclass
+class _Sweep:
+    key: str
+    names: list[str]
+    sweep_id: str
+    submitted_at_s: float
+    shot_count: int = 0
+    is_finished: bool = False
+
+
+@dataclass
+class Workload:
+    """Each writer keeps one sweep unfinished. Every request goes to a random host.
+
+    Attributes:
+        settings: may be replaced while the clients run, when hosts join or leave.
+    """
+
+    settings: ClientSettings
+    history: History
+    seed: int
+    _sweeps: list[_Sweep] = field(default_factory=list)
+    _is_stopping: threading.Event = field(default_factory=threading.Event)
+
+    @contextlib.contextmanager
+    def run_clients(self) -> Iterator[None]:
+        """Run the clients in threads, inside a `with` block."""
+        roles = [self._write_sweep] * _WRITER_COUNT + [self._read_any_sweep] * _READER_COUNT
+        roles.append(self._change_account)
+        threads = [threading.Thread(target=self._run_client, args=a) for a in enumerate(roles)]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            self._is_stopping.set()
+            for thread in threads:
+                thread.join()
+
+    def wait_for_new_sweep(self) -> None:
+        """Return once a sweep that was submitted after this call began has a committed batch."""
+        start_s = self.history.get_time()
+        wait_until(
+            lambda: any(s.submitted_at_s > start_s and s.shot_count for s in self._sweeps),
+            "no new sweep commits a batch",
+        )
+
+    def read_final_state(self) -> None:
+        """Wait for every acknowledged sweep to end, then read all of them from every host."""
+        with open_http_client(self.settings, _REQUEST_TIMEOUT_S) as http:
+            session = Session("final", http, self.history, sends_position=False)
+            for endpoint in self.settings.endpoints:
+                self._read_host(session, endpoint)
+
+    def _read_host(self, session: Session, endpoint: str) -> None:
+        def read_until_finished(sweep: _Sweep) -> None:
+            wait_until(
+                lambda: self._read_sweep(session, endpoint, "results", sweep) and sweep.is_finished,
+                f"{endpoint} does not show the end of {sweep.key}",
+            )
+
+        wait_until(lambda: session.call(endpoint, "list").is_successful, f"{endpoint} declines")
+        for sweep in self._sweeps:
+            read_until_finished(sweep)
+
+    def _run_client(self, index: int, step: Callable[[Session, random.Random], None]) -> None:
+        generator = random.Random(f"{self.seed} client {index}")
+        with open_http_client(self.settings, _REQUEST_TIMEOUT_S) as http:
+            session = Session(f"client-{index}", http, self.history, sends_position=index % 2 == 1)
+            try:
+                while self._wait_for_next_request():
+                    step(session, generator)
+            except Exception:
+                self.history.add_note("violation", "malformed_reply", traceback.format_exc())
+
+    def _wait_for_next_request(self) -> bool:
+        return not self._is_stopping.wait(_REQUEST_INTERVAL_S)
+
+    def _write_sweep(self, session: Session, generator: random.Random) -> None:
+        """Submit a sweep, perhaps cancel it, follow it to its end, and submit it once more."""
+        key = f"{self.seed}-{session.name}-{generator.getrandbits(32):08x}"
+        names = generator.choices(CONFIGURATION_NAMES, k=generator.randint(1, 2))
+        is_cancelled = generator.random() < _CANCEL_PROBABILITY
+        router = random.Random(key)
+
+        def send_request(operation: str, sweep_id: str = "") -> Call:
+            endpoint = router.choice(self.settings.endpoints)
+            return session.call(endpoint, operation, key, sweep_id, names)
+
+        while not (call := send_request("submit")).is_successful:
+            if not self._wait_for_next_request():
+                return
+        self._sweeps.append(sweep := _Sweep(key, names, call.reply, call.start_s))
+        while not sweep.is_finished and self._wait_for_next_request():
+            endpoint = router.choice(session.select_responsive(self.settings.endpoints))
+            self._read_sweep(session, endpoint, "results", sweep)
+            if is_cancelled and sweep.shot_count:
+                send_request("cancel", sweep.sweep_id)
+        send_request("submit")
+
+    def _change_account(self, session: Session, generator: random.Random) -> None:
+        """Add a user and revoke it, and try its token on other hosts after each step."""
+        name = f"user-{generator.getrandbits(32):08x}"
+        router = random.Random(name)
+        for operation in ("add_user", "revoke_user"):
+            while not session.call(
+                router.choice(self.settings.endpoints), operation, name
+            ).is_successful:
+                if not self._wait_for_next_request():
+                    return
+            for endpoint in self.settings.endpoints:
+                session.call(endpoint, "authenticate", name)
+                self._wait_for_next_request()
+
+    def _read_any_sweep(self, session: Session, generator: random.Random) -> None:
+        endpoints: Sequence[str] = self.settings.endpoints
+        if session.sends_position:
+            endpoints = session.select_responsive(endpoints)
+        endpoint = generator.choice(endpoints)
+        unfinished = [sweep for sweep in self._sweeps if not sweep.is_finished]
+        sweeps = unfinished if unfinished and generator.random() < 0.8 else self._sweeps
+        operation = generator.choices(("results", "progress", "batches", "list"), (4, 2, 3, 1))[0]
+        if operation == "list" or not sweeps:
+            session.call(endpoint, "list")
+            return
+        sweep = generator.choice(sweeps)
+        if operation == "batches":
+            index = generator.randrange(len(sweep.names))
+            session.call(endpoint, operation, sweep.key, sweep.sweep_id, index)
+        else:
+            self._read_sweep(session, endpoint, operation, sweep)
+
+    def _read_sweep(self, session: Session, endpoint: str, operation: str, sweep: _Sweep) -> bool:
+        """Update `sweep` from one host, and return whether the host answered."""
+        call = session.call(endpoint, operation, sweep.key, sweep.sweep_id)
+        if call.is_successful:
+            counts = [row.get("counts", row) for row in call.reply]
+            sweep.shot_count = sum(row.get("committed_shots", 0) for row in counts)
+            sweep.is_finished |= all(row["state"] in FINAL_STATES for row in call.reply)
+        sweep.is_finished |= call.status == 404  # A violation, after which the writer continues.
+        return call.is_successful or call.status == 404
