@@ -45,7 +45,7 @@ and rollbacks.
 |---|---|---|
 | Start the founding members one after another | 2.3 to 2.5 s to found etcd in 3 of 5 runs | 0.3 to 0.6 s |
 | Read a lost etcd quorum from the hosts' reports instead of waiting for a timeout | 3.9 to 4.4 s after killing etcd's majority | 0.6 to 1.8 s |
-| A candidate that sees too few etcd members starts an epoch at once, and a silent host keeps its member unless a spare exists | 4.8 and 4.9 s for a leader lost soon after another fault | At most 3.4 s for any fault |
+| A candidate that sees too few etcd members starts an epoch at once, and a silent host keeps its member unless a spare exists | 4.8 and 4.9 s for a leader lost soon after another fault | At most 3.8 s for any fault |
 
 A wrong guess: the slow founding looked like etcd's election timeout, but with half of that, one of two
 runs still took 2.3 s.
