@@ -5,12 +5,16 @@ import fcntl
 import functools
 import hashlib
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
+
+import psutil
 
 from qpunet.arrays import Array, map_arrays, pack_arrays
 
 MAX_CACHE_BYTES = 2 << 30
+_LOCK_POLL_INTERVAL_S = 0.01
 
 
 @functools.cache
@@ -54,11 +58,27 @@ class StageCache:
         return self._entries[key]
 
 
+def _wait_for_builder(lock_descriptor: int) -> None:
+    """Take the lock and record this process in it, or go on without it if its holder is paused."""
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            break
+        with contextlib.suppress(ValueError, psutil.Error):
+            holder = psutil.Process(int(os.pread(lock_descriptor, 32, 0)))
+            if holder.status() == psutil.STATUS_STOPPED:
+                return
+        time.sleep(_LOCK_POLL_INTERVAL_S)
+    with contextlib.suppress(OSError):
+        os.ftruncate(lock_descriptor, 0)
+        os.write(lock_descriptor, b"%d" % os.getpid())
+
+
 def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[str, Array]:
     path.parent.mkdir(parents=True, exist_ok=True)
     lock_path = path.with_suffix(".lock")
-    with lock_path.open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with lock_path.open("a+b", buffering=0) as lock:
+        _wait_for_builder(lock.fileno())
         with contextlib.suppress(FileNotFoundError):
             os.utime(path)
             return map_arrays(path)
