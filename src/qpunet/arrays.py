@@ -48,7 +48,7 @@ def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:
     data_start = _PREFIX_SIZE + int.from_bytes(buffer[len(_MAGIC) : _PREFIX_SIZE], "little")
     arrays = {}
     for name, description, shape, offset in json.loads(buffer[_PREFIX_SIZE:data_start]):
-        fields = description if isinstance(description, str) else list(map(tuple, description))
+        fields: Any = description if isinstance(description, str) else list(map(tuple, description))
         arrays[name] = np.ndarray(shape, descr_to_dtype(fields), buffer, data_start + offset)
     return arrays
 
