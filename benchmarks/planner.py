@@ -20,9 +20,13 @@ from typing import Any, NamedTuple
 
 from comparison import print_table
 
-from qpunet.arrays import map_arrays, unpack_arrays
+from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.pipeline import CompiledConfiguration, compile_configuration
+from qpunet.compiler.pipeline import (
+    CompiledConfiguration,
+    compile_configuration,
+    write_decoder_file,
+)
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
@@ -135,8 +139,10 @@ def count_errors(compiled: CompiledConfiguration, max_errors: int, max_shots: in
     error_count = shot_count = 0
     with tempfile.TemporaryDirectory() as name:
         compiled.write_programs(Path(name))
-        model = unpack_arrays(bytearray(compiled.build_decoder_model()))
-        tallier = Tallier(map_arrays(Path(name) / "readout.bin"), model)
+        write_decoder_file(compiled.build_decoder_model(), Path(name))
+        tallier = Tallier(
+            *(map_arrays(Path(name, file)) for file in ("readout.bin", "decoder.bin"))
+        )
         while error_count < max_errors and shot_count < max_shots:
             key = derive_batch_key(compiled.stream_key, shot_count // batch_size)
             records, _, _ = run_batch(Path(name), key, batch_size)

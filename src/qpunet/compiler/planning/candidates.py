@@ -234,8 +234,8 @@ class CandidateBuilder:
                 refiner.solution.placement, self._load_limits
             )
             return self._refine(strategy._replace(refines_placement=False), placement, costs)
-        if strategy.remote_gate == "auto" and not refiner.may_copy:
-            refiner.allow_copies()
+        if strategy.starts_with_visits:
+            refiner.convert_visits(may_copy=strategy.remote_gate == "auto")
         if strategy.remote_gate != "gate":
             refine_in_time(refiner, strategy)
         return refiner

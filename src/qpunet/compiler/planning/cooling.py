@@ -21,12 +21,15 @@ class Cooling(NamedTuple):
         last_temperature: likewise.
         work_per_pin: the work for each distinct pin.
         max_work: the limit of the total, except that every pin gets a few proposals.
+        violation_percentage: the roots that may be beyond their limits at the first stage, per
+            hundred QPUs and bins.
     """
 
     first_temperature: int
     last_temperature: int
     work_per_pin: int
     max_work: int
+    violation_percentage: int = 30
 
     def get_work(self, pin_count: int) -> int:
         """Return the total work for `pin_count` distinct pins."""

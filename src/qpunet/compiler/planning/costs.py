@@ -7,7 +7,6 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.planning.annealing import LOAD, LOAD_UNIT, OCCUPANCY, PRICE_BITS
-from qpunet.compiler.planning.nets import Prices
 from qpunet.compiler.planning.path_graph import FIRST_EDGE, NEW_FAULT, OTHER_FAULT
 from qpunet.compiler.planning.path_model import EdgeNoise, compute_weights, sum_walks
 
@@ -55,10 +54,6 @@ class Costs(NamedTuple):
     pair_rates: Array
     limits: RootLimits
     edge_noise: EdgeNoise
-
-    def get_prices(self, may_copy: bool) -> Prices:
-        """Return the costs that nets need. A visit costs a little, so that tracked moves win."""
-        return Prices(may_copy, self.weights.hold, 0 if may_copy else 4)
 
     def create_fault_costs(self, edge_count: int) -> Array:
         """Return the cost of each fault class before any solution is known."""

@@ -69,7 +69,7 @@ class _Search:
         if self.trials and select_trial(self.trials, "duration").candidate.strategy.is_fixed:
             # A refinement that is slower than a fixed strategy ended in a bad local minimum.
             self._pilot_each_kind(self._build(self._reserve))
-        for candidate in sorted(self._candidates.values(), key=lambda item: item.cost):
+        for candidate in sorted(self._candidates.values(), key=_get_cost):
             if not _filter_feasible(self.trials):
                 self._pilot(candidate)
         return _filter_feasible(self.trials)
@@ -81,58 +81,63 @@ class _Search:
         return _filter_feasible(self.trials[-1:])
 
     def _list_partitions(self) -> list[str]:
-        if self._options.partition != "auto":
-            partition = self._options.partition
-            return ["file" if isinstance(partition, tuple) else partition]
-        if self._is_large and not self._builder.has_products:
-            return [
-                "graph" if self._avoids_packing or self._options.packing == "none" else "hypergraph"
-            ]
-        return ["graph", "hypergraph", "contiguous"]
+        options = self._options
+        if options.partition != "auto":
+            return ["file" if isinstance(options.partition, tuple) else options.partition]
+        if not self._is_large or self._builder.has_products:
+            return ["graph", "hypergraph", "contiguous"]
+        if options.remote_gate == "state":
+            return ["graph", "hypergraph"]
+        return ["graph" if self._avoids_packing or options.packing == "none" else "hypergraph"]
 
     def _build_candidates(self) -> list[Candidate]:
-        """Build the fixed strategies, and refine the partition of the cheapest."""
-        options, partitions = self._options, self._list_partitions()
-        strategies = list_fixed_strategies(options, partitions)
-        unpacked = [
-            item for item in strategies if item.packing != "full" or not self._avoids_packing
-        ]
-        candidates = self._build(unpacked if self._is_large else strategies)
-        starts = [candidate for candidate in candidates if candidate.strategy in unpacked]
-        start = min(starts, key=lambda candidate: candidate.cost, default=None)
-        if start is not None and start.cost == 0:
+        """Build the fixed strategies, and then the refinements of the cheapest."""
+        strategies = list_fixed_strategies(self._options, self._list_partitions())
+        starts = [item for item in strategies if item.packing != "full" or not self._avoids_packing]
+        candidates = self._build(starts if self._is_large else strategies)
+        if any(candidate.cost == 0 for candidate in candidates):
             return candidates
-        partition = start.strategy.partition if start else partitions[0]
-        has_path_graph = start is not None and len(start.edges) > 0
-        strategies = list_refined_strategies(options, partition, has_path_graph)
-        visits = [
-            candidate for candidate in candidates if candidate.strategy.remote_gate == "state"
+        by_cost = [item.strategy for item in sorted(self._build(starts), key=_get_cost)] or starts
+        has_path_graph = any(len(candidate.edges) for candidate in candidates)
+        return candidates + self._build(self._list_refinements(by_cost, has_path_graph))
+
+    def _list_refinements(self, starts: list[Strategy], has_path_graph: bool) -> list[Strategy]:
+        """Return the refinements of `starts`, which are fixed strategies from the cheapest."""
+        options = self._options
+        if self._is_large and has_path_graph and options.remote_gate == "state":
+            # At this size they take 15 s and gained at most 3%; see journal/refinement.md.
+            return []
+        # The cut that suits visits is not the one that suits copies.
+        visit_partitions = [item.partition for item in starts if item.remote_gate == "state"]
+        strategies = [
+            item._replace(partition=visit_partitions[0])
+            if item.starts_with_visits and visit_partitions
+            else item
+            for item in list_refined_strategies(options, starts[0].partition, has_path_graph)
         ]
-        if visits:
-            # The cut that suits copies is not the one that suits visits.
-            partition = min(visits, key=lambda candidate: candidate.cost).strategy.partition
-            strategies = [
-                item._replace(partition=partition) if item.starts_with_visits else item
-                for item in strategies
-            ]
         if self._is_large:
             strategies, self._reserve = strategies[:1], strategies[1:2]
-        if options.remote_gate == "state" or (options.remote_gate == "auto" and not self._is_large):
-            names = partitions if self._is_exhaustive else [partition]
+        if options.remote_gate == "state" or not self._is_large:
+            names = visit_partitions if self._is_exhaustive else visit_partitions[:1]
             strategies += [Strategy(name, "state", "none", LOOKAHEAD) for name in names]
-        return candidates + self._build(strategies)
+        return strategies
 
     def _pilot_each_kind(self, candidates: list[Candidate]) -> None:
-        """Pilot the cheapest of the candidates that differ only in their partition."""
-        candidates = sorted(candidates, key=lambda candidate: candidate.cost)
+        """Of the candidates that differ only in their partition, pilot those near the cheapest.
+
+        With a path graph the cheapest is often not the most accurate, so the margin is wide.
+        """
+        candidates = sorted(candidates, key=_get_cost)
         if candidates and (self._options.objective == "ebits" or candidates[0].cost == 0):
             candidates = candidates[:1]
-        kinds = set()
+        lowest_costs: dict[Strategy, int] = {}
         for candidate in candidates:
-            kind = candidate.strategy._replace(partition="")
-            if kind not in kinds or self._is_exhaustive:
+            lowest = lowest_costs.setdefault(
+                candidate.strategy._replace(partition=""), candidate.cost
+            )
+            margin = lowest // 3 if len(candidate.edges) else 0
+            if candidate.cost <= lowest + margin or self._is_exhaustive:
                 self._pilot(candidate)
-            kinds.add(kind)
 
     def _build(self, strategies: list[Strategy]) -> list[Candidate]:
         for strategy in strategies:
@@ -191,6 +196,10 @@ class _Search:
                 outcome = self._refusals.get(strategy, "not piloted")
                 rows.append(_describe_strategy(strategy, outcome, self._candidates.get(strategy)))
         return rows
+
+
+def _get_cost(candidate: Candidate) -> int:
+    return candidate.cost
 
 
 def _filter_feasible(trials: list[Trial]) -> list[Trial]:

@@ -16,7 +16,7 @@ from qpunet.compiler.planning.interactions import NO_PIN
 from qpunet.compiler.planning.layers import Binning, bin_by_window
 from qpunet.compiler.planning.levels import Nets, Problem, Solution
 from qpunet.compiler.planning.mapping import align_bins, is_uniform
-from qpunet.compiler.planning.nets import QPU, Evaluator, count_faults, evaluate_nets
+from qpunet.compiler.planning.nets import QPU, Evaluator, Prices, count_faults, evaluate_nets
 from qpunet.compiler.planning.network import PAIR_COST
 from qpunet.compiler.planning.partitions import enforce_load_limits
 from qpunet.compiler.planning.path_graph import FIRST_EDGE
@@ -28,8 +28,6 @@ _MIN_STAGE_WORK = 50_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 16, 64
 _MAX_REPAIR_COUNT = 32
 """Short stages near zero temperature that remove the last violations and long chains."""
-_VIOLATION_PERCENTAGE = 30
-"""The roots beyond their limits at the first stage, per hundred QPUs and bins."""
 _TOLERATED_VIOLATION_RATIO = 32
 _EDGE_COST_MEMORY = 4
 """Edge costs are averaged over this many stages; otherwise faults oscillate between paths."""
@@ -73,13 +71,14 @@ class Refiner:
         self.may_copy = may_copy
         self._costs = costs
         self._has_edge_costs = costs.weights.edge > 0 and len(problem.signatures.edges) > 0
+        self._visit_cost = 0
         self._default_sides = solution.sides
         self._fault_costs = costs.create_fault_costs(len(problem.signatures.edges))
 
-    def allow_copies(self) -> None:
-        """Turn visits into moves of the root, which later levels may replace with copies."""
-        roots = np.repeat(self._get_sites(), 2)
-        self.solution, self.may_copy = self.solution._replace(roots=roots), True
+    def convert_visits(self, may_copy: bool) -> None:
+        """Turn visits into moves of the root, whose slots are counted, and discourage new ones."""
+        self.solution = self.solution._replace(roots=np.repeat(self._get_sites(), 2))
+        self.may_copy, self._visit_cost = may_copy, 2 * PAIR_COST + 4 * self._costs.weights.edge
 
     def anneal(self, binning: Binning, cooling: Cooling, period_count: int = 0) -> None:
         """Anneal at one level. The solution must not vary within the level's variables.
@@ -156,7 +155,7 @@ class Refiner:
     def _create_evaluator(self, nets: Nets, values: Array) -> Evaluator:
         qpu_count = len(self._costs.pair_costs)
         return Evaluator(
-            self._costs.get_prices(self.may_copy),
+            Prices(self.may_copy, self._costs.weights.hold, self._visit_cost),
             nets.entries,
             values,
             self._costs.pair_costs,
@@ -241,7 +240,7 @@ class Refiner:
                 work // (stage_count if remaining_count >= 0 else 4 * stage_count),
             )
             violation_count = _count_violations(annealer.occupancies)
-            allowance = annealer.occupancies.size * _VIOLATION_PERCENTAGE * remaining_count
+            allowance = annealer.occupancies.size * cooling.violation_percentage * remaining_count
             if 100 * stage_count * violation_count > max(allowance, 0):
                 violation_cost += violation_cost // 4 + 1
             elif remaining_count > 0:

@@ -114,7 +114,7 @@ def refine_statically(refiner: Refiner, strategy: Strategy) -> None:
         if strategy.refinement == FROM_VISITS:
             cooling = cooling._replace(first_temperature=12, last_temperature=4)
         elif strategy.refinement == "ebits":
-            cooling = Cooling(48, 26, 60_000, 400 * _MILLION)
+            cooling = Cooling(36, 18, 60_000, 450 * _MILLION, violation_percentage=100)
     elif strategy.remote_gate == "gate":
         effort = _get_effort(strategy)
         cooling = Cooling(20, 2, 1500 * effort, 15 * _MILLION * effort)
