@@ -63,6 +63,10 @@ Purification and swapping track the error distribution instead of a sampled erro
 far the two are the same process, and the distribution gives each pair's fidelity for
 `min_pair_fidelity`.
 
+These requests run one shot at a time, at about 160 ns a purified pair and 200 ns a swapped one, against
+2 ns for a direct pair. Drawing 64 samples at once and skipping zero ages changed nothing measurable,
+so the time is in the branches. It was not kept.
+
 ## Clock
 
 Times are int32. The tick is the smallest power of ten at which a shot in which every draw takes its
