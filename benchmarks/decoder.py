@@ -8,7 +8,6 @@ Each exits with code 1 if a weight differs from PyMatching's.
 """
 
 import argparse
-import functools
 import itertools
 import multiprocessing
 import os
@@ -16,8 +15,9 @@ import statistics
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +41,8 @@ from qpunet.decoding.matching import Matcher, build_matching_tables
 from qpunet.decoding.matching.fallback import build_pymatching
 
 CreateProblem = Callable[[], Problem]
+Call = tuple[Callable[[], Any], int]
+"""A decoder bound to some shots, and their number."""
 
 _FORK = multiprocessing.get_context("fork")
 _DEFECTS_PER_CALL = 10_000
@@ -70,7 +72,7 @@ def create_main_job_problem(case: dict[str, Any], shot_count: int) -> Problem:
 
 def _list_main_job_problems(options: argparse.Namespace) -> dict[str, CreateProblem]:
     return {
-        f"d=31 {basis} {network[0]} QPUs {plan}": functools.partial(
+        f"d=31 {basis} {network[0]} QPUs {plan}": partial(
             create_main_job_problem,
             build_case(basis, network, plan, REFERENCE_DISTANCE),
             _REFERENCE_SHOT_COUNT,
@@ -84,35 +86,39 @@ def _split_calls(syndromes: Array) -> list[Array]:
     return np.array_split(syndromes, call_count)
 
 
-def _time_calls(
-    decode: Callable[..., Any], calls: list[tuple[Any, int]], process_count: int, duration_s: float
-) -> float:
-    """Return the CPU seconds per shot while `process_count` processes decode different shots."""
+def _time_calls(calls: Iterator[Call], barrier: Any, duration_s: float) -> tuple[float, int]:
+    """Return the CPU seconds and the shots of one timed run."""
+    next(calls)[0]()  # Fill the caches, and copy the pages that a forked process writes to.
+    barrier.wait()
+    deadline, start_s, shot_count = time.monotonic() + duration_s, time.process_time(), 0
+    while time.monotonic() < deadline:
+        decode, size = next(calls)
+        decode()
+        shot_count += size
+    return time.process_time() - start_s, shot_count
+
+
+def _time_decoders(
+    decoders: list[list[Call]], process_count: int, options: argparse.Namespace
+) -> Array:
+    """Return CPU seconds per shot by [decoder, repeat]. The processes decode different shots."""
     barrier, results = _FORK.Barrier(process_count), _FORK.SimpleQueue()
 
-    def run_worker(first_call: int) -> None:
-        remaining = itertools.islice(itertools.cycle(calls), first_call, None)
-        decode(*calls[first_call - 1][0])  # Copy the pages that the process writes to.
-        barrier.wait()
-        deadline, start_s, shot_count = time.monotonic() + duration_s, time.process_time(), 0
-        while time.monotonic() < deadline:
-            arguments, size = next(remaining)
-            decode(*arguments)
-            shot_count += size
-        results.put((time.process_time() - start_s, shot_count))
+    def run_worker(index: int) -> None:
+        streams = [
+            itertools.islice(itertools.cycle(calls), index * len(calls) // process_count, None)
+            for calls in decoders
+        ]
+        runs = streams * options.repeats
+        results.put([_time_calls(calls, barrier, options.seconds) for calls in runs])
 
-    workers = [
-        _FORK.Process(target=run_worker, args=(index * len(calls) // process_count,))
-        for index in range(process_count)
-    ]
+    workers = [_FORK.Process(target=run_worker, args=(index,)) for index in range(process_count)]
     for worker in workers:
         worker.start()
+    cpu_s, shot_counts = np.sum([results.get() for _ in workers], axis=0).T
     for worker in workers:
         worker.join()
-        if worker.exitcode:
-            raise SystemExit(f"a decoding process exited with code {worker.exitcode}")
-    cpu_s, shot_count = np.sum([results.get() for _ in workers], axis=0)
-    return float(cpu_s / shot_count)
+    return np.reshape(cpu_s / shot_counts, (options.repeats, len(decoders))).T
 
 
 def _measure_speed(problem: Problem, options: argparse.Namespace) -> list[list[float]]:
@@ -124,26 +130,19 @@ def _measure_speed(problem: Problem, options: argparse.Namespace) -> list[list[f
         Path(file.name).write_bytes(pack_arrays(tables))
         matcher = Matcher(map_arrays(Path(file.name)))
     parts = _split_calls(problem.syndromes)
-    own_calls = [(list_defects(part), len(part)) for part in parts]
-    peer_calls = [((np.packbits(part, axis=1, bitorder="little"),), len(part)) for part in parts]
     peer = build_pymatching(*problem.graph)
-    decode_peer = functools.partial(peer.decode_batch, bit_packed_shots=True, return_weights=True)
-    if not np.array_equal(matcher.decode(*own_calls[0][0])[1], decode_peer(*peer_calls[0][0])[1]):
+    decode_peer = partial(peer.decode_batch, bit_packed_shots=True, return_weights=True)
+    own_calls: list[Call] = [(partial(matcher.decode, *list_defects(p)), len(p)) for p in parts]
+    peer_calls: list[Call] = [
+        (partial(decode_peer, np.packbits(p, axis=1, bitorder="little")), len(p)) for p in parts
+    ]
+    if not np.array_equal(own_calls[0][0]()[1], peer_calls[0][0]()[1]):
         raise SystemExit("the weights differ from PyMatching's")
     fallback_share = matcher.fallback_count / len(parts[0])
-    matcher.decode(*list_defects(problem.syndromes))  # Map the tables' pages before forking.
     defect_count = problem.syndromes.sum() / len(problem.syndromes)
     rows = []
     for process_count in options.processes:
-        own_s, peer_s = np.transpose(
-            [
-                [
-                    _time_calls(decode, calls, process_count, options.seconds)
-                    for decode, calls in ((matcher.decode, own_calls), (decode_peer, peer_calls))
-                ]
-                for _ in range(options.repeats)
-            ]
-        )
+        own_s, peer_s = _time_decoders([own_calls, peer_calls], process_count, options)
         times_us = [1e6 * np.median(own_s), 1e6 * np.median(peer_s)]
         ratios = np.percentile(peer_s / own_s, (50, 0, 100))
         rows.append([process_count, defect_count, build_s, fallback_share, *times_us, *ratios])
@@ -154,11 +153,10 @@ def _compare_speeds(problems: dict[str, CreateProblem], options: argparse.Namesp
     compare_with_pymatching(create_random_problem(0, 10, 1))  # Compile the kernels.
     with ProcessPoolExecutor(max(options.processes), _FORK) as pool:
         created = {name: pool.submit(create) for name, create in problems.items()}
-    rows = [
-        (name, row)
-        for name, future in created.items()
-        for row in _measure_speed(future.result(), options)
-    ]
+    rows = []
+    for name in problems:
+        print(f"Timing {name}", file=sys.stderr)
+        rows += [(name, row) for row in _measure_speed(created.pop(name).result(), options)]
     columns = ["processes", "defects", "tables s", "fallback", "us/shot", "PyMatching", "ratio"]
     formats = ("d", ",.1f", ".2f", ".0%", ",.2f", ",.2f", ".1f", ".1f", ".1f")
     print_table(
@@ -173,7 +171,7 @@ def _compare_speeds(problems: dict[str, CreateProblem], options: argparse.Namesp
 
 def run_speed(options: argparse.Namespace) -> None:
     small_problems = {
-        f"d={distance} baseline": functools.partial(
+        f"d={distance} baseline": partial(
             create_main_job_problem,
             build_case("x", NETWORKS[1], "baseline", distance),
             5_000_000 // distance**2,
@@ -186,7 +184,7 @@ def run_speed(options: argparse.Namespace) -> None:
 
 def run_worst_case(options: argparse.Namespace) -> None:
     problems: dict[str, CreateProblem] = {
-        f"{'torus' if is_periodic else 'box'} {shape} p={rates}": functools.partial(
+        f"{'torus' if is_periodic else 'box'} {shape} p={rates}": partial(
             create_lattice_problem, shape, rates, 1, is_periodic=is_periodic
         )
         for shape, rates, is_periodic in _WORST_CASES
@@ -195,7 +193,6 @@ def run_worst_case(options: argparse.Namespace) -> None:
 
 
 def _list_exactness_problems(options: argparse.Namespace) -> dict[str, list[CreateProblem]]:
-    partial = functools.partial
     families: dict[str, list[CreateProblem]] = {
         "main-job graphs": list(_list_main_job_problems(options).values()),
         "random, up to 500 nodes": [

@@ -19,7 +19,7 @@ seam noise and dephasing, above threshold (5,000).
 |---|---|
 | Flooding, rewritten in Numba | Not built. PyMatching needs 0.4 to 0.8 us a defect even when its graph fits in cache, so better layout alone would give 4x. |
 | Dense distance table over a time window | Not built. Three rounds either way are 75 MB, and 290 look-ups a defect. |
-| Remove mutual nearest pairs, give the rest to PyMatching | Not built: it is not exact. On graph C trees reopen thousands of such pairs. |
+| Remove mutual nearest pairs, give the rest to PyMatching | Not built: it is not exact. On graph D, trees pass through matched pairs about 4,000 times a shot. |
 | One table for all rounds | Impossible: pilot means make the weights differ between rounds. |
 | **Blossom algorithm on an explicit graph of defects, from sorted neighbour tables** | Built. The first version (commit 1687d36) was 6 to 11x PyMatching. |
 
