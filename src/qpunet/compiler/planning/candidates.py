@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+import xxhash
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import NOISE1, NOISE2, Circuit
@@ -81,6 +82,9 @@ class CandidateBuilder:
         self._cache = cache
         options = configuration.plan
         self._network = build_network(hardware, options.objective, circuit.qubit_count)
+        self._network_digest = xxhash.xxh3_128_hexdigest(
+            b"".join(item.tobytes() for item in self._network)
+        )
         self._is_spread = not math.isinf(options.max_imbalance)
         self._load_limits = compute_load_limits(
             hardware.data_qubits, circuit.qubit_count, options.max_imbalance
@@ -137,11 +141,10 @@ class CandidateBuilder:
 
         def map_blocks() -> dict[str, Array]:
             blocks = self._cache.get_arrays(("cut", partition, *shape), cut)["placement"]
-            qubits = self.interactions.qubits
+            qubits, pair_costs = self.interactions.qubits, self._network.pair_costs
             return {"placement": map_onto_network(blocks, qubits, pair_costs, limits)}
 
-        pair_costs = self._network.pair_costs
-        key = ("placement", partition, pair_costs, *shape)
+        key = ("placement", partition, self._network_digest, *shape)
         return self._cache.get_arrays(key, map_blocks)["placement"]
 
     def build_candidate(self, strategy: Strategy) -> Candidate:
@@ -154,7 +157,13 @@ class CandidateBuilder:
         costs = self._build_costs(strategy, placement)
         key = (
             *("candidate", strategy._replace(partition=""), self.analyses_faults, placement),
-            *(costs.weights, costs.pair_rates, costs.edge_noise, *costs.limits, *self._network),
+            *(
+                costs.weights,
+                costs.pair_rates,
+                costs.edge_noise,
+                *costs.limits,
+                self._network_digest,
+            ),
         )
         arrays = self._cache.get_arrays(key, lambda: self._route(strategy, placement, costs))
         pair_count, cost, period_count = arrays["totals"].tolist()

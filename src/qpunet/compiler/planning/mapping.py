@@ -17,7 +17,7 @@ _NEARBY_COUNT = 8
 
 def is_uniform(pair_costs: Array) -> bool:
     """Return whether every pair of QPUs has the same cost."""
-    return len(np.unique(pair_costs)) <= 2
+    return bool(((pair_costs == 0) | (pair_costs == pair_costs.max())).all())
 
 
 @inline_kernel
