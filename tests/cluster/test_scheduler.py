@@ -189,6 +189,18 @@ def test_a_late_user_gets_an_equal_share_and_no_more():
     assert simulation.cpu_seconds["late"] == pytest.approx(simulation.cpu_seconds["early"], rel=0.1)
 
 
+def test_compiling_on_an_idle_cluster_leaves_no_long_debt():
+    simulation = Simulation(core_count=16)
+    simulation.submit("first", 300, 60, batch_seconds=2, compile_seconds=20)
+    simulation.run(1)
+    for index in range(15):
+        simulation.submit(f"user-{index}", 300, 60, batch_seconds=2, compile_seconds=20)
+    simulation.run(80)
+    simulation.cpu_seconds.clear()
+    simulation.run(60)
+    assert simulation.cpu_seconds["first"] > 0.5 * simulation.cpu_seconds.total() / 16
+
+
 @pytest.mark.parametrize("user", ["newcomer", "user-0"])
 def test_a_small_job_passes_a_backlog_of_12000(user):
     simulation = Simulation()

@@ -177,6 +177,7 @@ class Scheduler:
             estimate = len(lease.batches) * work.batch_seconds
         else:
             estimate = work.sweep.compile_seconds or _EXPRESS_SECONDS
+            work.compile_user_count = len(self.queue.users)
         host.leases[lease] = work, estimate
         work.add_lease(lease, host.machine)
         self.queue.charge(work.sweep, estimate, self._get_max_credit())

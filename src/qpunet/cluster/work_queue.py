@@ -1,5 +1,6 @@
 """The leader's view of unfinished work: users, their sweeps, and the sweeps' configurations."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -55,6 +56,7 @@ class Work:
     Attributes:
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
+        compile_user_count: the number of users when its last compilation began.
         holders: by machine, the number of hosts that have the programs.
         compilers: by machine, the number of compile leases.
     """
@@ -66,6 +68,7 @@ class Work:
     batch_limit: int = 0
     predicted_shot_seconds: float = 0.0
     measured_shot_seconds: float | None = None
+    compile_user_count: float = math.inf
     holders: Counter[str] = field(default_factory=Counter)
     compilers: Counter[str] = field(default_factory=Counter)
     leased: Counter[int] = field(default_factory=Counter)
@@ -201,9 +204,16 @@ class WorkQueue:
             sweep.user.shares.charge(sweep.sweep_id, cpu_seconds, max_credit)
 
     def record_usage(self, usage: Usage, max_credit: float) -> None:
-        """Charge a finished lease, and refine the estimates of its configuration and sweep."""
+        """Charge a finished lease, and refine the estimates of its configuration and sweep.
+
+        A compilation that began among fewer users is charged in proportion. Otherwise filling an
+        idle cluster with compilations would exclude a user for minutes once others arrive.
+        """
         if usage.user in self.users:
-            self.shares.charge(usage.user, usage.cpu_seconds, max_credit)
+            weight = 1.0
+            if not usage.shot_count and usage.key in self.works:
+                weight = min(self.works[usage.key].compile_user_count / len(self.users), 1.0)
+            self.shares.charge(usage.user, weight * usage.cpu_seconds, max_credit)
         if (sweep := self.sweeps.get(usage.key.sweep_id)) is None:
             return
         sweep.user.shares.charge(sweep.sweep_id, usage.cpu_seconds, max_credit)
