@@ -32,7 +32,7 @@ from qpunet.cluster.client_file import read_client_file
 _TRUTH_FILE_NAME = "truth.json"
 _SHOWN_VIOLATION_COUNT = 5
 _CORES_PER_CLUSTER = 2
-_SEPARATE_SCENARIOS = ("healthy", "failover", "network-failover")
+_SEPARATE_SCENARIOS = ("healthy", "partitioned-3", "failover", "network-failover")
 _ISOLATION_VARIABLE = "FAULTS_IS_ISOLATED"
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)

@@ -141,6 +141,10 @@ class _ConfigurationChecker:
                 self._fail("wrong_digest", call, f"batch {index} has digest {digest}")
         self._add_view(View(call, sum(row[1] for row in call.reply), batches=indices))
 
+    def add_samples(self, call: Call) -> None:
+        if [call.reply] != [batch.sample_digest for batch in (self._truth.batches or [])[:1]]:
+            self._fail("wrong_digest", call, f"the samples of batch 0 have digest {call.reply}")
+
     def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
         batches = self._truth.subsets.get(result["outcome_digest"])
         counts = result["counts"]
@@ -195,6 +199,8 @@ def _check_configurations(
     for call in (call for call in calls if call.is_successful):
         if call.operation == "batches":
             checkers[call.argument].add_batches(call)
+        elif call.operation == "samples":
+            checkers[call.argument].add_samples(call)
         elif call.operation in ("results", "progress"):
             if len(call.reply) != len(names):
                 yield _report("wrong_count", call, f"it has {len(call.reply)} configurations")

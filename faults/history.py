@@ -17,7 +17,7 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
         operation: a key of `ROUTES` in session.py.
         key: the idempotency key, and the name, of the sweep that the request is about. For an
             account, the user's name.
-        argument: the configuration names of a submission, or the index of a `batches` request.
+        argument: the configuration names of a submission, or a configuration's index.
         status: the HTTP status, or `NO_REPLY`.
         reply: the fields of the body that the checker reads, or the text of an error.
     """

@@ -15,7 +15,7 @@ from faults.injector import Injector
 from faults.workload import wait_until
 from qpunet import Client, LocalCluster, Sweep
 
-_ENDLESS_SHOTS = 10**12
+_ENDLESS_SHOTS = 10**10
 _POLL_INTERVAL_S = 0.02
 _SETTLING_TIME_S = 10
 _REPLAY_COUNT = 2

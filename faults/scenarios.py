@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+import psutil
+
 from faults.deployment import Deployment, Host
 from faults.injector import DISK_DAMAGES, Injector, roll_back_disk, wipe_disk
 from faults.measurements import CommitProbe
@@ -18,6 +20,7 @@ _ACTIONS = ("kill", "pause", "slow")
 _NODE_ROLES = ("qpu", "link", "decoder")
 _DIRECTIONS = ("both", "outbound", "inbound")
 _LOSS_PERCENT = 5
+_REPEATED_KILL_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
 
 Fault = contextlib.AbstractContextManager[None]
@@ -149,6 +152,27 @@ def inject_random_faults(run: Run) -> None:
             if time.monotonic() > deadline:
                 return
             time.sleep(generator.uniform(0, 2))
+
+
+def stall_every_role(run: Run) -> None:
+    """Each role of one host stays paused, and then is killed again and again, while sweeps end."""
+    deployment, generator = run.deployment, run.create_generator("stalls")
+
+    def list_processes(role: str, host: Host) -> list[psutil.Process]:
+        if role == "worker":
+            return deployment.list_workers(host)
+        return deployment.list_role_processes(role, [host])
+
+    for role in (*_NODE_ROLES, "etcd", "agent", "worker"):
+        run.wait_for_recovery()
+        host = generator.choice(deployment.hosts)
+        with run.injector.disturb_processes("pause", role, list_processes(role, host)):
+            run.workload.wait_for_new_sweep()
+            run.workload.wait_for_open_sweeps()
+        for _ in range(_REPEATED_KILL_COUNT):
+            with run.injector.disturb_processes("kill", role, list_processes(role, host)):
+                time.sleep(generator.uniform(0.1, 0.6))
+        run.workload.wait_for_open_sweeps()
 
 
 def wipe_every_minority(run: Run) -> None:
@@ -286,13 +310,15 @@ class Scenario:
 
 
 SCENARIOS = {
-    "healthy": Scenario(run_without_faults, 3),
+    "healthy": Scenario(run_without_faults, 1),
     "random-3": Scenario(inject_random_faults, 3),
     "random-5": Scenario(inject_random_faults, 5),
     "network-3": Scenario(inject_random_faults, 3, has_network=True),
     "network-5": Scenario(inject_random_faults, 5, has_network=True),
-    "wiped-minorities": Scenario(wipe_every_minority, 5),
-    "partitioned-minorities": Scenario(partition_every_minority, 5, has_network=True),
+    "stalls": Scenario(stall_every_role, 3),
+    "wiped-5": Scenario(wipe_every_minority, 5),
+    "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
+    "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
     "etcd-quorum": Scenario(lose_etcd_quorum, 9),
     "growth": Scenario(grow_under_faults, 3),
     "cold-start": Scenario(restart_with_old_disk, 3),

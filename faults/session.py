@@ -1,6 +1,7 @@
 """An HTTP client without failover or retries, which records every request and its reply."""
 
 import hashlib
+import json
 import ssl
 from collections.abc import Sequence
 from typing import Any
@@ -21,6 +22,10 @@ ROUTES = {
     "results": ("GET", "/v1/sweeps/{sweep_id}?detail=false"),
     "progress": ("GET", "/v1/sweeps/{sweep_id}/progress"),
     "batches": ("GET", "/v1/sweeps/{sweep_id}/configurations/{argument}/batches"),
+    "samples": (
+        "GET",
+        "/v1/sweeps/{sweep_id}/configurations/{argument}/batches/0/samples?kind=observables",
+    ),
     "add_user": ("POST", "/v1/users"),
     "revoke_user": ("DELETE", "/v1/users/{key}"),
     "authenticate": ("GET", "/v1/sweeps?limit=1"),
@@ -36,7 +41,10 @@ def open_http_client(settings: ClientSettings, timeout_s: float) -> httpx.Client
     return httpx.Client(headers=headers, verify=context, timeout=timeout_s, trust_env=False)
 
 
-def _summarize_reply(operation: str, body: Any) -> Any:
+def _summarize_reply(operation: str, content: bytes) -> Any:
+    if operation == "samples":
+        return hashlib.sha256(content).hexdigest()
+    body = json.loads(content or b"{}")
     match operation:
         case "submit":
             return body["sweep_id"]
@@ -109,7 +117,7 @@ class Session:
         if not call.is_successful:
             call.reply = response.text
             return
-        call.reply = _summarize_reply(call.operation, response.content and response.json())
+        call.reply = _summarize_reply(call.operation, response.content)
         epoch, index = response.headers[POSITION_HEADER].split(".")
         call.position = (int(epoch), int(index))
         if self._position:

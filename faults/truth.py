@@ -1,5 +1,6 @@
 """The workload's configurations, and their fault-free batches, computed without a cluster."""
 
+import hashlib
 import itertools
 import tempfile
 from collections.abc import Iterable, Mapping
@@ -16,6 +17,7 @@ from qpunet.compiler.pipeline import (
     compile_configuration,
     write_decoder_file,
 )
+from qpunet.decoding.readout import extract_samples
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
@@ -61,10 +63,15 @@ def build_submission(key: str, names: Iterable[str]) -> dict[str, Any]:
 
 
 class BatchTruth(msgspec.Struct, frozen=True):
-    """One batch's digest, and its share of each of the figures that `extract_counts` returns."""
+    """One batch's digest, and its share of each of the figures that `extract_counts` returns.
+
+    Attributes:
+        sample_digest: the SHA-256 of its observable flips in Stim's `b8` format.
+    """
 
     digest: str
     counts: dict[str, int]
+    sample_digest: str = ""
 
 
 class Truth(msgspec.Struct, dict=True):
@@ -118,7 +125,8 @@ def _run_batches(compiled: CompiledConfiguration, directory: Path) -> list[Batch
     configuration = compiled.configuration
     compiled.write_programs(directory)
     write_decoder_file(compiled.build_decoder_model(), directory)
-    tallier = Tallier(map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin"))
+    readout = map_arrays(directory / "readout.bin")
+    tallier = Tallier(readout, map_arrays(directory / "decoder.bin"))
     batches: list[BatchTruth] = []
     for index in range(BATCH_COUNT):
         shot_count = min(BATCH_SIZE, configuration.shots - index * BATCH_SIZE)
@@ -135,7 +143,9 @@ def _run_batches(compiled: CompiledConfiguration, directory: Path) -> list[Batch
             "attempts": sum(links.link_attempt_count),
             "expired_pairs": sum(links.link_expired_count),
         }
-        batches.append(BatchTruth(combine_digests(r.digest for r in qpu_records), counts))
+        digest = combine_digests(record.digest for record in qpu_records)
+        samples = extract_samples(readout, records, shot_count, "observables")
+        batches.append(BatchTruth(digest, counts, hashlib.sha256(samples.tobytes()).hexdigest()))
         error_count = sum(batch.counts["errors"] for batch in batches)
         if configuration.max_errors and error_count >= configuration.max_errors:
             break

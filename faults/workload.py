@@ -24,6 +24,8 @@ _REQUEST_TIMEOUT_S = 2.0
 
 _REQUEST_INTERVAL_S = 0.15
 _CANCEL_PROBABILITY = 0.15
+_REPLAY_COUNT = 4
+"""Batches that each host replays at the end, for which it needs their circuits and plans."""
 
 
 class LivenessError(Exception):
@@ -47,6 +49,7 @@ class _Sweep:
     submitted_at_s: float
     shot_count: int = 0
     is_finished: bool = False
+    completed_index: int | None = None
 
 
 @dataclass
@@ -86,9 +89,14 @@ class Workload:
             "no new sweep commits a batch",
         )
 
+    def wait_for_open_sweeps(self) -> None:
+        """Return once every sweep that is acknowledged by now has ended."""
+        sweeps = list(self._sweeps)
+        wait_until(lambda: all(sweep.is_finished for sweep in sweeps), "a sweep does not end")
+
     def read_final_state(self) -> None:
         """Wait for every acknowledged sweep to end, then read all of them from every host."""
-        with open_http_client(self.settings, _REQUEST_TIMEOUT_S) as http:
+        with open_http_client(self.settings, LIVENESS_TIMEOUT_S) as http:
             session = Session("final", http, self.history, sends_position=False)
             for endpoint in self.settings.endpoints:
                 self._read_host(session, endpoint)
@@ -100,9 +108,16 @@ class Workload:
                 f"{endpoint} does not show the end of {sweep.key}",
             )
 
+        def replay_batch(sweep: _Sweep) -> None:
+            arguments = (endpoint, "samples", sweep.key, sweep.sweep_id, sweep.completed_index)
+            wait_until(lambda: session.call(*arguments).is_successful, f"no reply to {arguments}")
+
         wait_until(lambda: session.call(endpoint, "list").is_successful, f"{endpoint} declines")
         for sweep in self._sweeps:
             read_until_finished(sweep)
+        completed = [sweep for sweep in self._sweeps if sweep.completed_index is not None]
+        for sweep in random.Random(endpoint).sample(completed, min(len(completed), _REPLAY_COUNT)):
+            replay_batch(sweep)
 
     def _run_client(self, index: int, step: Callable[[Session, random.Random], None]) -> None:
         generator = random.Random(f"{self.seed} client {index}")
@@ -178,5 +193,8 @@ class Workload:
             counts = [row.get("counts", row) for row in call.reply]
             sweep.shot_count = sum(row.get("committed_shots", 0) for row in counts)
             sweep.is_finished |= all(row["state"] in FINAL_STATES for row in call.reply)
+            for index, row in enumerate(call.reply):
+                if row["state"] == "completed":
+                    sweep.completed_index = index
         sweep.is_finished |= call.status == 404  # A violation, after which the writer continues.
         return call.is_successful or call.status == 404

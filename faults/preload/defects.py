@@ -1,5 +1,6 @@
 """Defects that the checker must find. They replace functions inside the cluster's processes."""
 
+import itertools
 import sys
 import time
 from collections.abc import Callable
@@ -30,12 +31,14 @@ def _plant_double_count() -> None:
 
 
 def _plant_lost_acknowledgement() -> None:
-    """About a quarter of the sweeps are acknowledged but never appended."""
+    """The first sweep that a host receives is acknowledged but never appended."""
     from qpunet.cluster.control.host import LedgerHost
     from qpunet.ledger.entries import Outcome, SubmitSweep
 
+    sweep_numbers = itertools.count()
+
     async def append(original: Any, host: Any, entry: Any, *args: Any, **kwargs: Any) -> Any:
-        if isinstance(entry, SubmitSweep) and int(entry.sweep_id, 16) % 4 == 0:
+        if isinstance(entry, SubmitSweep) and next(sweep_numbers) == 0:
             return Outcome("applied")
         return await original(host, entry, *args, **kwargs)
 

@@ -14,6 +14,6 @@ if "FAKETIME_TIMESTAMP_FILE" in os.environ:
     time.sleep = _sleep  # type: ignore[assignment]
 
 if defect := os.environ.get("FAULTS_DEFECT"):
-    import defects
+    import defects  # type: ignore[import-not-found]
 
     defects.plant_defect(defect)

@@ -1,0 +1,139 @@
+"""The checker on small histories that break one rule each."""
+
+import pytest
+
+from faults.checker import check_history
+from faults.history import NO_REPLY, Call, History, Note, read_history
+from faults.truth import BatchTruth, Truth
+from qpunet.spec.batches import combine_digests
+
+BATCHES = [
+    BatchTruth(digest, {"committed_shots": 10, "errors": error_count})
+    for digest, error_count in (("a", 1), ("b", 2), ("c", 4))
+]
+TRUTHS = {
+    "plain": Truth(BATCHES, min_pair_fidelity=0.9),
+    "ordered": Truth(BATCHES, is_ordered=True),
+    "refused": Truth(None),
+}
+
+
+def create_call(operation, start_s, reply=None, *, argument=None, status=200, **fields):
+    key = "" if operation == "list" else "key"
+    end_s = fields.pop("end_s", start_s + 0.5)
+    fields = {"position": (1, 1)} | fields
+    return Call("client", "host", operation, key, argument, start_s, end_s, status, reply, **fields)
+
+
+def create_submission(name="plain", start_s=0, sweep_id="id"):
+    return create_call("submit", start_s, sweep_id, argument=[name], status=201)
+
+
+def create_results(start_s, indices, state="running", row=None, **fields):
+    digest = combine_digests(BATCHES[index].digest for index in indices) if indices else None
+    result = {"state": state, "reason": None, "outcome_digest": digest, "min_pair_fidelity": 0.95}
+    result["counts"] = TRUTHS["plain"].sum_counts(indices)
+    return create_call("results", start_s, [result | (row or {})], **fields)
+
+
+def create_progress(start_s, shot_count, error_count):
+    row = {"state": "running", "reason": None, "committed_shots": shot_count, "errors": error_count}
+    return create_call("progress", start_s, [row])
+
+
+def create_batch_list(start_s, *rows):
+    return create_call("batches", start_s, list(rows), argument=0)
+
+
+def find_rules(*events):
+    return {violation.rule for violation in check_history(events, TRUTHS)}
+
+
+def test_accepts_any_commit_order_overlapping_reads_and_outages():
+    assert not find_rules(
+        create_submission(),
+        create_results(1, [], "queued", {"reason": "compiling"}),
+        create_results(2, [2], end_s=9),
+        create_results(3, [0, 2]),
+        create_results(3.2, [2]),
+        create_progress(4, 20, 5),
+        create_call("results", 5, "timeout", status=NO_REPLY),
+        create_call("results", 5, "no leader", status=503),
+        create_batch_list(6, (0, 10, "a"), (2, 10, "c")),
+        create_submission(start_s=7),
+        create_call("list", 8, [("key", "id")]),
+        create_results(10, [0, 1, 2], "completed"),
+    )
+
+
+@pytest.mark.parametrize(
+    ("rule", "events"),
+    [
+        ("stale_read", [create_results(1, [0, 1]), create_results(2, [0])]),
+        ("stale_read", [create_results(1, [2]), create_results(2, [0, 1])]),
+        ("stale_read", [create_results(1, [2]), create_progress(2, 10, 1)]),
+        ("stale_read", [create_results(1, [0]), create_batch_list(2, (1, 10, "b"))]),
+        ("stale_read", [create_results(1, []), create_results(2, [], "queued", {"reason": "x"})]),
+        ("stale_read", [create_results(1, [0], sent_position=(1, 2))]),
+        (
+            "stale_read",
+            [
+                create_call("cancel", 1),
+                create_results(2, [0], "cancelled"),
+                create_results(3, [0, 1], "cancelled"),
+            ],
+        ),
+        ("wrong_count", [create_results(1, [0], row={"counts": {"committed_shots": 10}})]),
+        ("wrong_count", [create_progress(1, 10, 3)]),
+        ("wrong_count", [create_results(1, [0, 1], "completed")]),
+        ("wrong_count", [create_batch_list(1, (0, 10, "a"), (0, 10, "a"))]),
+        ("wrong_count", [create_call("results", 1, [])]),
+        ("wrong_digest", [create_results(1, [0], row={"outcome_digest": "other"})]),
+        ("wrong_digest", [create_batch_list(1, (0, 10, "b"))]),
+        ("wrong_state", [create_results(1, [0], "failed", {"reason": "crashed"})]),
+        ("wrong_state", [create_results(1, [0], "cancelled")]),
+        ("wrong_state", [create_call("cancel", 1), create_results(2, [0])]),
+        ("missing_reason", [create_results(1, [], "queued")]),
+        ("budget", [create_results(1, [0], row={"min_pair_fidelity": 0.89})]),
+        ("lost_acknowledgement", [create_call("results", 1, "no sweep", status=404)]),
+        ("lost_acknowledgement", [create_call("list", 1, [])]),
+        ("duplicate_sweep", [create_submission(start_s=1, sweep_id="other")]),
+        ("duplicate_sweep", [create_call("list", 1, [("key", "id"), ("key", "other")])]),
+        ("unexpected_status", [create_call("results", 1, "error", status=500)]),
+        ("liveness", [Note(1, "violation", "liveness", "timeout", 0)]),
+    ],
+)
+def test_finds_violation(rule, events):
+    assert find_rules(create_submission(), *events) == {rule}
+
+
+def test_requires_a_prefix_with_max_errors():
+    assert find_rules(create_submission("ordered"), create_results(1, [1])) == {"wrong_count"}
+
+
+def test_requires_a_refusal_when_the_budget_cannot_be_met():
+    assert find_rules(create_submission("refused"), create_results(1, [])) == {"wrong_state"}
+
+
+@pytest.mark.parametrize(
+    ("statuses", "rules"),
+    [
+        ((200, 401), set()),
+        ((401, 401), {"lost_acknowledgement"}),
+        ((200, 200), {"lost_acknowledgement"}),
+    ],
+)
+def test_token_is_valid_only_between_addition_and_revocation(statuses, rules):
+    assert rules == find_rules(
+        create_call("add_user", 0),
+        create_call("authenticate", 1, status=statuses[0]),
+        create_call("revoke_user", 2),
+        create_call("authenticate", 3, status=statuses[1]),
+    )
+
+
+def test_stored_history_equals_the_recorded_one(tmp_path):
+    history = History(tmp_path / "history.jsonl")
+    history.add_event(create_submission())
+    history.add_note("fault", "kill qpu")
+    assert read_history(tmp_path / "history.jsonl") == history.events

@@ -1,0 +1,52 @@
+"""Seeded short runs on real clusters, with and without planted defects."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from faults.history import read_history
+from faults.network import is_network_available
+from faults.runner import HISTORY_FILE_NAME, build_report, run_scenario
+from faults.scenarios import SCENARIOS
+
+SEED = 1
+pytestmark = pytest.mark.xdist_group("faults")
+
+
+def test_promises_hold_under_random_faults(tmp_path, truths):
+    report = build_report(run_scenario(SCENARIOS["random-3"], SEED, 75, tmp_path), truths)
+    assert not report.violations, f"the history and the logs are in {tmp_path}"
+    assert report.fault_counts
+    assert report.partial_result_count
+
+
+@pytest.mark.skipif(not is_network_available(), reason="needs root, iproute2 and nftables")
+def test_promises_hold_while_each_host_is_cut_off(tmp_path, truths):
+    command = [sys.executable, "-m", "faults", "run", "partitioned-3", "--output", tmp_path]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    report = build_report(read_history(tmp_path / "partitioned-3-1" / HISTORY_FILE_NAME), truths)
+    assert len(report.fault_counts) == 3
+    assert report.partial_result_count
+
+
+@pytest.mark.parametrize(
+    ("defect", "rule"),
+    [
+        ("double-count", "wrong_count"),
+        ("lost-acknowledgement", "lost_acknowledgement"),
+        ("stale-read", "stale_read"),
+        ("partial-commit", "wrong_digest"),
+        ("clock-seeded-link", "wrong_digest"),
+    ],
+)
+def test_checker_finds_planted_defect(tmp_path, truths, defect, rule):
+    events = run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path, defect)
+    assert rule in {violation.rule for violation in build_report(events, truths).violations}
+
+
+def test_the_same_run_without_a_defect_has_no_violation(tmp_path, truths):
+    report = build_report(run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path), truths)
+    assert not report.violations
+    assert report.sweep_count
