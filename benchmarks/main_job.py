@@ -1,8 +1,8 @@
 """The main-job benchmark: 18 reference configurations on a cluster, beside sinter + PyMatching.
 
-A full run of sinter takes hours. For a run of a few minutes:
+A full run of sinter takes hours. To extrapolate it from a short run instead:
 
-    python benchmarks/main_job.py --shots 200000 --sinter-seconds 20 --sinter-file sinter.json
+    python benchmarks/main_job.py --sinter-seconds 20 --sinter-file sinter.json
 """
 
 import argparse

@@ -3,6 +3,7 @@
 import math
 import multiprocessing
 import os
+import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -114,7 +115,7 @@ def run_sinter(paths: list[Path], shot_count: int, duration_s: float | None = No
     if duration_s is not None and len(paths) > len(cores):
         return _run_in_groups(paths, len(cores), duration_s)
     totals = [sinter.AnonTaskStats() for _ in paths]
-    steady_totals = list(totals)
+    steady_shot_s: list[list[float]] = [[] for _ in paths]
     start_s, startup_s = time.monotonic(), None
     for progress in sinter.iter_collect(
         num_workers=len(cores),
@@ -131,18 +132,21 @@ def run_sinter(paths: list[Path], shot_count: int, duration_s: float | None = No
         for stats in progress.new_stats:
             totals[stats.json_metadata] += stats.to_anon_stats()
             if startup_s is not None and elapsed_s > startup_s + _WARM_UP_S:
-                steady_totals[stats.json_metadata] += stats.to_anon_stats()
+                steady_shot_s[stats.json_metadata].append(stats.seconds / stats.shots)
         if startup_s is None:
             has_started = all if duration_s is not None else any
             startup_s = elapsed_s if has_started(total.shots for total in totals) else None
         steady_s = elapsed_s - (startup_s or elapsed_s) - _WARM_UP_S
-        if steady_s > (duration_s or math.inf) and all(total.shots for total in steady_totals):
+        if steady_s > (duration_s or math.inf) and all(steady_shot_s):
             break
-    timed_totals = totals if duration_s is None else steady_totals
+    if duration_s is None:
+        shot_s = [total.seconds / total.shots for total in totals]
+    else:  # The median leaves out a late worker's first batch, which builds its graph.
+        shot_s = list(map(statistics.median, steady_shot_s))
     return SinterRun(
         [total.shots for total in totals],
         [total.errors for total in totals],
-        [total.seconds / total.shots for total in timed_totals],
+        shot_s,
         startup_s or 0.0,
         time.monotonic() - start_s if duration_s is None else None,
         len(cores),
