@@ -65,13 +65,15 @@ class _Kernel:
         # A callee would otherwise inherit `forceinline` from the first kernel that calls it.
         defaults = {"error_model": "numpy", "no_cfunc_wrapper": True, "forceinline": False}
         self._options = defaults | options
+        # Read at import: the files may be upgraded before the first call.
+        self._source_digest = _hash_dependencies(function.__module__)
 
     @functools.cached_property
     def dispatcher(self) -> Any:
         """The cached dispatcher that Python calls."""
         original_directory = numba.config.CACHE_DIR
         root = Path(original_directory or get_cache_directory() / "kernels")
-        numba.config.CACHE_DIR = str(root / _hash_dependencies(self._function.__module__))
+        numba.config.CACHE_DIR = str(root / self._source_digest)
         try:
             return numba.njit(cache=True, nogil=True, **self._options)(self._function)
         finally:

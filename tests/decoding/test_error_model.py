@@ -12,7 +12,7 @@ from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.distance import compute_graphlike_distance
 from qpunet.decoding.error_model import build_error_model
 from qpunet.decoding.graph import WEIGHT_SCALE
-from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.sensitivities import propagate_sensitivities
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
@@ -210,7 +210,7 @@ def test_distributed_error_rate_is_no_worse_than_with_stims_model(partition, rem
     )
     predictions = pymatching.Matching(error_model).decode_batch(shots.detectors)
     expected_errors = (predictions != shots.observables).sum()
-    tallier = Tallier(create_readout(text), build_decoder_model("auto", circuit))
+    tallier = Tallier(create_readout(text), add_lookup_tables(build_decoder_model("auto", circuit)))
     errors = tallier.tally(shots.records, 20_000).errors
     assert 0.85 * expected_errors - 10 < errors < 1.02 * expected_errors + 10
 
