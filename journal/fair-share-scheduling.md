@@ -70,10 +70,16 @@ with hosts times nodes: 16,000 at 16 hosts and 1,024 nodes.
 
 ## Under load
 
-`benchmarks/load.py` with reference-size sweeps ran once, sized for 16 cores, while other work held the
-machine's load average near 190 and before workers lowered their priority. It missed most targets:
-acknowledgement p99 1.0 s, reads p99 1.1 s, a small job's first result p95 7.0 s, two new reference jobs
-29 s and 71 s, and shares from -48% to +277% over 120 s. The high share was probably the first user's,
-who had started 18 compilations on the idle cluster; they were charged when they ended, inside the
-measured period. A user's share of those 120 s was about 40 CPU seconds, which is only a few batches. The
-figures in the manual use distance 7, and the run at reference size on a quiet machine is still to do.
+`benchmarks/load.py` with reference-size sweeps, 120 s each, while other work shared the machine:
+
+| Run | Load average | Acknowledge, p99 | Read, p99 | Small job, p95 | New reference job, worst | Shares |
+|---|---|---|---|---|---|---|
+| 16 cores, workers at normal priority | 190 | 1.0 s | 1.1 s | 7.0 s | 71 s | -48% to +277% |
+| 12 cores, long compilations at lower priority | 60 | 0.65 s | 0.22 s | 1.8 s | 32 s | -100% to +39% |
+| Also: early compilations charged in proportion | 30 to 45 | 0.36 s | 0.11 s | 1.4 s | 23 s | -20% to +16% |
+
+The load differs between the rows, so the latencies do not isolate either change. The shares do. The
+first user filled the idle cluster with compilations of 16 s each, and paid for them at a fortieth of the
+cores: no batch at all for minutes. That was fair in total and useless in practice. A compilation that
+began among fewer users is now charged in that proportion. The remaining spread, 36 to 52 CPU seconds,
+is about what whole batches allow in so short a period; a longer run has not been made.

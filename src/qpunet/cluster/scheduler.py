@@ -258,12 +258,17 @@ class Scheduler:
             for sweep in self.queue.sweeps.values()
             if machine.supply_s < _get_horizon(sweep)
             or (checks_shares and self._is_due(sweep, machine))
-            if machine.work_counts[sweep] <= _MAX_WORKS_PER_CORE * machine.core_count
+            if machine.work_counts[sweep] <= self._get_max_work_count(sweep, machine)
         ]
         for sweep in sorted(sweeps, key=self.queue.get_priority):
             if work := self._find_compile_candidate(sweep, host.machine):
                 return work
         return None
+
+    def _get_max_work_count(self, sweep: SweepQueue, machine: _Survey) -> float:
+        """A machine stays near its proportion of a sweep, so that the others need no copies."""
+        works_per_core = (len(sweep.waiting) + len(sweep.active)) / self._core_count
+        return min(works_per_core, _MAX_WORKS_PER_CORE) * machine.core_count
 
     def _survey_machine(self, machine: str) -> _Survey:
         runnable = self._list_runnable(machine).keys()
@@ -304,16 +309,20 @@ class Scheduler:
         return compile_count * machine.core_count < share
 
     def _find_compile_candidate(self, sweep: SweepQueue, machine: str) -> Work | None:
-        """Prefer a configuration that no machine has: a second copy is duplicate work."""
+        """Prefer a configuration that no machine has, then the one that would finish last.
+
+        A second copy is duplicate work, so it goes where it takes over the most batches.
+        """
         if sweep.waiting:
             return next(iter(sweep.waiting.values()))
+        candidate, longest_s = None, _LEASE_SECONDS
         for work in sweep.active.values():
             machines = work.machines
             if machine not in machines and work.count_pending_batches() > len(machines):
                 core_count = sum(map(self._get_core_count, machines))
-                if work.estimate_pending_seconds() > core_count * _LEASE_SECONDS:
-                    return work
-        return None
+                if (remaining_s := work.estimate_pending_seconds() / core_count) > longest_s:
+                    candidate, longest_s = work, remaining_s
+        return candidate
 
 
 def _get_horizon(sweep: SweepQueue) -> float:
