@@ -45,6 +45,8 @@ _MIN_FAULT_PROBABILITY = 1e-4
 _WAITING_LEVELS = (0.0, 0.003, 0.012)
 """Errors on a qubit in one period. Refinement rounds to one of these, so sweeps share plans."""
 _AMPLE_HOLD_LIMIT = 16
+_VISITOR_SLOTS = 4
+"""With this many spare data slots on every QPU, refinement need not count visitors."""
 
 
 @dataclass(frozen=True)
@@ -189,7 +191,8 @@ class CandidateBuilder:
         return Costs(weights, self._network.pair_costs, rates, limits, noise)
 
     @cached_property
-    def _period_count(self) -> int:
+    def period_count(self) -> int:
+        """How often the typical gate recurs in an equal layer."""
         interactions = self.interactions
         return count_periods(bin_periodically(interactions, find_layers(interactions)))
 
@@ -201,9 +204,9 @@ class CandidateBuilder:
         times = self._hardware.pair_time[first, second] * self._hardware.hop_count[first, second]
         # Each pair holds two slots, and waves and uneven loads leave slots idle half of the time.
         duration = 4 * math.fsum(times[np.isfinite(times)].tolist()) / max(slot_count, 1)
-        fault, *waiting = self.compute_edge_noise(duration / self._period_count)
+        fault, *waiting = self.compute_edge_noise(duration / self.period_count)
         levels = [max(x for x in _WAITING_LEVELS if x <= 3 * rate) for rate in waiting]
-        return EdgeNoise(fault, *(level * self._period_count for level in levels))
+        return EdgeNoise(fault, *(level * self.period_count for level in levels))
 
     def _analyse(self, placement: Array) -> Problem:
         """Return the problem of the circuit with its products sorted for `placement`."""
@@ -243,8 +246,10 @@ class CandidateBuilder:
                 refiner.solution.placement, self._load_limits
             )
             return self._refine(strategy._replace(refines_placement=False), placement, costs)
-        if strategy.starts_with_visits:
-            refiner.convert_visits(may_copy=strategy.remote_gate == "auto")
+        may_copy = strategy.remote_gate == "auto"
+        is_tight = (self._network.data_slots - costs.limits.initial_maximum).min() < _VISITOR_SLOTS
+        if strategy.starts_with_visits and (may_copy or is_tight):
+            refiner.convert_visits(may_copy)
         if strategy.remote_gate != "gate":
             refine_in_time(refiner, strategy)
         return refiner
@@ -271,7 +276,7 @@ class CandidateBuilder:
         return {
             "placement": routing.placement,
             "actions": routing.actions,
-            "totals": np.array([pair_counts.sum(), cost, self._period_count]),
+            "totals": np.array([pair_counts.sum(), cost, self.period_count]),
             "faults": fault_counts,
             "edges": problem.signatures.edges,
         }

@@ -9,7 +9,7 @@ import numpy as np
 from qpunet.arrays import Array
 
 THRESHOLD_COUNT = 256
-_MIN_WORK_PER_PIN = 100
+_MIN_WORK_PER_PIN = 20
 _DECIMALS = Context(prec=12)
 
 

@@ -86,6 +86,9 @@ class _Search:
             return ["file" if isinstance(options.partition, tuple) else options.partition]
         if not self._is_large or self._builder.has_products:
             return ["graph", "hypergraph", "contiguous"]
+        if self._builder.period_count == 1:
+            # Hyperedges that never repeat take Mt-KaHyPar over twice as long as the graph.
+            return ["graph"]
         if options.remote_gate == "state":
             return ["graph", "hypergraph"]
         return ["graph" if self._avoids_packing or options.packing == "none" else "hypergraph"]

@@ -71,7 +71,7 @@ class Refiner:
         self.may_copy = may_copy
         self._costs = costs
         self._has_edge_costs = costs.weights.edge > 0 and len(problem.signatures.edges) > 0
-        self._visit_cost = 0
+        self._visit_cost = PAIR_COST // 16
         self._default_sides = solution.sides
         self._fault_costs = costs.create_fault_costs(len(problem.signatures.edges))
 

@@ -88,7 +88,7 @@ def select_trial(trials: list[Trial], objective: str) -> Trial:
     fixed_scores = [
         trial.class_scores["measured"]
         for trial in trials
-        if trial.candidate.strategy.is_fixed and "measured" in trial.class_scores
+        if trial.candidate.strategy.is_reference and "measured" in trial.class_scores
     ]
 
     def rank(trial: Trial) -> tuple[Any, ...]:

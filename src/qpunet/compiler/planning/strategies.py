@@ -61,6 +61,14 @@ class Strategy(NamedTuple):
         """Whether options without any "auto" can select this strategy."""
         return self.refinement in (NO_REFINEMENT, LOOKAHEAD)
 
+    @property
+    def is_reference(self) -> bool:
+        """Whether the selected plan must not be worse than this one in what the circuit measures.
+
+        Contiguous stripes often protect one basis only, at the expense of the other.
+        """
+        return self.is_fixed and self.partition != "contiguous"
+
 
 def list_fixed_strategies(options: PlanOptions, partitions: list[str]) -> list[Strategy]:
     """Return every strategy without refinement that `options` allows."""
