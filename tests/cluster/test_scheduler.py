@@ -164,6 +164,14 @@ def test_a_backlog_compiles_each_configuration_on_one_machine():
     assert simulation.get_utilization(100) > 0.95
 
 
+def test_one_sweep_on_many_machines_compiles_few_copies():
+    simulation = Simulation(machine_count=24, hosts_per_machine=1)
+    jobs = simulation.submit("ada", 56, 62, batch_seconds=2, compile_seconds=1)
+    simulation.run(42)
+    assert_each_batch_ran_once(jobs)
+    assert simulation.compile_counts.total() < 3.5 * len(jobs)
+
+
 @pytest.mark.parametrize("machine_count", [1, 5])
 def test_users_get_equal_cpu_time_whatever_they_submit(machine_count):
     simulation = Simulation(machine_count)
