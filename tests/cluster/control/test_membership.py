@@ -1,5 +1,8 @@
+import asyncio
+
 import pytest
 
+from qpunet.cluster.control import protocol
 from qpunet.cluster.control.administration import change_member
 from qpunet.cluster.control.identity import create_joining_host
 from qpunet.errors import InvalidInputError, QpunetError
@@ -51,6 +54,15 @@ async def test_leader_drains_and_leaves_but_no_change_gives_up_the_majority(tmp_
         with pytest.raises(InvalidInputError, match="'host-9' is not a member"):
             await change_member(tmp_path, "remove", "host-9")
         assert await cluster.count_batches(second) == 2
+
+
+@run_async
+async def test_retries_of_a_pending_change_share_its_outcome(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        leader = await cluster.find_leader()
+        change = protocol.MemberChange("drain", cluster.identities[leader].member)
+        calls = [cluster.call(leader, protocol.LEADER_CHANGE_MEMBER, change) for _ in range(5)]
+        assert [outcome.status for outcome in await asyncio.gather(*calls)] == ["applied"] * 5
 
 
 @run_async

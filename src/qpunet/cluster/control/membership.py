@@ -63,7 +63,9 @@ class Membership:
                 return await self._apply_change(change)
 
         # A caller's timeout must not release the lock while the change is still pending.
-        return await asyncio.shield(self._leader.participant.tasks.start(run_exclusively()))
+        # Its retry shares the task: the retries of many joining hosts would outgrow the queue.
+        tasks = self._leader.participant.tasks
+        return await asyncio.shield(tasks.start_once(repr(change), run_exclusively))
 
     async def promote_hosts(self) -> None:
         """Give a vote to each host that has caught up. Return once this host has been removed."""
