@@ -187,6 +187,7 @@ def test_health_metrics_and_logs(shared_cluster):
     key = "qpunet_committed_shots_total"
     wait_until(lambda: read_metrics()[key] >= before[key] + 77)
     assert (before["qpunet_hosts"], before["qpunet_ready"]) == (3, 1)
+    assert before["qpunet_control_sent_bytes_total"] > 0
     logs = [shared_cluster.directory.get_log_file(f"host-{i}").read_text() for i in range(3)]
     [record] = [json.loads(line) for log in logs for line in log.splitlines() if name in line]
     assert (record["route"], record["status"]) == ("submit_sweep", 201)

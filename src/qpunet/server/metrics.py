@@ -51,3 +51,9 @@ class Metrics(Collector):
         for labels, count in Counter((p.role, p.state) for p in status.processes).items():
             processes.add_metric(labels, count)
         yield processes
+        sent_bytes = CounterMetricFamily(
+            "qpunet_control_sent_bytes", "From this agent to other agents.", labels=["method"]
+        )
+        for method, byte_count in host.sent_bytes.items():
+            sent_bytes.add_metric([method], byte_count)
+        yield sent_bytes

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -118,6 +118,11 @@ class LedgerHost:
     def etcd_pid(self) -> int | None:
         """The process ID of this host's etcd member, if it runs one."""
         return self._participant.etcd.pid
+
+    @property
+    def sent_bytes(self) -> Mapping[str, int]:
+        """The bytes that this host has sent to other hosts, by method name."""
+        return self._participant.rpc.sent_bytes
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""

@@ -8,6 +8,7 @@ import itertools
 import logging
 import socket
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -50,10 +51,13 @@ class _Frame(msgspec.Struct, array_like=True):
     body: msgspec.Raw
 
 
-def _write_frame(writer: asyncio.StreamWriter, call_id: int, label: str, body: object) -> None:
+def _write_frame(writer: asyncio.StreamWriter, call_id: int, label: str, body: object) -> int:
+    """Return the number of bytes written."""
+    if writer.is_closing():
+        return 0
     data = msgspec.msgpack.encode((call_id, label, body))
-    if not writer.is_closing():
-        writer.write(len(data).to_bytes(4, "big") + data)
+    writer.write(len(data).to_bytes(4, "big") + data)
+    return 4 + len(data)
 
 
 async def _read_frame(reader: asyncio.StreamReader) -> _Frame | None:
@@ -68,8 +72,11 @@ async def _read_frame(reader: asyncio.StreamReader) -> _Frame | None:
 class _Connection:
     """An outgoing connection, and the calls that await a response on it."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def __init__(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sent_bytes: Counter[str]
+    ) -> None:
         self.writer = writer
+        self._sent_bytes = sent_bytes
         self._reader = reader
         self._call_ids = itertools.count()
         self._responses: dict[int, asyncio.Future[_Frame | None]] = {}
@@ -91,7 +98,7 @@ class _Connection:
         if self.writer.is_closing():
             return None
         call_id = next(self._call_ids)
-        _write_frame(self.writer, call_id, method_name, request)
+        self._sent_bytes[method_name] += _write_frame(self.writer, call_id, method_name, request)
         silence_start = self._silence_start = self._silence_start or time.monotonic()
         self._responses[call_id] = asyncio.get_running_loop().create_future()
         try:
@@ -105,9 +112,14 @@ class _Connection:
 
 
 class RpcEndpoint:
-    """Calls hosts and, after `listen`, serves calls; those from its own host use no socket."""
+    """Calls hosts and, after `listen`, serves calls; those from its own host use no socket.
+
+    Attributes:
+        sent_bytes: of requests and successful responses, by method name, without TLS framing.
+    """
 
     def __init__(self, identity: HostIdentity) -> None:
+        self.sent_bytes: Counter[str] = Counter()
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
@@ -166,7 +178,7 @@ class RpcEndpoint:
         except UnavailableError as error:
             _write_frame(writer, frame.call_id, type(error).__name__, str(error))
         else:
-            _write_frame(writer, frame.call_id, "", response)
+            self.sent_bytes[frame.label] += _write_frame(writer, frame.call_id, "", response)
 
     async def _invoke(self, method_name: str, request: object) -> Any:
         try:
@@ -194,7 +206,7 @@ class RpcEndpoint:
         except OSError as error:
             return repr(error)
         _write_frame(writer, 0, _PROTOCOL, None)
-        connection = _Connection(reader, writer)
+        connection = _Connection(reader, writer, self.sent_bytes)
         self._tasks.start(connection.receive_responses())
         return connection
 
