@@ -21,13 +21,16 @@ def draw_sorted_circuit(seed, names):
 @pytest.mark.parametrize("seed", range(30))
 def test_sorted_rotations_keep_the_tableau(seed):
     text, _, result = draw_sorted_circuit(seed, ["SPP", "ISWAP", "SPP_DAG", "SWAP", "H", "SPP"])
-    assert stim.Circuit(format_circuit(result)).to_tableau() == stim.Circuit(text).to_tableau()
+    assert (
+        stim.Circuit(format_circuit(result, keeps_labels=True)).to_tableau()
+        == stim.Circuit(text).to_tableau()
+    )
 
 
 @pytest.mark.parametrize("seed", range(30))
 def test_sorted_measurements_keep_signed_flows_and_groups(seed):
     text, circuit, result = draw_sorted_circuit(seed, ["MPP", "CX", "MYY", "SPP", "MXX", "MZZ"])
-    exported = stim.Circuit(format_circuit(result))
+    exported = stim.Circuit(format_circuit(result, keeps_labels=True))
     assert exported.has_all_flows(stim.Circuit(text).flow_generators())
     for field in ("kind", "duration", "flags", "argument"):
         np.testing.assert_array_equal(result.operations[field], circuit.operations[field])

@@ -18,7 +18,7 @@ from tests.support.random_circuits import generate_mirror_circuit, generate_rand
 
 
 def round_trip(text):
-    return format_circuit(parse_circuit(text))
+    return format_circuit(parse_circuit(text), keeps_labels=True)
 
 
 def get_error_probabilities(text):

@@ -200,3 +200,10 @@ def test_random_network_is_exact_or_lacks_communication_qubits(seed):
 )
 def test_degenerate_circuit(text):
     assert_exact_equivalence(text, compile_text(text, IDEAL_NETWORK, {"network": {"qpu_count": 3}}))
+
+
+def test_largest_qubit_index_needs_no_more_memory_than_a_small_one():
+    text = "H {0}\nCX {0} 3\nX 3\nM 3 {0}"
+    compiled = compile_text(text.format(16_777_215), IDEAL_NETWORK, {"network": {"qpu_count": 2}})
+    measurements = simulate_batch(compiled, 100).get_samples("measurements")
+    assert_same_support(measurements, sample_measurements(text.format(0), 100))

@@ -3,6 +3,7 @@
 The text is assembled from indices into a table of distinct tokens, so no Python runs per operation.
 """
 
+import dataclasses
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
@@ -233,11 +234,17 @@ class _Writer:
         return "".join(tokens[indices[indices != 0]].tolist()).lstrip() + "\n"
 
 
-def format_circuit(circuit: Circuit) -> str:
+def format_circuit(circuit: Circuit, *, keeps_labels: bool = False) -> str:
     """Return Stim text that is equivalent to `circuit`, with probabilities in full precision.
 
     Detectors and observables keep their indices. `get_export_record_indices` maps the records.
+
+    Args:
+        keeps_labels: whether qubits keep their `qubit_labels`. Otherwise they are numbered without
+            gaps, because Stim's tableau simulator needs memory quadratic in the largest index.
     """
+    if not keeps_labels:
+        circuit = dataclasses.replace(circuit, qubit_labels=np.arange(circuit.qubit_count))
     writer = _Writer(circuit)
     # Annotations come first, because they share positions with the gates of `add_noise_copies`.
     writer.add_detectors()
@@ -264,4 +271,4 @@ def export_circuit(distributed: PlacedCircuit) -> str:
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
         lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")
-    return "\n".join([*lines, format_circuit(distributed.circuit)])
+    return "\n".join([*lines, format_circuit(distributed.circuit, keeps_labels=True)])
