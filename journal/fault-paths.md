@@ -61,6 +61,10 @@ By itself, at d = 15, the edge price took Z errors from 174 to between 42 and 10
 - **A constant penalty for new faults** at selection let full packing win with 3x the baseline's errors.
   New faults shorten the distance, so they now scale the exponent.
 
+- **Discounting the circuit's own noise to 0.3** at selection fits Z memories better. It repaired the one
+  miss of the accuracy benchmark (d=17, Z: 36 errors to 10) and made another (d=21, X: 1.6x worse than
+  the baseline), so it was dropped. The model underrates visits where the background noise is low.
+
 ## Selection
 
 Every candidate is built without looking at the observables. Selection first used the geometric mean

@@ -78,9 +78,9 @@ class CandidateBuilder:
     def __init__(
         self, circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
     ) -> None:
-        self._circuit = circuit
-        self._configuration = configuration
-        self._hardware = hardware
+        self.circuit = circuit
+        self.configuration = configuration
+        self.hardware = hardware
         self._cache = cache
         options = configuration.plan
         self._network = build_network(hardware, options.objective, circuit.qubit_count)
@@ -98,18 +98,18 @@ class CandidateBuilder:
     @cached_property
     def has_products(self) -> bool:
         """Whether the circuit's gates depend on the placement; see `sort_products`."""
-        placement = np.zeros(self._circuit.qubit_count, np.int32)
-        return sort_products(self._circuit, placement) is not self._circuit
+        placement = np.zeros(self.circuit.qubit_count, np.int32)
+        return sort_products(self.circuit, placement) is not self.circuit
 
     @cached_property
     def interactions(self) -> Interactions:
         """Those of the circuit as it was written."""
-        return extract_interactions(self._circuit)
+        return extract_interactions(self.circuit)
 
     @cached_property
     def fault_probability(self) -> float:
         """The circuit's own noise, spread evenly over an X and a Z fault after each pin."""
-        circuit = self._circuit
+        circuit = self.circuit
         operations, total = circuit.operations, 0.0
         for kind, channels in ((NOISE1, circuit.channels1), (NOISE2, circuit.channels2)):
             counts = np.bincount(operations["argument"][operations["kind"] == kind])
@@ -118,15 +118,15 @@ class CandidateBuilder:
 
     def compute_edge_noise(self, duration: float) -> EdgeNoise:
         """Return the noise without pairs for shots that take `duration` seconds."""
-        qpu = self._hardware.qpu
+        qpu = self.hardware.qpu
         return EdgeNoise(self.fault_probability, duration / (2 * qpu.t1), duration / (2 * qpu.t2))
 
     def get_placement(self, partition: str) -> Array:
         """Return the placement of a fixed partition strategy, or of "file"."""
-        configuration, limits = self._configuration, self._load_limits
-        shape = (limits, self._circuit.qubit_count, self._is_spread)
+        configuration, limits = self.configuration, self._load_limits
+        shape = (limits, self.circuit.qubit_count, self._is_spread)
         if isinstance(configuration.plan.partition, tuple):
-            labels, data_slots = self._circuit.qubit_labels, self._network.data_slots
+            labels, data_slots = self.circuit.qubit_labels, self._network.data_slots
             return partitions.read_partition(configuration.plan.partition, labels, data_slots)
         if partition == "contiguous":
             return partitions.partition_contiguously(*shape)
@@ -175,7 +175,7 @@ class CandidateBuilder:
         )
 
     def _build_costs(self, strategy: Strategy, placement: Array) -> Costs:
-        hardware, weights = self._hardware, WEIGHTS[strategy.refinement]
+        hardware, weights = self.hardware, WEIGHTS[strategy.refinement]
         loads = np.bincount(placement, minlength=hardware.qpu_count)
         initial_maximum = np.maximum(self._load_limits, loads)
         # Visitors may exceed `max_imbalance` a little, and no QPU is emptied to save pairs.
@@ -201,7 +201,7 @@ class CandidateBuilder:
         if not len(self.interactions.positions):
             return EdgeNoise()
         first, second = placement[self.interactions.qubits.reshape(-1, 2).T]
-        times = self._hardware.pair_time[first, second] * self._hardware.hop_count[first, second]
+        times = self.hardware.pair_time[first, second] * self.hardware.hop_count[first, second]
         # Each pair holds two slots, and waves and uneven loads leave slots idle half of the time.
         duration = 4 * math.fsum(times[np.isfinite(times)].tolist()) / max(slot_count, 1)
         fault, *waiting = self.compute_edge_noise(duration / self.period_count)
@@ -212,7 +212,7 @@ class CandidateBuilder:
         """Return the problem of the circuit with its products sorted for `placement`."""
         key = placement.tobytes() if self.has_products else b""
         if key not in self._problems:
-            circuit = sort_products(self._circuit, placement)
+            circuit = sort_products(self.circuit, placement)
             interactions = extract_interactions(circuit) if key else self.interactions
             layers = find_layers(interactions)
             signatures = create_empty_signatures(interactions)

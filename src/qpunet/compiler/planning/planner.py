@@ -45,14 +45,9 @@ class Plan:
 class _Search:
     """The candidates and trials for one objective, and why other strategies were refused."""
 
-    def __init__(
-        self, circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
-    ) -> None:
-        self._circuit = circuit
-        self._configuration = configuration
-        self._hardware = hardware
-        self._builder = CandidateBuilder(circuit, configuration, hardware, cache)
-        self._options = configuration.plan
+    def __init__(self, builder: CandidateBuilder) -> None:
+        self._builder = builder
+        self._options = builder.configuration.plan
         gate_count = len(self._builder.interactions.positions)
         self._is_exhaustive = gate_count <= _SMALL_GATE_COUNT
         self._is_large = gate_count >= _LARGE_GATE_COUNT
@@ -157,10 +152,12 @@ class _Search:
         is_piloted = any(trial.candidate is candidate for trial in self.trials)
         if is_piloted or candidate.strategy in self._refusals:
             return
-        circuit = sort_products(self._circuit, candidate.routing.placement)
+        circuit = sort_products(self._builder.circuit, candidate.routing.placement)
         options = ScheduleOptions()
         try:
-            evaluation = evaluate_routing(circuit, candidate.routing, self._hardware, options)
+            evaluation = evaluate_routing(
+                circuit, candidate.routing, self._builder.hardware, options
+            )
         except RefusalError as error:
             self._refusals[candidate.strategy] = str(error)
         else:
@@ -172,7 +169,7 @@ class _Search:
         noise = self._builder.compute_edge_noise(evaluation.pilot.mean_duration_s)
         fault_score = score_faults(candidate, evaluation)
         class_scores = score_classes(candidate, evaluation, noise)
-        violation = check_budget(evaluation, self._configuration.budget)
+        violation = check_budget(evaluation, self._builder.configuration.budget)
         self.trials.append(
             Trial(candidate, options, evaluation, fault_score, class_scores, violation)
         )
@@ -257,9 +254,8 @@ def choose_plan(
         [objective, *(k for k, limit in fallbacks.items() if limit is not None)]
     ):
         options = configuration.plan.model_copy(update={"objective": goal})
-        search = _Search(
-            circuit, configuration.model_copy(update={"plan": options}), hardware, cache
-        )
+        variant = configuration.model_copy(update={"plan": options})
+        search = _Search(CandidateBuilder(circuit, variant, hardware, cache))
         searches.append(search)
         if trials := search.run():
             best = select_trial(trials, objective)

@@ -53,6 +53,13 @@ class RoutingPolicy(NamedTuple):
     prefers_comm_slots: bool = False
 
 
+class _Inputs(NamedTuple):
+    interactions: Interactions
+    assignment: Assignment
+    network: Network
+    policy: RoutingPolicy
+
+
 def route_assignment(
     interactions: Interactions, assignment: Assignment, network: Network, policy: RoutingPolicy
 ) -> tuple[Routing, Array]:
@@ -65,11 +72,12 @@ def route_assignment(
         (interactions.relations == UNRELATED) & (interactions.next_pins != NO_PIN)
     )
     reset_pins = last_pins[np.argsort(interactions.reset_positions[last_pins])]
+    inputs = _Inputs(interactions, assignment, network, policy)
     action_capacity = len(interactions.qubits)
     while True:
         slots = create_slots(network, assignment.placement, action_capacity)
         lookahead = _create_lookahead(interactions, assignment)
-        gate = _route_gates(interactions, assignment, network, policy, slots, lookahead, reset_pins)
+        gate = _route_gates(inputs, slots, lookahead, reset_pins)
         if gate != _NO_GATE:
             qpus = slots.locations[interactions.qubits[2 * gate : 2 * gate + 2]]
             raise RefusalError(_describe_failure(network, *sorted(qpus.tolist())))
@@ -162,16 +170,9 @@ def _visit_for_gate(slots: Slots, network: Network, a: int, b: int) -> bool:
 
 
 @int64_kernel
-def _make_local(
-    interactions: Interactions,
-    assignment: Assignment,
-    network: Network,
-    policy: RoutingPolicy,
-    slots: Slots,
-    lookahead: Lookahead,
-    gate: int,
-) -> bool:
+def _make_local(inputs: _Inputs, slots: Slots, lookahead: Lookahead, gate: int) -> bool:
     """Append the actions of one gate, and return whether it runs."""
+    interactions, assignment, network, policy = inputs
     # An eviction costs two extra pairs, a copy one, and a visit with its return one.
     eviction_threshold = 3 if policy.may_copy else 1
     position, site = interactions.positions[gate], assignment.sites[gate]
@@ -210,19 +211,12 @@ def _end_segment(slots: Slots, lookahead: Lookahead, network: Network, qubit: in
 
 
 @int64_kernel
-def _route_gates(
-    interactions: Interactions,
-    assignment: Assignment,
-    network: Network,
-    policy: RoutingPolicy,
-    slots: Slots,
-    lookahead: Lookahead,
-    reset_pins: Array,
-) -> int:
+def _route_gates(inputs: _Inputs, slots: Slots, lookahead: Lookahead, reset_pins: Array) -> int:
     """Append every action. Return the first gate that cannot run, or `_NO_GATE`.
 
     `reset_pins` are the pins that a reset and then another pin follow, in the order of the resets.
     """
+    interactions, assignment, network, policy = inputs
     reset_index = 0
     for gate in range(len(interactions.positions)):
         position = interactions.positions[gate]
@@ -237,7 +231,7 @@ def _route_gates(
             _set_next_pin(lookahead, assignment, qubit, interactions.next_pins[pin])
             relocate_at_reset(slots, lookahead, network, qubit)
         slots.counters[POSITION] = position
-        if not _make_local(interactions, assignment, network, policy, slots, lookahead, gate):
+        if not _make_local(inputs, slots, lookahead, gate):
             return gate
         slots.counters[POSITION] = position + 1
         for pin in range(2 * gate, 2 * gate + 2):
