@@ -6,11 +6,10 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from faults.history import NO_REPLY, Call, Event, Note
+from faults.history import Call, Event, Note
 from faults.truth import Truth
 
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
-_RETRYABLE_STATUSES = (NO_REPLY, 429, 503, 507)
 _STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
 
 
@@ -79,7 +78,7 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
             continue
         if call.status == 404:
             yield _report("lost_acknowledgement", call, f"404: {call.reply}")
-        elif not call.is_successful and call.status not in _RETRYABLE_STATUSES:
+        elif not call.is_successful and not call.is_retryable:
             yield _report("unexpected_status", call, f"{call.status}: {call.reply}")
         elif call.is_successful and (call.position or (-1, -1)) < (call.sent_position or (0, 0)):
             yield _report("stale_read", call, f"position {call.position} < {call.sent_position}")

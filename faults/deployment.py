@@ -22,6 +22,7 @@ from qpunet.cluster.client_file import ClientSettings, read_client_file
 from qpunet.cluster.machine import DataDirectory
 
 _PORT = 7420
+_MAX_ETCD_MEMBER_COUNT = 5
 _FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
@@ -184,6 +185,11 @@ class Deployment:
     def list_etcd_hosts(self) -> list[Host]:
         names = {row["host"] for row in self.get_status()["processes"] if row["role"] == "etcd"}
         return [host for host in self.hosts if host.name in names]
+
+    def wait_for_etcd_members(self) -> None:
+        """Return once etcd runs on as many hosts as it should, in a cluster of 3, 5 or more."""
+        count = min(len(self.hosts), _MAX_ETCD_MEMBER_COUNT)
+        wait_until(lambda: len(self.list_etcd_hosts()) >= count, f"etcd has under {count} members")
 
     def list_role_processes(self, role: str, hosts: Sequence[Host]) -> list[psutil.Process]:
         """Return the processes of `hosts` that the status lists with `role`."""

@@ -38,6 +38,11 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     def is_successful(self) -> bool:
         return 200 <= self.status < 300
 
+    @property
+    def is_retryable(self) -> bool:
+        """Whether the host declined or did not reply. A write may still have taken effect."""
+        return self.status in (NO_REPLY, 429, 503, 507)
+
 
 class Note(msgspec.Struct, tag=True):
     """An action of the harness: `fault`, `repair`, `measurement`, or a liveness `violation`."""

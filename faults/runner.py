@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -67,6 +68,13 @@ def _record_liveness_errors(history: History) -> Iterator[None]:
         history.add_note("violation", "liveness", str(error))
 
 
+def _delete_large_files(directory: Path) -> None:
+    """Keep the logs and the ledgers. Each etcd member preallocates 128 MB."""
+    for pattern in ("saved-*", "*/cache", "*/host-*/etcd"):
+        for path in list(directory.glob(pattern)):
+            shutil.rmtree(path)
+
+
 def run_scenario(
     scenario: Scenario, seed: int, duration_s: float, directory: Path, defect: str = ""
 ) -> list[Event]:
@@ -80,6 +88,7 @@ def run_scenario(
     environment = {"PYTHONPATH": os.pathsep.join(python_path), "FAULTS_DEFECT": defect}
     deployment = Deployment(directory, environment, Network() if scenario.has_network else None)
     with contextlib.ExitStack() as stack:
+        stack.callback(_delete_large_files, directory)
         stack.callback(deployment.kill_machines)
         stack.enter_context(_record_liveness_errors(history))
         deployment.grow(scenario.host_count)

@@ -199,7 +199,7 @@ def _choose_etcd_quorum(run: Run) -> list[Host]:
     """Return the largest minority of the hosts, with as many etcd members as possible."""
     hosts = run.deployment.hosts
     size = (len(hosts) - 1) // 2
-    wait_until(lambda: len(run.deployment.list_etcd_hosts()) >= 5, "etcd has under 5 members")
+    run.deployment.wait_for_etcd_members()
     leader = run.deployment.find_leader()
     return sorted(run.deployment.list_etcd_hosts(), key=lambda host: host is not leader)[:size]
 
@@ -279,7 +279,7 @@ def restart_with_old_disk(run: Run) -> None:
 
 
 def measure_failover(run: Run) -> None:
-    """Lose the leader repeatedly, and record how long another host shows no new commit."""
+    """Lose a largest minority with the leader, and record how long commits stop, repeatedly."""
     deployment, generator = run.deployment, run.create_generator("failover")
     kinds = [("kill", "host"), ("pause", "host"), ("kill", "etcd")]
     if deployment.network:
@@ -288,12 +288,14 @@ def measure_failover(run: Run) -> None:
     deadline = time.monotonic() + run.duration_s
     for action, target in _cycle_shuffled(generator, kinds):
         run.wait_for_recovery()
-        wait_until(lambda: len(deployment.list_etcd_hosts()) >= 3, "etcd has under 3 members")
+        deployment.wait_for_etcd_members()
         if time.monotonic() > deadline:
             return
         leader = deployment.find_leader()
-        observer = generator.choice([host for host in deployment.hosts if host is not leader])
-        with _create_fault(run, action, target, [leader]):
+        observer, *others = generator.sample(
+            [host for host in deployment.hosts if host is not leader], len(deployment.hosts) // 2
+        )
+        with _create_fault(run, action, target, [leader, *others]):
             start_s = time.monotonic()
             probe.wait_for_commit(observer)
             delay_s = time.monotonic() - start_s

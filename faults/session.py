@@ -107,7 +107,7 @@ class Session:
             self._read_response(call, response)
         except httpx.TransportError as error:
             call.end_s, call.reply = self._history.get_time(), repr(error)
-        if call.status in (NO_REPLY, 503):
+        if call.is_retryable:
             self._failure_times_s[endpoint] = call.end_s
         self._history.add_event(call)
         return call

@@ -110,7 +110,9 @@ class Workload:
 
         def replay_batch(sweep: _Sweep) -> None:
             arguments = (endpoint, "samples", sweep.key, sweep.sweep_id, sweep.completed_index)
-            wait_until(lambda: session.call(*arguments).is_successful, f"no reply to {arguments}")
+            wait_until(
+                lambda: not session.call(*arguments).is_retryable, f"no reply to {arguments}"
+            )
 
         wait_until(lambda: session.call(endpoint, "list").is_successful, f"{endpoint} declines")
         for sweep in self._sweeps:
