@@ -40,8 +40,12 @@ spills were unaligned.
 A pair that is heralded after it is needed has no age, and without prefetching that is every pair.
 Skipping the expiry and ageing passes when no lane is early took the time on 64 QPUs from 91 to 76 us
 without prefetching, and left it at 100 us with it (best of four, two alternations). Of the 76 us, 23 are
-the idle groups, and the pairs cost 1.4 ns each. The next step would be to test one envelope interval per
-step and thin its hits, which might save 15 us.
+the idle groups, and the pairs cost 1.4 ns each.
+
+Merging idle groups into envelopes from step to step, and thinning their hits, leaves 28,000 of 188,000
+groups on 64 QPUs and 11,000 of 152,000 on 48. Best of four, old then new, alternately on a busy machine:
+134/112, 134/116, 106/135, 128/115, 113/92 and 164/114 us on 64 QPUs, and 81/69, 91/72 and 83/67 us on
+48. The number of events is unchanged (167.6 and 167.5 a shot).
 
 Expired pairs are regenerated 16 lanes at a time, because expiries cluster in the requests that wait
 longest. With 880 expiries a shot the best of four runs went from 166 to 138 us, on a machine too

@@ -5,7 +5,7 @@ import pytest
 import stim
 
 from qpunet.compiler.link_sites import lower_link_program
-from qpunet.engine.links import LinkProgram
+from qpunet.engine.links import LinkProgram, read_tiles
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
@@ -75,3 +75,21 @@ def test_occupancy_and_stall_time_of_one_deterministic_pair():
     occupied_time = batch.to_seconds(batch.get_mean("qpu_occupied_time"))
     assert occupied_time == pytest.approx(2 * (3e-3 + protocol_time))
     assert batch.to_seconds(batch.get_mean("qpu_stall_time")) == pytest.approx(2 * 3e-3)
+
+
+def test_thinned_envelopes_give_each_site_its_mean_error_rate():
+    layer = {"qpu": {"t1": 4, "t2": 4}, "plan": {"partition": "graph", "remote_gate": "gate"}}
+    evaluation = compile_text(MEMORY, {"network": {"qpu_count": 4}}, layer).plan.evaluation
+    arrays, sites = lower_link_program(evaluation)
+    assert len(arrays["idle_groups"]) < len(evaluation.pilot.group_rows) / 2
+    circuit, shot_count = evaluation.distributed.circuit, 16 * TILE_SHOTS
+    buffers = LinkProgram(arrays).simulate(5, 0, shot_count).events
+    for qpu, buffer in enumerate(buffers):
+        sizes = [np.diff(offsets)[qpu] for offsets in (sites.packed_offsets, sites.sparse_offsets)]
+        counts = sum(np.diff(tile.offsets) for tile in read_tiles([buffer], *sizes))
+        operations = circuit.operations[sites.operation_sites < -1]
+        operations = operations[evaluation.distributed.qubit_qpus[operations["a"]] == qpu]
+        expected = circuit.channels1[operations["argument"]].sum(axis=1) * shot_count
+        # The pilot's means come from one draw per shot and interval, without envelopes.
+        assert (np.abs(counts - expected) < 5 * np.sqrt(expected + 1) + 0.1 * expected).all()
+        assert counts.sum() == pytest.approx(expected.sum(), rel=0.05)

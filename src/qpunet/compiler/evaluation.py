@@ -172,12 +172,5 @@ def evaluate_routing(
 
 def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
     """Return what `evaluate_routing` gives for other `options`, at the cost of only the pilot."""
-    problem = TimingProblem(
-        evaluation.hardware,
-        evaluation.graph.tasks,
-        evaluation.schedule,
-        evaluation.routes,
-        evaluation.waiting.groups,
-        options.prefetch,
-    )
+    problem = replace(evaluation.pilot.problem, prefetch=options.prefetch)
     return replace(evaluation, pilot=run_pilot(problem))

@@ -13,6 +13,7 @@ from qpunet.compiler.waiting_sites import get_decay_rates
 from qpunet.engine.heralding import RESERVED_REGISTER_COUNT
 from qpunet.engine.timeline_format import (
     IDLE_GROUP,
+    IDLE_SITE,
     LANE_COUNT,
     MAX_TICKS,
     PARAMETERS,
@@ -157,10 +158,24 @@ def _build_parameters(problem: TimingProblem, tick: int, register_file_size: int
     return np.array([row], PARAMETERS)
 
 
-def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Array]:
-    """Return the pilot's link program, and the row of `groups` behind each of its idle groups.
+def _lower_intervals(groups: Array, dtype: np.dtype[np.void], addresses: Array, tick: int) -> Array:
+    intervals = np.zeros(len(groups), dtype)
+    intervals["start_address"] = addresses[groups["start"]]
+    intervals["stop_address"] = addresses[groups["stop"]]
+    intervals["offset"] = _to_ticks(groups["offset"], tick)
+    return intervals
+
+
+def lower_timeline(
+    problem: TimingProblem, tick: int, members: Array, member_rows: Array
+) -> tuple[Timeline, Array]:
+    """Return a link program, and the row of `problem.groups` behind each of its idle groups.
 
     Every idle group is packed and has no sites, and every pair writes to site 0.
+
+    Args:
+        members: `GROUP` rows, which become the program's `idle_sites` in the same order.
+        member_rows: the row of `problem.groups` that reads each member.
     """
     schedule, routes, hardware = problem.schedule, problem.routes, problem.hardware
     tasks = problem.tasks[schedule.request_tasks]
@@ -180,16 +195,16 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Array]:
     release_requests = _get_defining_requests(release_anchors)
 
     group_rows = np.flatnonzero(problem.groups["start"] != problem.groups["stop"])
-    later_anchors = np.maximum(problem.groups["start"], problem.groups["stop"])[group_rows]
-    order = np.argsort(later_anchors, kind="stable")
-    group_rows, group_requests = group_rows[order], _get_defining_requests(later_anchors[order])
-    groups = problem.groups[group_rows]
+    reading_requests = _get_defining_requests(problem.groups["stop"])
+    group_rows = group_rows[np.argsort(reading_requests[group_rows], kind="stable")]
+    groups, group_requests = problem.groups[group_rows], reading_requests[group_rows]
 
     first_address = first_pool_address + int(claims.pool_sizes.sum()) * LANE_COUNT
     uses: list[tuple[Array, Array | int]] = [
         (times[..., 0], indices[:, None, None]),
         (np.stack([consume_anchors[kept], release_anchors]), release_requests),
         (np.stack([groups["start"], groups["stop"]]), group_requests),
+        (np.stack([members["start"], members["stop"]]), reading_requests[member_rows]),
         (schedule.finish_times[:, 0], len(tasks)),
     ]
     addresses = _assign_addresses(len(tasks), uses, first_address)
@@ -213,10 +228,7 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Array]:
     releases["address"] = claims.pool_addresses[releases["qpu"]]
     releases["size"] = claims.pool_sizes[releases["qpu"]]
 
-    idle_groups = np.zeros(len(groups), IDLE_GROUP)
-    idle_groups["start_address"] = addresses[groups["start"]]
-    idle_groups["stop_address"] = addresses[groups["stop"]]
-    idle_groups["offset"] = _to_ticks(groups["offset"], tick)
+    idle_groups = _lower_intervals(groups, IDLE_GROUP, addresses, tick)
     idle_groups["is_comm"], idle_groups["is_packed"] = groups["is_comm"], 1
 
     finish_anchors, finish_offsets = schedule.finish_times.T
@@ -228,7 +240,7 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Array]:
         hops,
         releases,
         idle_groups,
-        np.zeros(0, np.int32),
+        _lower_intervals(members, IDLE_SITE, addresses, tick),
         finish_times.astype(np.int32),
     )
     return timeline, group_rows

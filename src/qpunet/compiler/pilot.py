@@ -31,6 +31,7 @@ class Pilot:
     Attributes:
         timeline: the program that ran; see `lower_timeline`.
         group_rows: the waiting-site group behind each idle group of `timeline`.
+        tick: picoseconds.
         busy_times: int64 ticks, each QPU's duration if it never had to wait.
         idle_means: shape (idle_group_count, 2): the probabilities of X (equal to Y) and of Z.
         request_channels: shape (request_count, 4): each pair's Pauli channel at consumption.
@@ -38,9 +39,10 @@ class Pilot:
         trace: the times of some shots; see `Totals`.
     """
 
+    problem: TimingProblem
     timeline: Timeline
     group_rows: Array
-    tick_s: float
+    tick: int
     shot_count: int
     busy_times: Array
     statistics: LinkStatistics
@@ -48,6 +50,10 @@ class Pilot:
     request_channels: Array
     request_ages_s: Array
     trace: Array
+
+    @property
+    def tick_s(self) -> float:
+        return self.tick / PICOSECONDS
 
     @property
     def mean_duration_s(self) -> float:
@@ -92,7 +98,7 @@ def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
 
 def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
     """Return None if the clock's range is too small."""
-    timeline, group_rows = lower_timeline(problem, tick)
+    timeline, group_rows = lower_timeline(problem, tick, problem.groups[:0], np.zeros(0, np.int64))
     min_draw_count = int(problem.routes.hop_counts.max(initial=1))
     min_draw_count <<= problem.hardware.link.purification_rounds
     workspace = create_workspace(timeline, 0, _MAX_RETRY_FACTOR * min_draw_count)
@@ -118,9 +124,10 @@ def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
     channels = np.zeros((len(request_means), 4))
     channels[:, 1:] = request_means[:, : columns.AGE] / INFIDELITY_SCALE
     return Pilot(
+        problem,
         timeline,
         group_rows,
-        tick_s,
+        tick,
         shot_count,
         busy_times,
         summarize_totals(timeline, totals, busy_times, shot_count),

@@ -15,6 +15,7 @@ from qpunet.engine.simd import (
     get_lane_indices,
     load,
     pack_mask,
+    prefetch,
     store,
     sum_lanes,
 )
@@ -83,6 +84,12 @@ def measure_interval(registers: Array, interval: Row, lane: int) -> Vector:
     return max(load(registers, interval.stop_address + lane) + interval.offset - start, 0)
 
 
+@inline_kernel
+def _measure_lane(registers: Array, interval: Row, lane: int) -> int:
+    start = registers[interval.start_address + lane]
+    return int(registers[interval.stop_address + lane] + interval.offset - start)
+
+
 @leaf_kernel
 def sample_packed_group(
     registers: Array,
@@ -99,7 +106,8 @@ def sample_packed_group(
         probabilities = compute_error_probabilities(elapsed, rates[0], rates[1], np.float32(0))
         x_total += probabilities[0]
         z_total += probabilities[1]
-        for site in sites:
+        for member in sites:
+            site = member.site
             bits = draw_vector(key, site * LANE_COUNT + lane, get_lane_indices(np.uint64))
             write_error_masks(masks[site], lane, to_uniform(bits), probabilities)
     return sum_lanes(x_total) / LANE_COUNT, sum_lanes(z_total) / LANE_COUNT
@@ -123,15 +131,17 @@ def sample_sparse_group(
     process: PoissonProcess,
     stream: tuple[Any, int, int, int],
 ) -> tuple[int, int]:
-    """Spend the group's expected errors from each lane's budget, and emit an event at each zero.
+    """Spend the group's expected errors from each lane's budget, and draw an error at each zero.
 
     X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
-    the exact waiting channel. `stream` is (key, first shot, draws so far, events so far); the last
-    two are returned updated.
+    the exact waiting channel. An error is kept if it falls within its site's own wait. `stream` is
+    (key, first shot, draws so far, events so far); the last two are returned updated.
     """
     key, first_shot, draw_count, event_count = stream
     total_rate = rates[1] * np.float32(0.5) + rates[0] * np.float32(0.25)
     weight = total_rate * np.float32(len(sites))
+    for index in range(0, len(sites), 4):
+        prefetch(sites, index + 64)
     for block in range(0, LANE_COUNT, VECTOR_LANES):
         elapsed = convert(measure_interval(registers, group, block), np.float32)
         budget = load(process.budgets, block) - elapsed * weight
@@ -144,14 +154,21 @@ def sample_sparse_group(
                 draw_gaps(process, key, draw_count)
             draw_count += 1
             scaled = process.choices[position] * len(sites)
-            drawn_rate = (scaled & 0x7FFFFFFF) * 2.0**-31 * total_rate
-            pauli = PAULI_Z if drawn_rate >= rates[0] / 2 else PAULI_X
-            if drawn_rate < rates[0] / 4:
+            member = sites[scaled >> 31]
+            wait = _measure_lane(registers, member, lane)
+            drawn = (
+                (scaled & 0x7FFFFFFF)
+                * 2.0**-31
+                * total_rate
+                * _measure_lane(registers, group, lane)
+            )
+            pauli = PAULI_Z if drawn >= wait * rates[0] / 2 else PAULI_X
+            if drawn < wait * rates[0] / 4:
                 pauli = PAULI_Y
             event = pauli << TILE_BITS | (first_shot + lane) & (TILE_SHOTS - 1)
             if event_count < len(process.events):
-                process.events[event_count] = sites[scaled >> 31] << 16 | event
-            event_count += 1
+                process.events[event_count] = member.site << 16 | event
+            event_count += drawn < wait * total_rate
             process.budgets[lane] += process.gaps[position]
             if process.budgets[lane] >= 0:
                 exhausted &= exhausted - np.uint64(1)

@@ -187,7 +187,7 @@ def load_kernels() -> None:
     parameters = np.zeros(1, columns.PARAMETERS)
     parameters["register_file_size"] = LANE_COUNT
     dtypes = (columns.REQUEST, columns.CLAIM, columns.HOP, columns.RELEASE, columns.IDLE_GROUP)
-    rows = (np.zeros(0, dtype) for dtype in (*dtypes, np.dtype(np.int32)))
+    rows = (np.zeros(0, dtype) for dtype in (*dtypes, columns.IDLE_SITE))
     arrays: dict[str, Array] = dict(
         zip(Timeline._fields, [parameters, *rows, np.zeros((1, 2), np.int32)], strict=True)
     )

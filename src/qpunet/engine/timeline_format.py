@@ -74,8 +74,12 @@ RELEASE = np.dtype([*INTERVAL_FIELDS, ("qpu", "i4"), ("address", "i4"), ("size",
 IDLE_GROUP = np.dtype(
     [*INTERVAL_FIELDS, ("site_stop", "i4"), ("is_comm", "i2"), ("is_packed", "i2")]
 )
-"""Noise sites that wait through the same interval, in data or communication qubits. Their errors
-are drawn for each site and shot if `is_packed`, and otherwise as one Poisson process."""
+"""Noise sites of data or communication qubits. If `is_packed`, all wait through the interval,
+and errors are drawn for each site and shot. Otherwise none waits longer than the interval, and their
+errors are one Poisson process."""
+
+IDLE_SITE = np.dtype([*INTERVAL_FIELDS, ("site", "i4")])
+"""A member of an idle group: its own interval, and its packed or sparse site."""
 
 PARAMETERS = np.dtype(
     [
@@ -98,7 +102,6 @@ class Timeline(NamedTuple):
 
     Attributes:
         parameters: one `PARAMETERS` row.
-        idle_sites: int32: the packed or sparse site index of each member of each idle group.
         finish_times: int32, shape (qpu_count, 2): the address and offset of each QPU's last time.
     """
 
