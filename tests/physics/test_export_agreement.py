@@ -7,13 +7,16 @@ import stim
 
 from qpunet.arrays import unpack_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import add_lookup_tables
+from qpunet.decoding.packed_rows import convert_to_words
 from qpunet.decoding.tally import Tallier
-from tests.support.distributions import append_pair_parities, assert_same_rates
+from tests.support.distributions import append_pair_parities, assert_same_mean, assert_same_rates
 from tests.support.random_circuits import generate_mirror_circuit
 from tests.support.simulation import compile_text, simulate_batch
 
-SHOT_COUNT = 50_000
+SHOT_COUNT = 500_000
+PAIR_SHOT_COUNT = 50_000
 STYLES = {
     "gate": {"remote_gate": "gate", "packing": "none"},
     "packed": {"remote_gate": "gate", "packing": "full"},
@@ -30,9 +33,12 @@ def simulate_both(text, *layers):
     detectors, observables = sampler.sample(SHOT_COUNT, separate_observables=True)
     batch = simulate_batch(compiled, SHOT_COUNT)
     samples = np.hstack([batch.get_samples("detectors"), batch.get_samples("observables")])
+    expected = np.hstack([detectors, observables])
+    assert_same_rates(samples, expected)
+    # A small bias in every channel is invisible in one detector, but not in their sum.
+    assert_same_mean(samples.sum(axis=1), expected.sum(axis=1))
     assert_same_rates(
-        append_pair_parities(samples, 1000),
-        append_pair_parities(np.hstack([detectors, observables]), 1000),
+        *(append_pair_parities(bits[:PAIR_SHOT_COUNT], 1000) for bits in (samples, expected))
     )
     return batch, exported, detectors, observables
 
@@ -63,7 +69,10 @@ def test_surface_code_events_and_logical_error_rate(style, basis):
         unpack_arrays(bytearray(batch.compiled.build_decoder_model()))
     )
     tally = Tallier(batch.readout, decoder_model).tally(batch.records, SHOT_COUNT)
-    assert tally.errors > 100
+    predict = load_decoder(decoder_model, observable_count=1)
+    nodes = np.packbits(detectors[:, decoder_model["node_detectors"]], axis=1, bitorder="little")
+    flips = predict(convert_to_words(nodes, len(decoder_model["node_detectors"])))
+    assert_same_rates(np.arange(SHOT_COUNT)[:, None] < tally.errors, flips != observables)
     assert tally.errors < expected_errors.sum() + 5 * np.sqrt(2 * expected_errors.sum())
     if not batch.compiled.summary["pairs_by_style"]["packed"]:
         assert_same_rates(np.arange(SHOT_COUNT)[:, None] < tally.errors, expected_errors)

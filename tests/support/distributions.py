@@ -71,6 +71,14 @@ def assert_same_rates(bits, expected_bits):
     )
 
 
+def assert_same_mean(values, expected_values):
+    """Assert by Welch's test that two large samples have the same mean."""
+    p_value = stats.ttest_ind(values, expected_values, equal_var=False).pvalue
+    assert p_value > FALSE_ALARM_PROBABILITY, (
+        f"mean {values.mean()}, expected {expected_values.mean()}"
+    )
+
+
 def append_pair_parities(bits, max_pair_count=300):
     """Append the XOR of pairs of columns, nearest first. Their rates fix the correlations."""
     pairs = sorted(itertools.combinations(range(bits.shape[1]), 2), key=lambda p: p[1] - p[0])
