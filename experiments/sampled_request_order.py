@@ -1,6 +1,6 @@
 """Rejected: orders a wave's requests by simulating their start times (journal/scheduler.md).
 
-It replaces `_colour_requests` in `qpunet.compiler.schedule`. Times are in mean generation times.
+It replaces `_color_requests` in `qpunet.compiler.schedule`. Times are in mean generation times.
 """
 
 import numpy as np

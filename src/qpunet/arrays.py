@@ -49,7 +49,10 @@ def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:
     arrays = {}
     for name, description, shape, offset in json.loads(buffer[_PREFIX_SIZE:data_start]):
         fields: Any = description if isinstance(description, str) else list(map(tuple, description))
-        arrays[name] = np.ndarray(shape, descr_to_dtype(fields), buffer, data_start + offset)
+        dtype = descr_to_dtype(fields)
+        if dtype.hasobject:
+            raise ValueError(f"array {name!r} has dtype {dtype}, which holds pointers")
+        arrays[name] = np.ndarray(shape, dtype, buffer, data_start + offset)
     return arrays
 
 

@@ -39,8 +39,9 @@ def test_hop_counts_match_scipy_on_random_graphs(seed):
 
 def test_route_avoids_a_relay_without_two_communication_qubits():
     network = {"qpu_count": 5, "topology": "ring", "comm_qubits": [1, 1, 1, 2, 2]}
-    demand = build_hardware({"network": network}).get_slot_demand(0, 2)
-    assert demand == [(0, 1), (4, 2), (3, 2), (2, 1)]
+    plan = {"partition": [0, 2], "remote_gate": "gate"}
+    links = compile_text("CX 0 1", {"network": network, "plan": plan}).summary["links"]
+    assert [link["qpus"] for link in links] == [[0, 4], [2, 3], [3, 4]]
 
 
 def test_equal_routes_share_the_load():

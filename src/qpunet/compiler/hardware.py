@@ -84,11 +84,10 @@ def search_routes(
 @kernel
 def _tabulate_routes(
     graph: LinkGraph, relay_costs: Array, link_classes: Array, times: Array, infidelities: Array
-) -> tuple[Array, Array, Array, Array]:
-    """Return hop counts, next hops, pair times and pair infidelities, each indexed [to, from]."""
+) -> tuple[Array, Array, Array]:
+    """Return hop counts, pair times and pair infidelities, each indexed [to, from]."""
     count = len(relay_costs)
     hop_count = np.full((count, count), -1, np.int32)
-    next_hop = np.full((count, count), -1, np.int32)
     pair_time = np.full((count, count), np.inf)
     infidelity = np.full((count, count), 0.75)
     search = create_route_search(count)
@@ -97,13 +96,13 @@ def _tabulate_routes(
         for qpu in search.queue[1 : search_routes(graph, end, -1, relay_costs, search)]:
             parent, depth = search.parents[qpu], search.depths[qpu]
             link_class = link_classes[parent, qpu]
-            hop_count[end, qpu], next_hop[end, qpu] = depth, parent
+            hop_count[end, qpu] = depth
             # The mean of the slowest of n equal hops grows like the harmonic series.
             time = times[link_class]
             pair_time[end, qpu] = max(time, pair_time[end, parent] + time / depth)
             previous, added = infidelity[end, parent], infidelities[link_class]
             infidelity[end, qpu] = previous + added - previous * added * 4 / 3
-    return hop_count, next_hop, pair_time, infidelity
+    return hop_count, pair_time, infidelity
 
 
 def _list_links(network: Network) -> Array:
@@ -166,7 +165,6 @@ class Hardware:
         link_classes: int32 matrix: the link's row in `link_table`, or -1.
         link_table: `LINK_CLASS` rows.
         hop_count: int32 matrix, -1 without a route.
-        next_hop: int32 matrix: `next_hop[b, a]` follows a on the default route from a to b.
         pair_time: float64 matrix: rough seconds per delivered pair, inf without a route.
         pair_infidelity: float64 matrix: rough infidelity of a delivered pair before ageing.
     """
@@ -180,7 +178,6 @@ class Hardware:
     link_table: Array
     graph: LinkGraph
     hop_count: Array
-    next_hop: Array
     pair_time: Array
     pair_infidelity: Array
 
@@ -220,14 +217,3 @@ class Hardware:
     def slots_per_hop_end(self) -> int:
         """The communication qubits that a request needs at each end of each hop."""
         return self.link.purification_rounds + 1
-
-    def get_slot_demand(self, source: int, target: int) -> list[tuple[int, int]]:
-        """Return (QPU, communication qubits) along the default route, or [] without a route."""
-        if self.hop_count[target, source] <= 0:
-            return []
-        route = [source]
-        while route[-1] != target:
-            route.append(int(self.next_hop[target, route[-1]]))
-        return [
-            (qpu, self.slots_per_hop_end * (1 if qpu in (source, target) else 2)) for qpu in route
-        ]

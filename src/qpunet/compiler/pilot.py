@@ -35,7 +35,6 @@ class Pilot:
         busy_times: int64 ticks, each QPU's duration if it never had to wait.
         idle_means: shape (idle_group_count, 2): the probabilities of X (equal to Y) and of Z.
         request_channels: shape (request_count, 4): each pair's Pauli channel at consumption.
-        request_ages_s: by request.
         trace: the times of some shots; see `Totals`.
     """
 
@@ -48,7 +47,6 @@ class Pilot:
     statistics: LinkStatistics
     idle_means: Array
     request_channels: Array
-    request_ages_s: Array
     trace: Array
 
     @property
@@ -67,18 +65,6 @@ class Pilot:
     def mean_pair_fidelity(self) -> float:
         pair_count = max(self.statistics.delivered_pair_count, 1)
         return 1 - self.statistics.infidelity / INFIDELITY_SCALE / pair_count
-
-    @property
-    def qpu_stall_times_s(self) -> Array:
-        return self._convert_to_means(self.statistics.qpu_stall_time)
-
-    @property
-    def qpu_occupied_times_s(self) -> Array:
-        """Each QPU's time summed over its busy communication qubits."""
-        return self._convert_to_means(self.statistics.qpu_occupied_time)
-
-    def _convert_to_means(self, tick_totals: list[int]) -> Array:
-        return np.asarray(np.multiply(tick_totals, self.tick_s / self.shot_count))
 
 
 def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
@@ -118,7 +104,7 @@ def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
             raise RefusalError(_describe_stalled_request(problem, abandoned - 1))
         idle_sums += totals.idle_means
 
-    shot_count, tick_s = group_count * LANE_COUNT, tick / PICOSECONDS
+    shot_count = group_count * LANE_COUNT
     busy_times = (problem.schedule.busy_times + tick // 2) // tick
     request_means = totals.requests / shot_count
     channels = np.zeros((len(request_means), 4))
@@ -133,7 +119,6 @@ def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
         summarize_totals(timeline, totals, busy_times, shot_count),
         idle_sums / group_count,
         channels,
-        request_means[:, columns.AGE] * tick_s,
         totals.trace,
     )
 

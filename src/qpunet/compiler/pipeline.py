@@ -192,10 +192,3 @@ def compile_configuration(
     verify_plan(plan.evaluation)
     coordinates = find_qubit_coordinates(circuit_text, circuit.qubit_labels)
     return CompiledConfiguration(configuration, circuit, plan, coordinates)
-
-
-def plan_configuration(
-    configuration: Configuration, circuit_text: str | None, cache_directory: Path | None = None
-) -> dict[str, Any]:
-    """Return the summary of `compile_configuration`, without building any program."""
-    return compile_configuration(configuration, circuit_text, cache_directory).summary

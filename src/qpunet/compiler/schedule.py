@@ -80,15 +80,15 @@ def _assign_local_offsets(tasks: Array, dependencies: Array, stages: Array) -> A
 
 
 @kernel
-def _colour_requests(qpus: Array, groups: Array, qpu_count: int) -> Array:
+def _color_requests(qpus: Array, groups: Array, qpu_count: int) -> Array:
     """Split each run of equal `groups` into numbered sets of requests that share no QPU.
 
     Reserving set by set lets all QPUs work at once; an arbitrary order would chain them.
     """
-    colours = np.empty(len(groups), np.int64)
-    last_colours = np.full(qpu_count, -1, np.int64)
+    colors = np.empty(len(groups), np.int64)
+    last_colors = np.full(qpu_count, -1, np.int64)
     pending = np.arange(len(groups))
-    start = colour = 0
+    start = color = 0
     while start < len(groups):
         stop = start
         while stop < len(groups) and groups[stop] == groups[start]:
@@ -98,15 +98,15 @@ def _colour_requests(qpus: Array, groups: Array, qpu_count: int) -> Array:
             kept_stop = start
             for request in pending[start:pending_stop]:
                 source, destination = qpus[request, 0], qpus[request, 1]
-                if colour in (last_colours[source], last_colours[destination]):
+                if color in (last_colors[source], last_colors[destination]):
                     pending[kept_stop] = request
                     kept_stop += 1
                 else:
-                    colours[request] = last_colours[source] = last_colours[destination] = colour
+                    colors[request] = last_colors[source] = last_colors[destination] = color
             pending_stop = kept_stop
-            colour += 1
+            color += 1
         start = stop
-    return colours
+    return colors
 
 
 def _order_requests(graph: TaskGraph, stages: Array, qpu_count: int) -> Array:
@@ -124,8 +124,8 @@ def _order_requests(graph: TaskGraph, stages: Array, qpu_count: int) -> Array:
     # A request that must follow another in its wave is a group of its own, in task order.
     groups = (waves * 3 + ranks) * len(tasks) + np.where(ranks == 2, remote, 0)
     order = np.lexsort((-loads, groups))
-    colours = _colour_requests(qpus[order], groups[order], qpu_count)
-    return remote[order[np.argsort(colours, kind="stable")]]
+    colors = _color_requests(qpus[order], groups[order], qpu_count)
+    return remote[order[np.argsort(colors, kind="stable")]]
 
 
 @kernel

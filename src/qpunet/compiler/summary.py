@@ -113,7 +113,7 @@ def _summarize_timeline(evaluation: Evaluation) -> Document:
 
 def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
     pilot = evaluation.pilot
-    statistics, has_pairs = pilot.statistics, len(pilot.request_ages_s) > 0
+    statistics, has_pairs = pilot.statistics, len(pilot.request_channels) > 0
     min_fidelity = 1 - statistics.max_infidelity / INFIDELITY_SCALE
     return {
         "shot_count": pilot.shot_count,

@@ -75,8 +75,8 @@ IDLE_GROUP = np.dtype(
     [*INTERVAL_FIELDS, ("site_stop", "i4"), ("is_comm", "i2"), ("is_packed", "i2")]
 )
 """Noise sites of data or communication qubits. If `is_packed`, all wait through the interval,
-and errors are drawn for each site and shot. Otherwise none waits longer than the interval, and their
-errors are one Poisson process."""
+and errors are drawn for each site and shot. Otherwise none waits longer than the interval, and
+their errors are one Poisson process."""
 
 IDLE_SITE = np.dtype([*INTERVAL_FIELDS, ("site", "i4")])
 """A member of an idle group: its own interval, and its packed or sparse site."""
