@@ -4,10 +4,10 @@ import pytest
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.administration import change_member
-from qpunet.cluster.control.identity import create_joining_host
+from qpunet.cluster.control.identity import create_joining_host, read_known_membership
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.blobs import compute_digest
-from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 
 
@@ -29,6 +29,24 @@ async def test_cluster_grows_from_one_host_to_five_and_outlives_its_founders(tmp
         cluster.kill(2)
         assert await cluster.count_batches(3) == 2
         assert await cluster.get_blob(4, compute_digest(cluster.circuit)) == cluster.circuit
+
+
+@run_async
+async def test_disk_from_before_the_growth_does_not_start_a_cluster_of_one(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await cluster.start_configuration()
+        cluster.save_disk(0)
+        cluster.add_hosts(2)
+        await cluster.wait_until_ready()
+        await cluster.append(1, create_batch(key, 0))
+        await wait_until(lambda: len(read_known_membership(cluster.identities[0]).names) == 3)
+        cluster.kill(0, 1, 2)
+        cluster.roll_back(0)
+        cluster.start(0)
+        status = await cluster.wait_for_status(0, lambda s: s.is_ready or "rolled back" in s.reason)
+        assert not status.is_ready
+        cluster.start(1, 2)
+        assert await cluster.count_batches(0) == 1
 
 
 @run_async

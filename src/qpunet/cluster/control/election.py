@@ -49,6 +49,9 @@ _logger = logging.getLogger(__name__)
 class Election:
     """Stands for election whenever this host has no leader, and leads when it wins.
 
+    Args:
+        durable_index: an index that was durable before this host started.
+
     Attributes:
         leader: the term that this host leads.
         membership: the membership changes of that term.
@@ -56,12 +59,13 @@ class Election:
         join_refusal: why the cluster refuses this host as a member.
     """
 
-    def __init__(self, participant: Participant) -> None:
+    def __init__(self, participant: Participant, durable_index: int) -> None:
         self.leader: Leader | None = None
         self.membership: Membership | None = None
         self.obstacle = "no leader has been elected yet"
         self.join_refusal: str | None = None
         self._participant = participant
+        self._durable_index = durable_index
         self._replica = participant.replica
         self._rpc = participant.rpc
         self._name = participant.member.name
@@ -137,6 +141,11 @@ class Election:
         if not self._replica.metadata.is_intact:
             reason = "the replica is empty, and no leader has called this host yet"
             raise UnavailableError(self.join_refusal or reason)
+        if (index := poll.best.head.position.index) < self._durable_index:
+            raise UnavailableError(
+                f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
+                f"members changed at index {self._durable_index}"
+            )
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
         if not self._participant.disk.is_writable:

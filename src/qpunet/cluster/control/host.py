@@ -11,7 +11,14 @@ import msgspec
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.election import Election
-from qpunet.cluster.control.identity import HostIdentity, lock_identity, update_seeds
+from qpunet.cluster.control.identity import (
+    HostIdentity,
+    KnownMembership,
+    lock_identity,
+    read_known_membership,
+    update_seeds,
+    write_known_membership,
+)
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.participant import Participant, Subscriber
 from qpunet.cluster.control.protocol import (
@@ -65,7 +72,8 @@ class LedgerHost:
         self._lock_file = lock_identity(identity, is_blocking=False)
         create_private_directory(identity.ledger_directory)
         self._participant = Participant(identity, etcd_path, settings or StorageSettings())
-        self._election = Election(self._participant)
+        self._membership = read_known_membership(identity)
+        self._election = Election(self._participant, self._membership.index)
         self._changed = self._participant.changed
         self.register(protocol.APPEND, self._serve_append)
         self.register(protocol.REQUIRE_SPACE, self._serve_require_space)
@@ -86,6 +94,7 @@ class LedgerHost:
             self._election.run,
             self._join,
             self._record_seeds,
+            self._record_membership,
         ):
             participant.tasks.start(loop())
 
@@ -348,6 +357,23 @@ class LedgerHost:
                     )
                     self._election.join_refusal = outcome.reason
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def _record_membership(self) -> None:
+        """Store each change of the members, so that a later start recognises an older disk."""
+        while True:
+            await self._changed.wait_until(
+                lambda: (
+                    self.state.position.index > self._membership.index
+                    and self.state.members.keys() != self._membership.names
+                )
+            )
+            membership = KnownMembership(self.state.position.index, frozenset(self.state.members))
+            try:
+                await asyncio.to_thread(write_known_membership, self._identity, membership)
+                self._membership = membership
+            except OSError as error:
+                _logger.warning("cannot store the membership: %s", error)
+                await asyncio.sleep(LEADER_TIMEOUT_S)
 
     async def _record_seeds(self) -> None:
         """Keep the join file's list of hosts current."""

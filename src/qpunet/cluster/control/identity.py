@@ -2,7 +2,7 @@
 
 DATA_DIRECTORY/
   join.json            the CA with its key, and hosts to contact: the secret needed to join
-  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json
   <name>/              the host's state, which it can rebuild from the other hosts
 """
 
@@ -33,6 +33,7 @@ from qpunet.ledger.model import Member
 Document = TypeVar("Document")
 
 JOIN_FILE_NAME = "join.json"
+_MEMBERSHIP_FILE_NAME = "membership.json"
 PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
 
@@ -49,6 +50,18 @@ class _JoinFile(msgspec.Struct, frozen=True):
 class _HostFile(msgspec.Struct, frozen=True):
     member: Member
     seeds: list[Member]
+    version: int = 1
+
+
+class KnownMembership(msgspec.Struct, frozen=True):
+    """The members at the durable ledger `index` at which a host last saw them change.
+
+    It is kept apart from the host's state. A state from before a change has a former membership,
+    in which the host may be a majority by itself, so no other host could tell it that it is old.
+    """
+
+    index: int = 0
+    names: frozenset[str] = frozenset()
     version: int = 1
 
 
@@ -254,6 +267,17 @@ def delete_host(host: HostIdentity) -> None:
     with lock_identity(host, is_blocking=True):
         shutil.rmtree(host.identity_directory)
         shutil.rmtree(host.state_directory, ignore_errors=True)
+
+
+def read_known_membership(host: HostIdentity) -> KnownMembership:
+    """Return what `write_known_membership` last stored, or index 0."""
+    path = host.identity_directory / _MEMBERSHIP_FILE_NAME
+    return _read_document(path, KnownMembership) if path.exists() else KnownMembership()
+
+
+def write_known_membership(host: HostIdentity, membership: KnownMembership) -> None:
+    """Store `membership` beside the host's identity."""
+    _write_document(host.identity_directory / _MEMBERSHIP_FILE_NAME, membership)
 
 
 def update_seeds(host: HostIdentity, members: list[Member]) -> None:
