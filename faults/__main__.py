@@ -25,14 +25,13 @@ from faults.runner import (
     observe_cluster,
     run_scenario,
 )
-from faults.scenarios import SCENARIOS, Scenario
+from faults.scenarios import CAMPAIGN_SCENARIOS, SCENARIOS, Scenario
 from faults.truth import load_truths
 from qpunet.cluster.client_file import read_client_file
 
 _TRUTH_FILE_NAME = "truth.json"
 _SHOWN_VIOLATION_COUNT = 5
 _CORES_PER_CLUSTER = 2
-_SEPARATE_SCENARIOS = ("healthy", "partitioned-3", "failover", "network-failover")
 _ISOLATION_VARIABLE = "FAULTS_IS_ISOLATED"
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
@@ -102,13 +101,13 @@ def run_one_scenario(
 def run_campaign(
     output: _Output,
     seed: int = 1,
-    seconds: Annotated[float, typer.Option(help="The length of each random schedule.")] = 180,
-    scenario: Annotated[list[str] | None, typer.Option(help="Default: all.")] = None,
+    seconds: Annotated[float, typer.Option(help="The length of each random schedule.")] = 140,
+    scenario: Annotated[list[str] | None, typer.Option(help="Replaces the default set.")] = None,
 ) -> None:
     """Run the scenarios, several at once, each on its own cluster."""
     output.mkdir(parents=True, exist_ok=True)
     load_truths(output / _TRUTH_FILE_NAME)
-    names = scenario or [name for name in SCENARIOS if name not in _SEPARATE_SCENARIOS]
+    names = scenario or list(CAMPAIGN_SCENARIOS)
     if not is_network_available():
         skipped = [name for name in names if _get_scenario(name).has_network]
         print(f"skipped without root, iproute2 and nftables: {', '.join(skipped)}")

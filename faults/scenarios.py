@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import TypeVar
 
 import psutil
 
@@ -23,6 +24,7 @@ _LOSS_PERCENT = 5
 _REPEATED_KILL_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
 
+Item = TypeVar("Item")
 Fault = contextlib.AbstractContextManager[None]
 
 
@@ -53,35 +55,34 @@ class Run:
         self.workload.wait_for_new_sweep()
 
 
-def _cycle_shuffled(
-    generator: random.Random, items: Sequence[tuple[str, str]]
-) -> Iterator[tuple[str, str]]:
+def _cycle_shuffled(generator: random.Random, items: Sequence[Item]) -> Iterator[Item]:
     """Yield every item once, in a random order, before any repeats."""
     while True:
         yield from generator.sample(items, len(items))
 
 
-def _disturb_nodes(run: Run, is_stopping: threading.Event) -> None:
-    generator = run.create_generator("nodes")
-    for action, role in _cycle_shuffled(generator, [*itertools.product(_ACTIONS, _NODE_ROLES)]):
+def _disturb_nodes(run: Run, role: str, is_stopping: threading.Event) -> None:
+    generator = run.create_generator(role)
+    for action in _cycle_shuffled(generator, _ACTIONS):
         nodes = run.deployment.list_role_processes(role, run.deployment.hosts)
         index, duration_s = generator.randrange(1 << 16), generator.uniform(0.3, 3)
         with run.injector.disturb_processes(action, role, nodes and [nodes[index % len(nodes)]]):
             is_stopping.wait(0 if action == "kill" else duration_s)
-        if is_stopping.wait(generator.uniform(0.5, 2)):
+        if is_stopping.wait(generator.uniform(0.5, 3)):
             return
 
 
 @contextlib.contextmanager
 def _disturb_nodes_in_background(run: Run) -> Iterator[None]:
     is_stopping = threading.Event()
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(_disturb_nodes, run, is_stopping)
+    with ThreadPoolExecutor(len(_NODE_ROLES)) as executor:
+        futures = [executor.submit(_disturb_nodes, run, role, is_stopping) for role in _NODE_ROLES]
         try:
             yield
         finally:
             is_stopping.set()
-    future.result()
+    for future in futures:
+        future.result()
 
 
 def _create_fault(run: Run, action: str, target: str, minority: Sequence[Host]) -> Fault:
@@ -278,6 +279,21 @@ def restart_with_old_disk(run: Run) -> None:
         deployment.start_machines()
 
 
+def roll_back_founder(run: Run) -> None:
+    """A host returns with a disk from when it was the only member, while the others are paused."""
+    deployment = run.deployment
+    _save_disks(run)
+    deployment.grow(3)
+    run.workload.settings = deployment.settings
+    run.wait_for_recovery()
+    founder, *others = deployment.hosts
+    with _create_fault(run, "pause", "host", others):
+        with run.injector.damage_disks("roll back", [founder]):
+            pass
+        wait_until(lambda: deployment.get_document(founder, "/health"), "the host does not start")
+        time.sleep(10)
+
+
 def measure_failover(run: Run) -> None:
     """Lose a largest minority with the leader, and record how long commits stop, repeatedly."""
     deployment, generator = run.deployment, run.create_generator("failover")
@@ -311,19 +327,24 @@ class Scenario:
     has_network: bool = False
 
 
-SCENARIOS = {
-    "healthy": Scenario(run_without_faults, 1),
-    "random-3": Scenario(inject_random_faults, 3),
-    "random-5": Scenario(inject_random_faults, 5),
-    "network-3": Scenario(inject_random_faults, 3, has_network=True),
-    "network-5": Scenario(inject_random_faults, 5, has_network=True),
-    "stalls": Scenario(stall_every_role, 3),
+CAMPAIGN_SCENARIOS = {
     "wiped-5": Scenario(wipe_every_minority, 5),
-    "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
+    "network-5": Scenario(inject_random_faults, 5, has_network=True),
+    "network-3": Scenario(inject_random_faults, 3, has_network=True),
+    "random-5": Scenario(inject_random_faults, 5),
+    "random-3": Scenario(inject_random_faults, 3),
     "etcd-quorum": Scenario(lose_etcd_quorum, 9),
-    "growth": Scenario(grow_under_faults, 3),
+    "stalls": Scenario(stall_every_role, 3),
     "cold-start": Scenario(restart_with_old_disk, 3),
+    "growth": Scenario(grow_under_faults, 3),
+    "founder": Scenario(roll_back_founder, 1),
+}
+"""The longest come first, so that all of a campaign's clusters end at about the same time."""
+
+SCENARIOS = CAMPAIGN_SCENARIOS | {
+    "healthy": Scenario(run_without_faults, 1),
+    "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
     "failover": Scenario(measure_failover, 3),
     "network-failover": Scenario(measure_failover, 5, has_network=True),
 }
