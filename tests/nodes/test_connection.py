@@ -4,6 +4,7 @@ import socket
 import pytest
 
 from qpunet.nodes.connection import Connection, retain_payload
+from qpunet.nodes.messages import CONTROL_LABEL, FRAME_HEADER
 
 
 @pytest.fixture
@@ -54,4 +55,11 @@ def test_reading_a_closed_connection_raises(connections):
     sender, receiver = connections
     sender.socket.close()
     with pytest.raises(ConnectionError):
+        transfer_frames(sender, receiver, 100)
+
+
+def test_an_impossible_payload_size_ends_the_connection(connections):
+    sender, receiver = connections
+    sender.socket.send(FRAME_HEADER.pack(0, 1 << 63, 1, *CONTROL_LABEL))
+    with pytest.raises(ConnectionError, match="payload size"):
         transfer_frames(sender, receiver, 100)

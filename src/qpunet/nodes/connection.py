@@ -17,6 +17,7 @@ _HEADER_SIZE = FRAME_HEADER.size
 _SEND_TIME = struct.Struct("<Q")
 _MAX_FRAMES_PER_SEND = 256
 _TLS_RECORD_SIZE = 16384
+_MAX_PAYLOAD_SIZE = 1 << 40
 
 FrameHandler = Callable[["Connection", int, Label, memoryview], None]
 """Takes the connection, attempt ID, label and payload. See `retain_payload` for its lifetime."""
@@ -111,6 +112,8 @@ class Connection:
             if start + size <= end:
                 handle_frame(self, attempt_id, label, buffer[start : start + size])
                 start += size
+            elif size > _MAX_PAYLOAD_SIZE:
+                raise ConnectionError(f"payload size {size} exceeds {_MAX_PAYLOAD_SIZE}")
             else:
                 payload = np.empty(size, np.uint8).data
                 self._received_size = end - start

@@ -249,7 +249,7 @@ class Node:
                 membership = GangMembership(request, self._address.socket_name)
                 coordinator.gangs[request.gang_id] = membership
             case messages.CloseGang():
-                del coordinator.gangs[request.gang_id]
+                coordinator.gangs.pop(request.gang_id, None)
                 self._schedule_cleanup()
             case messages.CancelAttempt():
                 self._end_attempt(request.attempt_id)
