@@ -3,12 +3,36 @@
 import secrets
 import time
 
+import msgspec
+
 from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
+from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationSpec
 from qpunet.spec.configuration import Configuration, StoredCircuit
-from qpunet.spec.submission import Submission
+from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission
 from qpunet.spec.validation import parse_json
+
+_PATTERN_LIMITS = (
+    (b'"qpu_count"', MAX_CONFIGURATION_COUNT, "configurations"),
+    (b"{", 2_000_000, "objects"),
+    (b",", 20_000_000, "values"),
+)
+
+
+class _Outline(msgspec.Struct):
+    configurations: msgspec.Raw
+
+
+def _check_size(body: bytes) -> None:
+    """Pydantic builds and validates the whole document before it checks a list's length."""
+    try:
+        text = bytes(msgspec.json.decode(body, type=_Outline).configurations)
+    except (ValueError, RecursionError):
+        return  # Pydantic describes the error.
+    for pattern, limit, unit in _PATTERN_LIMITS:
+        if (count := text.count(pattern)) > limit:
+            raise InvalidInputError(f"the submission has {count:,} {unit}; the limit is {limit:,}")
 
 
 def _build_spec(configuration: Configuration) -> ConfigurationSpec:
@@ -23,6 +47,7 @@ def _build_spec(configuration: Configuration) -> ConfigurationSpec:
 
 def parse_submission(task: ParseTask) -> ParsedSubmission:
     """Validate the body of `task`, or raise `InvalidInputError`."""
+    _check_size(task.body)
     submission = parse_json(Submission, task.body)
     entry = SubmitSweep(
         task.owner,
