@@ -15,6 +15,8 @@ import pytest
 from qpunet import Client
 from qpunet.cluster import launcher
 from qpunet.cluster.client_file import read_client_file
+from qpunet.cluster.machine import DataDirectory
+from qpunet.cluster.provisioning import provision_standalone
 from tests.support.cluster import create_sweep, get_outcomes, is_alive, wait_until
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -97,6 +99,17 @@ def test_a_taken_port_is_named(create_directory):
     assert f"cannot listen on 127.0.0.1 port {port}" in process.stderr
 
 
+def test_only_the_first_host_needs_its_port(tmp_path):
+    directory = DataDirectory(tmp_path)
+    (first_port,) = provision_standalone(directory, 1, None, False).ports.values()
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):  # Another program may have taken it already.
+            stack.enter_context(socket.create_server(("127.0.0.1", first_port + 1)))
+        ports = list(provision_standalone(directory, 3, first_port, False).ports.values())
+    assert ports[0] == first_port
+    assert len({*ports, first_port + 1}) == 4
+
+
 def test_down_refuses_a_directory_without_a_cluster(tmp_path):
     process = run_qpunet("cluster", "down", "--data-dir", tmp_path, expected_code=2)
     assert "holds no cluster" in process.stderr
@@ -140,7 +153,7 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
         with pause_busy_decoder(client):
             assert get_outcomes(client.wait_for_results(sweep_id)) == expected_outcomes
 
-    run_qpunet("user", "revoke", "ada", config=client_file)
+    assert read_json_output("user", "revoke", "ada", config=client_file) == {"name": "ada"}
     assert "revoked" in run_qpunet("list", config=user_file, expected_code=1).stderr
 
 

@@ -117,7 +117,9 @@ def start_cluster(
 
 
 @app.command("down")
-def stop_cluster(data_directory: DataDirectoryOption) -> None:
+def stop_cluster(
+    data_directory: DataDirectoryOption, output_format: FormatOption = Format.TEXT
+) -> None:
     """Stop every process of a data directory. Its sweeps resume at the next start."""
     from qpunet.cluster.launcher import stop_local_cluster
     from qpunet.cluster.machine import DataDirectory
@@ -125,6 +127,8 @@ def stop_cluster(data_directory: DataDirectoryOption) -> None:
     if DataDirectory(data_directory).read_settings() is None:
         raise InvalidInputError(f"--data-dir is {data_directory}, which holds no cluster")
     stop_local_cluster(data_directory)
+    if output_format == Format.JSON:
+        print_json({"state": "stopped"})
 
 
 @app.command("init")

@@ -74,8 +74,10 @@ def list_users(output_format: FormatOption = Format.TEXT) -> None:
 
 
 @app.command("revoke")
-def revoke_user(name: _NameArgument) -> None:
+def revoke_user(name: _NameArgument, output_format: FormatOption = Format.TEXT) -> None:
     """Revoke an account's token. Its sweeps and results stay."""
     with qpunet.Client() as client:
         client.request("DELETE", f"/v1/users/{quote(name, safe='')}")
     print_message(f"revoked the token of {name}")
+    if output_format == Format.JSON:
+        print_json({"name": name})

@@ -23,6 +23,7 @@ from qpunet.ledger.model import hash_token
 
 ADMINISTRATOR_NAME = "admin"
 _DEFAULT_HOST_COUNT = 3
+_PORT_COUNT = 1 << 16
 _DEFAULT_PORTS = range(10_000, 20_000)
 """Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
 
@@ -44,7 +45,7 @@ def _find_bind_error(address: str, port: int) -> OSError | None:
 
 def require_free_port(address: str, port: int) -> int:
     """Return `port`, or raise if this machine cannot listen on it."""
-    if not 0 < port < 1 << 16:
+    if not 0 < port < _PORT_COUNT:
         raise InvalidInputError(f"port is {port}, expected 1 to 65535")
     if error := _find_bind_error(address, port):
         raise QpunetError(f"cannot listen on {address} port {port}: {error.strerror}")
@@ -64,7 +65,8 @@ def provision_standalone(
 ) -> MachineSettings:
     """Return settings with at least `host_count` hosts, whose identities exist by then.
 
-    A host keeps its port from the last start if that is free, unless `first_port` is given.
+    A host keeps its port from the last start if that is free. With `first_port`, the first host
+    must get that port, and the others get the following ones where those are free.
     """
     settings = directory.read_settings()
     settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
@@ -74,10 +76,13 @@ def provision_standalone(
     for index, host in enumerate(hosts):
         if host.name in ports:
             continue
-        if first_port is None:
-            ports[host.name] = _choose_port(settings.ports.get(host.name), ports.values())
+        preferred = (
+            (first_port + index) % _PORT_COUNT if first_port else settings.ports.get(host.name)
+        )
+        if first_port is not None and index == 0:
+            ports[host.name] = require_free_port(LOOPBACK_ADDRESS, first_port)
         else:
-            ports[host.name] = require_free_port(LOOPBACK_ADDRESS, first_port + index)
+            ports[host.name] = _choose_port(preferred, ports.values())
     return replace(settings, ports=ports)
 
 
