@@ -79,10 +79,10 @@ def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[st
     lock_path = path.with_suffix(".lock")
     with lock_path.open("a+b", buffering=0) as lock:
         _wait_for_builder(lock.fileno())
-        with contextlib.suppress(FileNotFoundError):
-            os.utime(path)
-            return map_arrays(path)
         try:
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(path)
+                return map_arrays(path)
             arrays = build()
             # The cache is optional, so a full disk is no failure.
             with contextlib.suppress(OSError):
