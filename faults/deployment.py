@@ -6,7 +6,7 @@ import random
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -19,7 +19,7 @@ from faults.network import Network
 from faults.session import open_http_client
 from faults.workload import LivenessError, wait_until
 from qpunet.cluster.client_file import ClientSettings, read_client_file
-from qpunet.cluster.machine import DataDirectory
+from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
 
 _PORT = 7420
 _MAX_ETCD_MEMBER_COUNT = 5
@@ -209,18 +209,22 @@ class Deployment:
         pids = {row["pid"] for row in self.get_status()["processes"]}
         return [process for process in host.list_processes() if process.pid not in pids]
 
-    def wait_until_ready(self) -> None:
-        """Return once every host is ready."""
+    def wait_until_ready(self, allowed_reasons: Container[str | None] = (None,)) -> None:
+        """Return once every host is ready, or is unready for one of `allowed_reasons`."""
         health: dict[str, Any] = {}
 
         def poll_health() -> bool:
             health.update((host.name, self.get_document(host, "/health")) for host in self.hosts)
-            return all(reply.get("is_ready") for reply in health.values())
+            return all(reply.get("reason", "") in allowed_reasons for reply in health.values())
 
         try:
             wait_until(poll_health, "not every host is ready")
         except LivenessError as error:
             raise LivenessError(f"{error}: {health}") from None
+
+    def wait_until_caught_up(self) -> None:
+        """Return once no host counts as failed, although some may not run batches yet."""
+        self.wait_until_ready((None, LOADING_KERNELS))
 
     def _add_machine(self, *options: str) -> Machine:
         directory = self.directory / f"machine-{len(self.machines)}"

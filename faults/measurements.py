@@ -96,12 +96,19 @@ def measure_stragglers(directory: Path, distance: int, duration_s: float) -> Ite
             log.poll_batches(_SETTLING_TIME_S)
             rows = client.get_cluster_status()["processes"]
             nodes = [psutil.Process(row["pid"]) for row in rows if row["role"] == "qpu"]
-            with injector.disturb_processes(action, "qpu", nodes[: action != "healthy"]):
+            start_s = time.monotonic()
+            with injector.disturb_processes(
+                action, "qpu", [] if action == "healthy" else nodes[:1]
+            ):
                 batches = log.poll_batches(duration_s)
             delays_s = log.compute_delays()
             rate = len(batches) / duration_s
-            percentiles = format_percentiles([delays_s[batch] for batch in batches])
-            yield f"{action}: {rate:.2f} batches/s on {len(nodes)} QPU nodes; delay {percentiles}"
+            gaps_s = np.diff([start_s, *(log.times_s[batch] for batch in batches)])
+            yield (
+                f"{action}: {rate:.2f} batches/s on {len(nodes)} QPU nodes; "
+                f"delay {format_percentiles([delays_s[batch] for batch in batches])}; "
+                f"time between commits {format_percentiles(gaps_s.tolist())}"
+            )
         # A host refuses to return a replay whose digest differs from the committed one.
         for batch in sorted(delays_s, key=delays_s.__getitem__)[-_REPLAY_COUNT:]:
             client.get_samples(log.sweep_id, 0, batch, kind="observables")

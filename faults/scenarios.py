@@ -143,13 +143,13 @@ def inject_random_faults(run: Run) -> None:
     with _disturb_nodes_in_background(run):
         for action, target in _cycle_shuffled(generator, kinds):
             if target == "disk":
-                run.deployment.wait_until_ready()
+                run.deployment.wait_until_caught_up()
             hosts = run.choose_minority(generator)
             run.injector.set_clock(hosts[0], generator.choice(_CLOCK_OFFSETS_S))
             with _create_fault(run, action, target, hosts):
                 time.sleep(generator.uniform(0.5, 5))
             if target == "disk":
-                run.deployment.wait_until_ready()
+                run.deployment.wait_until_caught_up()
             if time.monotonic() > deadline:
                 return
             time.sleep(generator.uniform(0, 2))
@@ -183,7 +183,7 @@ def wipe_every_minority(run: Run) -> None:
         for minority in itertools.combinations(hosts, size):
             with run.injector.damage_disks("wipe", minority):
                 run.workload.wait_for_new_sweep()
-            run.deployment.wait_until_ready()
+            run.deployment.wait_until_caught_up()
 
 
 def partition_every_minority(run: Run) -> None:
@@ -193,7 +193,7 @@ def partition_every_minority(run: Run) -> None:
         for minority in itertools.combinations(hosts, size):
             with run.injector.partition_hosts(next(directions), minority):
                 run.workload.wait_for_new_sweep()
-            run.deployment.wait_until_ready()
+            run.deployment.wait_until_caught_up()
 
 
 def _choose_etcd_quorum(run: Run) -> list[Host]:
@@ -258,7 +258,7 @@ def grow_under_faults(run: Run) -> None:
         growth.result()
     run.workload.settings = deployment.settings
     for damage in ("roll back", "wipe"):
-        deployment.wait_until_ready()
+        deployment.wait_until_caught_up()
         with run.injector.damage_disks(damage, deployment.hosts[:2]):
             run.workload.wait_for_new_sweep()
 

@@ -142,7 +142,7 @@ class Workload:
         router = random.Random(key)
 
         def send_request(operation: str, sweep_id: str = "") -> Call:
-            endpoint = router.choice(self.settings.endpoints)
+            endpoint = router.choice(session.select_responsive(self.settings.endpoints))
             return session.call(endpoint, operation, key, sweep_id, names)
 
         while not (call := send_request("submit")).is_successful:
