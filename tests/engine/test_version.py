@@ -1,0 +1,19 @@
+"""A stored plan must replay its committed shots for as long as `ENGINE_VERSION` stays the same."""
+
+from pathlib import Path
+
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.engine.streams import ENGINE_VERSION
+from tests.support.simulation import build_configuration, simulate_batch
+
+STORED_PLAN = Path(__file__).parent / "stored_plan"
+SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
+DIGESTS_BY_VERSION = {1: ("5d57c76ff4d381608f1b1342c249cf89", "c08da851743ba5a219491e407ce6dea0")}
+
+
+def test_change_of_bits_raises_the_engine_version():
+    text = (STORED_PLAN / "circuit.stim").read_text()
+    recipe = (STORED_PLAN / "recipe-1.bin").read_bytes()
+    compiled = compile_configuration(build_configuration(text, SECTIONS), text, recipe=recipe)
+    digests = (compiled.program_digest, simulate_batch(compiled, 5000).digest)
+    assert digests == DIGESTS_BY_VERSION[ENGINE_VERSION]
