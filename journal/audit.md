@@ -48,8 +48,8 @@ the tally of packed plans in both directions. The run time is the same, because 
   detectors from the measurements.
 - Ctrl-C and SIGTERM left no process. A resumed run and two simultaneous clusters of different shapes
   gave the same digests.
-- After the fixes, 38,000 mutated circuits, 7,400 sweep files, 61,000 partition files and 800 HTTP
-  bodies gave only valid results or input errors.
+- In the last fuzzing runs, 38,000 mutated circuits, 7,400 sweep files, 61,000 partition files and 800
+  HTTP bodies gave only valid results or input errors.
 - The uses of SQLite (WAL with full sync, one writer, bounded parameter counts) and of etcd's transactions
   showed no wrong assumption on reading. The duplicate search found only imports and signatures.
 

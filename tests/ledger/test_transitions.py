@@ -132,7 +132,8 @@ def test_incomplete_batch_is_rejected(ledger, change):
 def test_batch_outside_the_plan_is_rejected(ledger, change):
     key = ledger.start_configuration()
     assert ledger.apply(replace(create_batch(key, 0), **change)).status == "rejected"
-    assert list(ledger.state.get_status(key).iterate_missing_batches()) == list(range(10))
+    status = ledger.state.get_status(key)
+    assert (status.batch_count, status.prefix_length, status.later_batches) == (10, 0, ())
 
 
 @pytest.mark.parametrize(

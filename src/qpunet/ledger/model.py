@@ -1,7 +1,6 @@
 """The rows of the ledger's state. All are immutable."""
 
 import hashlib
-from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -165,11 +164,6 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     def has_batch(self, batch_index: int) -> bool:
         """Return whether batch `batch_index` is committed or held."""
         return batch_index < self.prefix_length or batch_index in self.later_batches
-
-    def iterate_missing_batches(self) -> Iterator[int]:
-        """Yield the indices of the batches that are neither committed nor held, ascending."""
-        later = set(self.later_batches)
-        return (i for i in range(self.prefix_length, self.batch_count) if i not in later)
 
 
 class Totals(msgspec.Struct, frozen=True):
