@@ -62,6 +62,7 @@ the tally of packed plans in both directions. The run time is the same, because 
   2.5 s.
 - Planning for a line of 400 QPUs took 26 s, nearly all in pilot runs of long routes. A line of 1,000 had
   not finished after 45 s.
-- `plan` builds no error model, so it accepts a circuit with a random observable that `run` refuses.
+- `plan` builds no error model. It refuses a random detector or observable as `run` does, but not a model
+  that the chosen decoder cannot represent.
 - Exports have no detector coordinates, which some external decoders need.
 - etcd 3.5 and later were not available to test.

@@ -78,3 +78,11 @@ def test_invalid_input_exits_with_2(write_sweep, tmp_path, arguments, text, mess
     (tmp_path / "t.stim").write_text("H 0\nT 0\n")
     process = run_qpunet(*arguments, write_sweep(text), expected_code=2)
     assert process.stdout == "" and message in process.stderr
+
+
+def test_plan_refuses_a_random_observable_unless_nothing_decodes_it(write_sweep, tmp_path):
+    (tmp_path / "random.stim").write_text("H 0\nCX 0 1\nM 1\nOBSERVABLE_INCLUDE(0) rec[-1]")
+    text = 'circuit = "random.stim"\nnetwork.qpu_count = 2\nsweep.decoder = ["auto", "none"]'
+    decoded, raw = read_json_output("plan", write_sweep(text), expected_code=3)["configurations"]
+    assert "observable 0 is not deterministic" in decoded["reason"]
+    assert raw["state"] == "completed"

@@ -10,6 +10,7 @@ from qpunet.api.workers import run_in_workers
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.decoding.distance import compute_graphlike_distance
+from qpunet.decoding.error_model import propagate_deterministic
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.results import Document, build_configuration_result, build_sweep_results
@@ -34,6 +35,8 @@ def _plan_configuration(
     """Return a result in which the pilot run's predictions stand in for measured figures."""
     try:
         compiled = compile_configuration(configuration, circuit_text, cache_directory)
+        if configuration.decoder != "none" and len(compiled.circuit.observables):
+            propagate_deterministic(compiled.circuit)
     except RefusalError as error:
         return build_configuration_result(index, configuration, "refused", str(error))
     except InvalidInputError as error:
