@@ -45,6 +45,8 @@ MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
+_CONCURRENT_DISTRIBUTION_COUNT = 2
+"""A distribution makes a call to every host, and all hosts may have several plans at once."""
 
 _logger = logging.getLogger(__name__)
 
@@ -75,6 +77,7 @@ class LedgerHost:
         self._membership = read_known_membership(identity)
         self._election = Election(self._participant, self._membership.index)
         self._changed = self._participant.changed
+        self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
         self.register(protocol.APPEND, self._serve_append)
         self.register(protocol.REQUIRE_SPACE, self._serve_require_space)
         self.register(protocol.CONFIRM_POSITION, self._serve_confirm_position)
@@ -250,8 +253,8 @@ class LedgerHost:
             )
         return position
 
-    async def _distribute_blobs(self, digests: set[str]) -> None:
-        """Have a majority copy the blobs, so that their transfer does not delay other entries."""
+    async def _distribute_blobs(self, digests: set[str]) -> bool:
+        """Return whether a majority has copied the blobs, which then delay no other entry."""
         participant = self._participant
         members = participant.replica.members
         request = FetchRequest(participant.member, sorted(digests))
@@ -264,12 +267,13 @@ class LedgerHost:
                 )
                 holder_names.add(peer.name)
 
-        for offered in asyncio.as_completed(
-            [participant.tasks.start(offer(m)) for m in members.values()]
-        ):
-            await offered
-            if is_majority(members, holder_names):
-                return
+        async with self._distribution_semaphore:
+            offers = [participant.tasks.start(offer(member)) for member in members.values()]
+            for offered in asyncio.as_completed(offers):
+                await offered
+                if is_majority(members, holder_names):
+                    return True
+        return False
 
     async def append(
         self, entry: Entry, blobs: Iterable[bytes] = (), timeout: float = 10
@@ -292,9 +296,13 @@ class LedgerHost:
             await self.call_leader(protocol.REQUIRE_SPACE, None)
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
 
+        is_distributed = not entry.blob_digests
+
         async def attempt() -> Outcome:
-            if entry.blob_digests:
-                await self._distribute_blobs(entry.blob_digests)
+            # Without a leader, offers on every retry would load the hosts too much to elect one.
+            nonlocal is_distributed
+            if not is_distributed and participant.leader:
+                is_distributed = await self._distribute_blobs(entry.blob_digests)
             response = await self.call_leader(protocol.APPEND, request, timeout)
             await self._wait_for_position(response.position)
             return response.outcome
