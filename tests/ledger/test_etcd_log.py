@@ -76,6 +76,8 @@ async def test_large_records_are_read_back_and_their_space_is_returned(tmp_path)
         with pytest.raises(EtcdUnavailableError, match="does not extend"):
             await log.read_tail(create_record(RecordId(), "other").id)
 
+        database = tmp_path / "host-0/etcd/member/snap/db"
+        await wait_until(lambda: database.stat().st_size > 6 << 20)
         await log.trim(3)
         assert await log.read_tail(records[1].id) == records[2:]
         with pytest.raises(UnavailableError, match="no longer in etcd"):
@@ -84,10 +86,11 @@ async def test_large_records_are_read_back_and_their_space_is_returned(tmp_path)
         async def defragment():
             # etcd frees compacted pages only at a later commit.
             await client.call("kv/put", {"key": b"/other", "value": b"value"})
-            return await client.defragment(client.list_endpoints()[0], 5 << 20)
+            # As on a leader, this repeats: the first pass may come before etcd's compaction.
+            await client.defragment(client.list_endpoints()[0], 5 << 20)
+            return database.stat().st_size < 1 << 20
 
         await wait_until(defragment)
-        assert (tmp_path / "host-0/etcd/member/snap/db").stat().st_size < 1 << 20
 
         with pytest.raises(UnavailableError, match="out of date"):
             await member.start(request)
