@@ -2,6 +2,7 @@
 
     python benchmarks/several_hosts.py run --output run.json
     python benchmarks/several_hosts.py run --sweep examples/reference_sweep.toml --output sweep.json
+    python benchmarks/several_hosts.py backlog examples/reference_sweep.toml --users 40
     python benchmarks/several_hosts.py efficiency run.json single-*.json
     python benchmarks/several_hosts.py compare run.json single-*.json
 
@@ -11,12 +12,16 @@ Machine I runs its own three, as a cluster of one host, with `run --first-host I
 """
 
 import argparse
+import functools
 import json
 import ssl
 import threading
 import time
+import tomllib
+import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -81,11 +86,12 @@ def summarize_control_plane(
         byte_rates = {
             name.split()[1]: round(rate)
             for name, rate in rates.items()
-            if name.startswith("qpunet_control_sent_bytes_total")
+            if rate and name.startswith("qpunet_control_sent_bytes_total")
         }
         summary["bytes_per_s"].update(byte_rates)
         if last["qpunet_leader"]:
             summary["leader_cores"] = rates["process_cpu_seconds_total"]
+            summary["shots_per_s"] = rates["qpunet_committed_shots_total"]
             summary["leader_bytes_per_s"] = sum(byte_rates.values())
         else:
             summary["follower_cores"].append(rates["process_cpu_seconds_total"])
@@ -159,6 +165,30 @@ def run_sweep(options: argparse.Namespace) -> None:
     print(json.dumps(summary))
 
 
+def submit_as_new_user(administrator: Client, path: Path, index: int) -> str:
+    """Submit the sweep of a generated circuit, with noise that no other `index` has."""
+    settings = tomllib.loads(path.read_text())
+    settings["circuit"]["noise"] += (index + 1) * 1e-9
+    user = {"name": f"user-{uuid.uuid4().hex[:8]}"}
+    token = administrator.request("POST", "/v1/users", json=user).json()["token"]
+    with Client(replace(administrator.settings, token=token)) as client:
+        return client.submit(Sweep(settings))
+
+
+def measure_backlog(options: argparse.Namespace) -> None:
+    """Queue a sweep for each user, print the cluster's rates every period, and cancel."""
+    with Client() as client, ThreadPoolExecutor(8) as pool:
+        submit = functools.partial(submit_as_new_user, client, options.sweep)
+        sweep_ids = list(pool.map(submit, range(options.users)))
+        scrapes: list[list[dict[str, float]]] = []
+        scrape_hosts(client, scrapes)
+        for _ in range(options.periods):
+            time.sleep(options.period_seconds)
+            scrape_hosts(client, scrapes)
+            print(json.dumps(summarize_control_plane(*scrapes[-2:])), flush=True)
+        list(pool.map(client.cancel, sweep_ids))
+
+
 def print_efficiency(options: argparse.Namespace) -> None:
     run = json.loads(options.run.read_text())
     singles = [json.loads(path.read_text()) for path in options.singles]
@@ -190,6 +220,12 @@ def main() -> None:
     run.add_argument("--shots", type=int, default=409_600)
     run.add_argument("--output", type=Path, required=True)
     run.set_defaults(function=run_sweep)
+    backlog = commands.add_parser("backlog", help="watch the cluster under many users' sweeps")
+    backlog.add_argument("sweep", type=Path)
+    backlog.add_argument("--users", type=int, default=40)
+    backlog.add_argument("--periods", type=int, default=5)
+    backlog.add_argument("--period-seconds", type=float, default=30)
+    backlog.set_defaults(function=measure_backlog)
     efficiency = commands.add_parser("efficiency", help="compare a run with its machines' own")
     efficiency.add_argument("run", type=Path)
     efficiency.add_argument("singles", type=Path, nargs="+", help="one run for each machine")
