@@ -79,3 +79,7 @@ Not measured. At 8 QPU nodes a host that is 1,250 hosts, and about 2,300 batches
    leader timeout of 1.25 s near 1,700 hosts. An election's poll allows 0.5 s for all hosts.
 
 Shot data never leaves a machine at default settings, so the data plane is not on this list.
+
+Under the 40-user load `cluster status` showed 0 CPU seconds for every user. It shared the 0.1 s that
+reads of results wait for the leader, which is the likely cause, and now waits 1 s. That was not run again
+at this size.

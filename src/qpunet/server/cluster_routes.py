@@ -1,5 +1,6 @@
 """Routes that describe the cluster: status, health and metrics."""
 
+import asyncio
 from collections import Counter
 
 import msgspec
@@ -11,6 +12,9 @@ from qpunet.cluster.leases import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum
+
+_SHARES_TIMEOUT_S = 1.0
+"""A busy leader takes longer than reads of results wait for it."""
 
 router = APIRouter(tags=["cluster"])
 
@@ -55,7 +59,10 @@ async def get_cluster_status(
     agent: AgentDependency, views: ViewsDependency
 ) -> models.ClusterStatus:
     """Return the hosts, their processes and the users' shares. It works without a quorum."""
-    statuses = {found.host: found for found in await agent.gather_statuses()}
+    host_statuses, scheduler_status = await asyncio.gather(
+        agent.gather_statuses(), views.fetch_scheduler_status(_SHARES_TIMEOUT_S)
+    )
+    statuses = {found.host: found for found in host_statuses}
     names = sorted(statuses.keys() | agent.host.state.members.keys(), key=lambda n: (len(n), n))
     processes = [p for name in names if name in statuses for p in statuses[name].processes]
     reason = statuses[agent.host.name].reason
@@ -64,7 +71,7 @@ async def get_cluster_status(
         reason=reason,
         hosts=[_summarize_host(agent, name, statuses.get(name)) for name in names],
         processes=msgspec.to_builtins(processes),
-        users=_list_user_shares(agent, await views.get_scheduler_status()),
+        users=_list_user_shares(agent, scheduler_status),
     )
 
 

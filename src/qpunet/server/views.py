@@ -95,10 +95,15 @@ class SweepViews:
         """Return a recent status from the leader, or the last one if the leader is slow."""
         if time.monotonic() > self._scheduler_status_time + _SCHEDULER_STATUS_AGE_S:
             self._scheduler_status_time = time.monotonic()
-            with contextlib.suppress(UnavailableError):
-                self._scheduler_status = await self._host.call_leader(
-                    GET_SCHEDULER_STATUS, Empty(), timeout=_SCHEDULER_STATUS_TIMEOUT_S
-                )
+            await self.fetch_scheduler_status(_SCHEDULER_STATUS_TIMEOUT_S)
+        return self._scheduler_status
+
+    async def fetch_scheduler_status(self, timeout: float) -> SchedulerStatus:
+        """Return the leader's current status, or the last one after `timeout` seconds."""
+        with contextlib.suppress(UnavailableError):
+            self._scheduler_status = await self._host.call_leader(
+                GET_SCHEDULER_STATUS, Empty(), timeout=timeout
+            )
         return self._scheduler_status
 
     async def wait_for_change(self, sweep_id: str, revision: str, timeout: float) -> None:
