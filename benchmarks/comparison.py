@@ -29,6 +29,8 @@ _MEAN_WAIT_TOLERANCE = 2.0
 def add_comparison_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--client-file", help="a running cluster; by default a fresh one with default settings")
+    add("--hosts", type=int, help="the hosts of the fresh cluster")
+    add("--qpu-nodes", type=int, help="the QPU nodes of the fresh cluster")
     add("--no-sinter", action="store_true", help="time only the cluster")
     add("--no-pruned", action="store_true", help="skip sinter's run on the pruned graph")
     add(
@@ -138,6 +140,22 @@ def _get_sinter_figures(
     return figures
 
 
+def print_resource_usage(run: ClusterRun) -> None:
+    print_table(
+        "Resources by role. Memory is the role's own peak.",
+        ["role", "user s", "system s", "GiB (PSS)"],
+        (
+            [
+                role,
+                f"{usage.user_s:.1f}",
+                f"{usage.system_s:.1f}",
+                f"{usage.peak_memory_bytes / 2**30:.2f}",
+            ]
+            for role, usage in sorted(run.usage.items())
+        ),
+    )
+
+
 def _print_cluster_run(run: ClusterRun, labels: list[str]) -> None:
     print_table(
         "qpunet, per shot: node CPU time by stage, and traffic between nodes",
@@ -162,6 +180,7 @@ def _print_cluster_run(run: ClusterRun, labels: list[str]) -> None:
             for costs, shots in [(result["costs"], result["committed_shots"])]
         ),
     )
+    print_resource_usage(run)
     node_cpu_s = sum(get_shot_cpu_s(result) * result["committed_shots"] for result in run.results)
     print(
         f"qpunet: {len(labels)} x {run.results[0]['committed_shots']:,} shots in "
@@ -222,7 +241,8 @@ def _print_peer_run(name: str, peer: SinterRun, run: ClusterRun, labels: list[st
 
 def compare_with_sinter(sweep: Sweep, labels: list[str], options: argparse.Namespace) -> None:
     """Run the comparison, and exit with code 1 if the error rates disagree."""
-    with connect_client(options.client_file) as client:
+    size = {"hosts": options.hosts, "qpu_nodes": options.qpu_nodes}
+    with connect_client(options.client_file, **size) as client:
         is_consistent = options.no_sinter or check_deterministic_waits(client)
         run = run_on_cluster(client, sweep)
     _print_cluster_run(run, labels)
