@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 from cluster_runs import run_on_cluster
-from load import create_sweep
+from load_sweeps import create_sweep
 
 from qpunet import Client
 from qpunet.cluster import launcher

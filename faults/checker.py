@@ -4,7 +4,10 @@ import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any, NamedTuple
+
+import msgspec
 
 from faults.history import Call, Event, Note
 from faults.truth import Truth
@@ -80,7 +83,7 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
             yield _report("lost_acknowledgement", call, f"404: {call.reply}")
         elif not call.is_successful and not call.is_retryable:
             yield _report("unexpected_status", call, f"{call.status}: {call.reply}")
-        elif call.is_successful and (call.position or (-1, -1)) < (call.sent_position or (0, 0)):
+        elif call.position and call.sent_position and call.position < call.sent_position:
             yield _report("stale_read", call, f"position {call.position} < {call.sent_position}")
 
 
@@ -145,21 +148,23 @@ class _ConfigurationChecker:
             self._fail("wrong_digest", call, f"the samples of batch 0 have digest {call.reply}")
 
     def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
-        batches = self._truth.subsets.get(result["outcome_digest"])
         counts = result["counts"]
+        shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
+        batches = self._truth.find_batches(result["outcome_digest"], shot_count)
         if batches is None:
             self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
-        elif counts != (expected := self._truth.sum_counts(batches)):
-            self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
+        else:
+            expected = self._truth.sum_counts(batches)
+            if counts != (expected if self._truth.is_recomputed else counts | expected):
+                self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
         if (result["min_pair_fidelity"] or 1.0) < self._truth.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
-        shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
         self._add_view(View(call, shot_count, error_count, result["state"], batches))
         self._check_state(self.views[-1], result["reason"])
 
     def add_progress(self, call: Call, progress: Mapping[str, Any]) -> None:
         view = View(call, progress["committed_shots"], progress["errors"], progress["state"])
-        if (view.shot_count, view.error_count) not in self._truth.shot_and_error_counts:
+        if not self._truth.has_subset(view.shot_count, progress["errors"]):
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
         self._check_state(view, progress["reason"])
@@ -175,6 +180,8 @@ class _ConfigurationChecker:
     def _check_state(self, view: View, reason: str | None) -> None:
         call, batches = view.call, self._truth.batches
         allowed = {"queued", "refused"} if batches is None else {"queued", "running", "completed"}
+        if not self._truth.is_complete:
+            allowed.discard("completed")
         if any(c.is_successful and c.end_s < call.start_s for c in self._cancellations):
             allowed &= FINAL_STATES
         if any(c.start_s < call.end_s for c in self._cancellations):
@@ -188,6 +195,21 @@ class _ConfigurationChecker:
             self._fail("wrong_count", call, f"completed at {view.shot_count} of {shot_count} shots")
 
 
+def _select_rows(calls: Sequence[Call], index: int) -> Iterator[tuple[Call, Mapping[str, Any]]]:
+    """Yield each distinct row `index`, with its first call to end and its last one to start.
+
+    A row that breaks a rule in any call also breaks it in one of those two.
+    """
+    calls_by_row: dict[bytes, list[Call]] = defaultdict(list)
+    for call in calls:
+        calls_by_row[msgspec.json.encode(call.reply[index])].append(call)
+    for equal_calls in calls_by_row.values():
+        first = min(equal_calls, key=attrgetter("end_s"))
+        last = max(equal_calls, key=attrgetter("start_s"))
+        for call in [first] if first is last else [first, last]:
+            yield call, call.reply[index]
+
+
 def _check_configurations(
     calls: Sequence[Call], truths: Mapping[str, Truth]
 ) -> Iterator[Violation]:
@@ -195,20 +217,21 @@ def _check_configurations(
     names = next(call.argument for call in calls if call.operation == "submit")
     cancellations = [call for call in calls if call.operation == "cancel"]
     checkers = [_ConfigurationChecker(truths[name], cancellations) for name in names]
+    reads = []
     for call in (call for call in calls if call.is_successful):
         if call.operation == "batches":
             checkers[call.argument].add_batches(call)
         elif call.operation == "samples":
             checkers[call.argument].add_samples(call)
         elif call.operation in ("results", "progress"):
-            if len(call.reply) != len(names):
+            if len(call.reply) == len(names):
+                reads.append(call)
+            else:
                 yield _report("wrong_count", call, f"it has {len(call.reply)} configurations")
-            for checker, row in zip(checkers, call.reply, strict=False):
-                add_row = (
-                    checker.add_result if call.operation == "results" else checker.add_progress
-                )
-                add_row(call, row)
-    for checker in checkers:
+    for index, checker in enumerate(checkers):
+        for call, row in _select_rows(reads, index):
+            add_row = checker.add_result if call.operation == "results" else checker.add_progress
+            add_row(call, row)
         yield from checker.violations
         yield from _check_order(checker.views)
 

@@ -75,6 +75,12 @@ def _delete_large_files(directory: Path) -> None:
             shutil.rmtree(path)
 
 
+def build_preload_environment(defect: str) -> dict[str, str]:
+    """Return the variables that make a cluster's processes run preload/, and plant `defect`."""
+    python_path = [str(_PRELOAD_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
+    return {"PYTHONPATH": os.pathsep.join(python_path), "FAULTS_DEFECT": defect}
+
+
 def run_scenario(
     scenario: Scenario, seed: int, duration_s: float, directory: Path, defect: str = ""
 ) -> list[Event]:
@@ -84,8 +90,7 @@ def run_scenario(
         defect: the name of a defect in preload/defects.py to plant in the cluster's processes.
     """
     history = History(directory / HISTORY_FILE_NAME)
-    python_path = [str(_PRELOAD_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
-    environment = {"PYTHONPATH": os.pathsep.join(python_path), "FAULTS_DEFECT": defect}
+    environment = build_preload_environment(defect)
     deployment = Deployment(directory, environment, Network() if scenario.has_network else None)
     with contextlib.ExitStack() as stack:
         stack.callback(_delete_large_files, directory)

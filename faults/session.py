@@ -3,7 +3,7 @@
 import hashlib
 import json
 import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import httpx
@@ -41,10 +41,8 @@ def open_http_client(settings: ClientSettings, timeout_s: float) -> httpx.Client
     return httpx.Client(headers=headers, verify=context, timeout=timeout_s, trust_env=False)
 
 
-def _summarize_reply(operation: str, content: bytes) -> Any:
-    if operation == "samples":
-        return hashlib.sha256(content).hexdigest()
-    body = json.loads(content or b"{}")
+def summarize_reply(operation: str, body: Mapping[str, Any]) -> Any:
+    """Return the fields of a JSON reply that the checker reads."""
     match operation:
         case "submit":
             return body["sweep_id"]
@@ -117,7 +115,10 @@ class Session:
         if not call.is_successful:
             call.reply = response.text
             return
-        call.reply = _summarize_reply(call.operation, response.content)
+        if call.operation == "samples":
+            call.reply = hashlib.sha256(response.content).hexdigest()
+        else:
+            call.reply = summarize_reply(call.operation, json.loads(response.content or b"{}"))
         epoch, index = response.headers[POSITION_HEADER].split(".")
         call.position = (int(epoch), int(index))
         if self._position:

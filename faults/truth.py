@@ -1,9 +1,9 @@
-"""The workload's configurations, and their fault-free batches, computed without a cluster."""
+"""The workload's configurations, and any configuration's batches, computed without a cluster."""
 
 import hashlib
 import itertools
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -27,7 +27,8 @@ from qpunet.spec.configuration import Configuration, hash_circuit_text
 
 BATCH_SIZE = 32_768
 BATCH_COUNT = 12
-"""Small enough to tabulate the digest of every subset of a configuration's batches."""
+_MAX_CANDIDATE_COUNT = 2_000_000
+"""Bounds the search for the batches of an `outcome_digest`. It is exhaustive up to 23 batches."""
 
 _DEFAULTS = {
     "shots": BATCH_COUNT * BATCH_SIZE - 1001,
@@ -78,29 +79,44 @@ class Truth(msgspec.Struct, dict=True):
     """A configuration's outcome without faults.
 
     Attributes:
-        batches: those of the completed configuration, by index. None if it is refused.
+        batches: by index, from 0. None if the configuration is refused.
         is_ordered: whether the committed batches must always be a prefix, as with `max_errors`.
+        is_complete: whether `batches` are all of the completed configuration's.
+        is_recomputed: False if `batches` are those that the cluster listed at the end. Their
+            counts then hold only `committed_shots`.
     """
 
     batches: list[BatchTruth] | None
     is_ordered: bool = False
     min_pair_fidelity: float = 0.0
+    is_complete: bool = True
+    is_recomputed: bool = True
+
+    def find_batches(self, outcome_digest: str | None, shot_count: int) -> frozenset[int] | None:
+        """Return the indices of the batches that `outcome_digest` covers, or None if none match."""
+        if outcome_digest is None or not self.batches:
+            return None if outcome_digest else frozenset()
+        digests = [batch.digest for batch in self.batches]
+        size = -(-shot_count // self.batches[0].counts["committed_shots"])
+        for indices in itertools.islice(_iterate_subsets(len(digests), size), _MAX_CANDIDATE_COUNT):
+            if combine_digests([digests[index] for index in indices]) == outcome_digest:
+                return frozenset(indices)
+        return None
+
+    def has_subset(self, shot_count: int, error_count: int) -> bool:
+        """Return whether some of the batches add up to `shot_count` and `error_count`."""
+        error_sums = self._error_sums.get(shot_count, 0)
+        return bool(error_sums >> error_count & 1 if self.is_recomputed else error_sums)
 
     @cached_property
-    def subsets(self) -> dict[str | None, frozenset[int]]:
-        """The batch indices that each possible `outcome_digest` covers."""
-        digests = [batch.digest for batch in self.batches or ()]
-        subsets: dict[str | None, frozenset[int]] = {None: frozenset()}
-        for size in range(1, len(digests) + 1):
-            for indices in itertools.combinations(range(len(digests)), size):
-                subsets[combine_digests(digests[index] for index in indices)] = frozenset(indices)
-        return subsets
-
-    @cached_property
-    def shot_and_error_counts(self) -> set[tuple[int, int | None]]:
-        """The `committed_shots` and `errors` of every subset of the batches."""
-        sums = map(self.sum_counts, self.subsets.values())
-        return {(counts.get("committed_shots", 0), counts.get("errors", 0)) for counts in sums}
+    def _error_sums(self) -> dict[int, int]:
+        """By shot count, an integer whose bit i says that a subset of the batches has i errors."""
+        sums = {0: 1}
+        for batch in self.batches or ():
+            for shot_count, bits in list(sums.items()):
+                total = shot_count + batch.counts["committed_shots"]
+                sums[total] = sums.get(total, 0) | bits << batch.counts.get("errors", 0)
+        return sums
 
     def sum_counts(self, indices: Iterable[int]) -> dict[str, int]:
         """Return the nonzero counts of a result that covers the batches `indices`."""
@@ -109,6 +125,13 @@ class Truth(msgspec.Struct, dict=True):
             for name, count in (self.batches or [])[index].counts.items():
                 counts[name] = counts.get(name, 0) + count
         return {name: count for name, count in counts.items() if count}
+
+
+def _iterate_subsets(count: int, size: int) -> Iterator[list[int]]:
+    """Yield the subsets of `range(count)` with `size` members, those nearest to a prefix first."""
+    for stop in range(size, count + 1):
+        for gaps in itertools.combinations(reversed(range(stop - 1)), stop - size):
+            yield [index for index in range(stop) if index not in gaps]
 
 
 def extract_counts(result: Mapping[str, Any]) -> dict[str, int]:
@@ -121,15 +144,17 @@ def extract_counts(result: Mapping[str, Any]) -> dict[str, int]:
     return {name: count for name, count in counts.items() if count}
 
 
-def _run_batches(compiled: CompiledConfiguration, directory: Path) -> list[BatchTruth]:
-    configuration = compiled.configuration
+def _run_batches(
+    compiled: CompiledConfiguration, directory: Path, batch_count: int
+) -> list[BatchTruth]:
+    configuration, batch_size = compiled.configuration, compiled.batch_size
     compiled.write_programs(directory)
     write_decoder_file(compiled.build_decoder_model(), directory)
     readout = map_arrays(directory / "readout.bin")
     tallier = Tallier(readout, map_arrays(directory / "decoder.bin"))
     batches: list[BatchTruth] = []
-    for index in range(BATCH_COUNT):
-        shot_count = min(BATCH_SIZE, configuration.shots - index * BATCH_SIZE)
+    for index in range(batch_count):
+        shot_count = min(batch_size, configuration.shots - index * batch_size)
         batch_key = derive_batch_key(compiled.stream_key, index)
         records, qpu_records, links = run_batch(directory, batch_key, shot_count)
         tally = tallier.tally(records, shot_count)
@@ -152,22 +177,34 @@ def _run_batches(compiled: CompiledConfiguration, directory: Path) -> list[Batch
     return batches
 
 
-def _compute_truth(name: str) -> Truth:
-    submission = build_submission("truth", [name])
-    configuration = Configuration.model_validate(submission["configurations"][0])
+def compute_truth(
+    configuration: Configuration, circuit_text: str | None, batch_count: int
+) -> Truth:
+    """Plan `configuration` and run its first `batch_count` batches, in this process."""
     try:
-        compiled = compile_configuration(configuration, *submission["circuits"].values())
+        compiled = compile_configuration(configuration, circuit_text)
     except RefusalError:
         return Truth(None)
     with tempfile.TemporaryDirectory() as directory:
-        batches = _run_batches(compiled, Path(directory))
-    is_ordered = configuration.max_errors is not None
-    return Truth(batches, is_ordered, configuration.budget.min_pair_fidelity or 0.0)
+        batches = _run_batches(compiled, Path(directory), batch_count)
+    return Truth(
+        batches,
+        is_ordered=configuration.max_errors is not None,
+        min_pair_fidelity=configuration.budget.min_pair_fidelity or 0.0,
+        is_complete=batch_count * compiled.batch_size >= configuration.shots,
+    )
+
+
+def _compute_catalog_truth(name: str) -> Truth:
+    submission = build_submission("truth", [name])
+    configuration = Configuration.model_validate(submission["configurations"][0])
+    [circuit_text] = submission["circuits"].values()
+    return compute_truth(configuration, circuit_text, BATCH_COUNT)
 
 
 def load_truths(path: Path) -> dict[str, Truth]:
     """Return each configuration's truth from `path`, which is computed first if it is missing."""
     if not path.exists():
-        truths = {name: _compute_truth(name) for name in CONFIGURATION_NAMES}
+        truths = {name: _compute_catalog_truth(name) for name in CONFIGURATION_NAMES}
         path.write_bytes(msgspec.json.encode(truths))
     return msgspec.json.decode(path.read_bytes(), type=dict[str, Truth])

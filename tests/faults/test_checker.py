@@ -16,6 +16,9 @@ TRUTHS = {
     "ordered": Truth(BATCHES, is_ordered=True),
     "refused": Truth(None),
 }
+LISTED_TRUTH = Truth(
+    [BatchTruth(batch.digest, {"committed_shots": 10}) for batch in BATCHES], is_recomputed=False
+)
 
 
 def create_call(operation, start_s, reply=None, *, argument=None, status=200, **fields):
@@ -137,3 +140,37 @@ def test_stored_history_equals_the_recorded_one(tmp_path):
     history.add_event(create_submission())
     history.add_note("fault", "kill qpu")
     assert read_history(tmp_path / "history.jsonl") == history.events
+
+
+def test_finds_a_stale_row_among_many_equal_ones():
+    reads = [create_results(start_s, [0]) for start_s in (1, 2, 3, 6)]
+    assert not find_rules(create_submission(), *reads, create_results(6, [0, 1]))
+    assert find_rules(create_submission(), *reads, create_results(4, [0, 1])) == {"stale_read"}
+
+
+def test_identifies_a_subset_of_many_batches():
+    batches = [BatchTruth(str(i), {"committed_shots": 10, "errors": 2 * i}) for i in range(62)]
+    indices = [index for index in range(55) if index not in (7, 50, 53)]
+    digest, truth = combine_digests(map(str, indices)), Truth(batches)
+    assert truth.find_batches(digest, 10 * len(indices)) == set(indices)
+    assert truth.has_subset(10 * len(indices), 2 * sum(indices))
+    assert not truth.has_subset(10 * len(indices), 2 * sum(indices) + 1)
+
+
+@pytest.mark.parametrize(
+    ("truth", "event", "rules"),
+    [
+        (
+            Truth(BATCHES, is_complete=False),
+            create_results(1, [0, 1, 2], "completed"),
+            {"wrong_state"},
+        ),
+        (LISTED_TRUTH, create_results(1, [0, 2]), set()),
+        (LISTED_TRUTH, create_progress(1, 20, 5), set()),
+        (LISTED_TRUTH, create_progress(1, 40, 5), {"wrong_count"}),
+        (LISTED_TRUTH, create_results(1, [0], row={"outcome_digest": "other"}), {"wrong_digest"}),
+    ],
+)
+def test_checks_against_a_partial_truth(truth, event, rules):
+    violations = check_history([create_submission(), event], {"plain": truth})
+    assert {violation.rule for violation in violations} == rules
