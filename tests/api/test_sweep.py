@@ -19,7 +19,9 @@ h q[0]; cx q[0], q[1]; c = measure q;"""
 
 
 def get_circuits(sweep):
-    return [stim.Circuit(sweep.submission.get_circuit_text(c)) for c in sweep.configurations]
+    return [
+        stim.Circuit(sweep.submission.get_circuit_text(c).decode()) for c in sweep.configurations
+    ]
 
 
 def test_every_kind_of_input_gives_the_same_circuit(tmp_path):
@@ -65,3 +67,9 @@ def test_reference_sweep_has_the_reference_points():
 def test_docstring_example():
     outcome = doctest.testmod(qpunet.api.sweep)
     assert outcome.failed == 0 < outcome.attempted
+
+
+@pytest.mark.parametrize("seeds", [range(10**30), np.broadcast_to(0, 10**12)])
+def test_huge_range_or_array_is_refused_before_it_is_expanded(seeds):
+    with pytest.raises(InvalidInputError, match="exceeds the limit of 8,000,000 entries"):
+        Sweep(circuit=stim.Circuit("H 0"), network={"qpu_count": 1}, sweep={"seed": seeds})

@@ -36,8 +36,8 @@ def test_stim_object_keeps_blocks_and_full_precision(seed):
     assert stim.Circuit(convert_circuit_object(circuit)) == circuit
 
 
-def test_stim_tags_are_dropped():
-    assert convert_circuit_object(stim.Circuit("M[a(1) 2](0.5) !3")) == "M(0.5) !3\n"
+def test_stim_tags_are_kept():
+    assert convert_circuit_object(stim.Circuit("M[a(1) 2](0.5) !3")) == "M[a(1) 2](0.5) !3\n"
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -132,19 +132,19 @@ def test_text_without_instructions_is_refused_by_validation():
 
 
 def test_size_limits():
-    with pytest.raises(InvalidInputError, match="50,001 qubits"):
+    with pytest.raises(InvalidInputError, match="50,001 or more qubits"):
         validate_circuit_text("H " + " ".join(map(str, range(limits.MAX_QUBIT_COUNT + 1))))
     with pytest.raises(InvalidInputError, match="lines; the limit"):
         validate_circuit_text("\n" * (limits.MAX_LINE_COUNT + 1))
-    with pytest.raises(InvalidInputError, match="characters a line; the limit"):
+    with pytest.raises(InvalidInputError, match="bytes in one line; the limit"):
         validate_circuit_text("H 0\nH" + " 0" * (limits.MAX_LINE_LENGTH // 2))
     with pytest.raises(InvalidInputError, match="or more instructions and targets; the limit"):
         validate_circuit_text(f"H{' 0' * 1000}\n" * (limits.MAX_EXPANDED_SIZE // 1000 + 1))
     with pytest.raises(InvalidInputError, match="or more instructions and targets; the limit"):
         validate_circuit_text("CX 0 1\n" * (limits.MAX_EXPANDED_SIZE // 3 + 1))
     with pytest.raises(InvalidInputError, match="or more qubit indices; the limit"):
-        validate_circuit_text("".join(f"H {qubit}\n" for qubit in range(600_000)))
-    with pytest.raises(InvalidInputError, match="characters; the limit"):
+        validate_circuit_text("".join(f"I_ERROR {qubit}\n" for qubit in range(600_000)))
+    with pytest.raises(InvalidInputError, match="bytes; the limit"):
         validate_circuit_text("#" * (limits.MAX_TEXT_SIZE + 1))
 
 

@@ -1,8 +1,11 @@
+import json
+
 import pytest
 
 from qpunet.cluster.submissions import parse_submission
 from qpunet.cluster.worker_tasks import ParseTask
 from qpunet.errors import InvalidInputError
+from qpunet.spec.configuration import hash_circuit_text
 
 
 @pytest.mark.parametrize(
@@ -25,3 +28,12 @@ def test_an_oversized_list_is_refused_before_validation(entry, count, message):
 def test_a_malformed_body_is_invalid_input(body):
     with pytest.raises(InvalidInputError):
         parse_submission(ParseTask(body, "ada"))
+
+
+def test_an_oversized_circuit_is_refused_before_it_is_stored():
+    text = "# 😀\r\nREPEAT 99999999 {\r\nH 0\r\n}"
+    digest = hash_circuit_text(text)
+    configuration = {"circuit": {"digest": digest, "name": "a"}, "network": {"qpu_count": 2}}
+    body = {"name": "large", "configurations": [configuration], "circuits": {digest: text}}
+    with pytest.raises(InvalidInputError, match=f"{digest}.*line 2.*the limit is 32,000,000"):
+        parse_submission(ParseTask(json.dumps(body).encode(), "ada"))

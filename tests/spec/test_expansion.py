@@ -80,7 +80,7 @@ def test_last_key_varies_fastest_and_cases_vary_together(read_sweep):
         ("b.stim", 3, 0.95),
         ("b.stim", 3, 0.99),
     ]
-    assert sweep.submission.get_circuit_text(sweep.configurations[2]) == "M 0\n"
+    assert sweep.submission.get_circuit_text(sweep.configurations[2]) == b"M 0\n"
 
 
 def test_swept_file_does_not_inherit_the_generator_noise(read_sweep):

@@ -7,32 +7,32 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
 from qpunet.circuit.noise_model import add_standard_noise
 from qpunet.circuit.parser import parse_circuit, validate_circuit_text
+from qpunet.circuit.text import normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.submission import Submission
-from qpunet.spec.text_files import read_text_file
+from qpunet.spec.text_files import read_file
 from qpunet.spec.validation import format_value
 
 _QASM_SUFFIXES = (".qasm", ".qasm2", ".qasm3")
 
 
-def _convert_circuit(source: object, file_text: str | None) -> str:
-    if file_text is None:
-        return convert_circuit_object(source)
-    return convert_qasm(file_text) if str(source).lower().endswith(_QASM_SUFFIXES) else file_text
+def _convert_circuit(source: object) -> bytes:
+    if not isinstance(source, Path):
+        return convert_circuit_object(source).encode()
+    text = normalize_circuit_text(read_file(source, limits.MAX_TEXT_SIZE))
+    return convert_qasm(text).encode() if source.name.lower().endswith(_QASM_SUFFIXES) else text
 
 
-def load_circuit(source: object, noise: float | None) -> str:
+def load_circuit(source: object, noise: float | None) -> bytes:
     """Return the Stim text of a file or a circuit object, with standard `noise` if it is given."""
-    file_text = read_text_file(source, limits.MAX_TEXT_SIZE) if isinstance(source, Path) else None
     try:
-        text = _convert_circuit(source, file_text)
-        validate_circuit_text(text)
+        text = _convert_circuit(source)
         if noise is not None:
-            text = add_standard_noise(text, noise)
-            validate_circuit_text(text)
+            text = add_standard_noise(text, noise).encode()
+        validate_circuit_text(text)
     except InvalidInputError as error:
-        location = f"circuit = {format_value(source)}" if file_text is None else source
+        location = source if isinstance(source, Path) else f"circuit = {format_value(source)}"
         raise InvalidInputError(f"{location}: {error}") from None
     return text
 
@@ -44,7 +44,9 @@ def _check_generated_circuits(submission: Submission) -> None:
         if isinstance(circuit, GeneratedCircuit):
             shape = circuit.generator, circuit.distance, circuit.rounds
             noisiest[shape] = max(noisiest.get(shape, circuit), circuit, key=lambda c: c.noise)
-    for (generator, distance, rounds), circuit in noisiest.items():
+    # The largest is the likeliest to exceed a limit, so it is checked first.
+    for generator, distance, rounds in sorted(noisiest, key=lambda s: -(s[1] ** 2) * s[2]):
+        circuit = noisiest[generator, distance, rounds]
         text = generate_circuit_text(generator, distance, rounds, circuit.noise)
         try:
             validate_circuit_text(text)
@@ -54,9 +56,8 @@ def _check_generated_circuits(submission: Submission) -> None:
 
 
 def _list_used_qubits(submission: Submission, configuration: Configuration) -> list[int]:
-    text = submission.get_circuit_text(configuration)
-    if text is None:
-        text = generate_circuit_text(**configuration.circuit.model_dump())
+    stored_text = submission.get_circuit_text(configuration)
+    text = stored_text or generate_circuit_text(**configuration.circuit.model_dump())
     return list(parse_circuit(text).qubit_labels.tolist())
 
 

@@ -27,7 +27,7 @@ def _find_distance(circuit: Circuit) -> int | None:
 def _plan_configuration(
     index: int,
     configuration: Configuration,
-    circuit_text: str | None,
+    circuit_text: bytes | None,
     *,
     cache_directory: Path,
     with_distance: bool,

@@ -9,20 +9,33 @@ import numpy as np
 
 from qpunet.analysis.results import Results
 from qpunet.api.circuits import check_circuits, load_circuit
+from qpunet.arrays import Array
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Configuration
-from qpunet.spec.expansion import expand_sweep
+from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT, expand_sweep
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
+from qpunet.spec.validation import format_value
+
+
+def _check_entry_count(values: range | Array) -> None:
+    """`len` of a range overflows above 2**63, so the range is sliced instead."""
+    limit = MAX_LIST_ENTRY_COUNT
+    if values[limit:] if isinstance(values, range) else values.size > limit:
+        raise InvalidInputError(f"{format_value(values)} exceeds the limit of {limit:,} entries")
 
 
 def _convert_to_plain_values(value: Any) -> Any:
     """Return `value` with the types that TOML has. Circuit objects stay as they are."""
+    if isinstance(value, range | np.ndarray):
+        _check_entry_count(value)
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     if isinstance(value, Mapping):
         return {key: _convert_to_plain_values(item) for key, item in value.items()}
-    if isinstance(value, list | tuple | range):
+    if isinstance(value, range):
+        return list(value)
+    if isinstance(value, list | tuple):
         return [_convert_to_plain_values(item) for item in value]
     return os.fspath(value) if isinstance(value, os.PathLike) else value
 

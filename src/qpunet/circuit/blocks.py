@@ -1,33 +1,9 @@
-"""Sizes and expansion of nested `REPEAT` blocks."""
+"""Counts and expansion of nested `REPEAT` blocks."""
 
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit import limits
-from qpunet.circuit.scanner import ScannedText, build_line_error
-
-
-def check_expanded_size(scanned: ScannedText) -> None:
-    """Raise `InvalidInputError` if the circuit executes more than `MAX_EXPANDED_SIZE` items."""
-    boundaries = np.array([delimiter.instruction for delimiter in scanned.delimiters], np.int32)
-    folded_sizes = boundaries + np.searchsorted(scanned.targets["instruction"], boundaries)
-    size = len(scanned.instructions) + len(scanned.targets)
-    open_blocks = []
-    for delimiter, folded_size in zip(scanned.delimiters, folded_sizes.tolist(), strict=True):
-        # `size` grows only where a block ends, so this difference spans exactly one iteration.
-        position = folded_size + size
-        if delimiter.repeat_count:
-            open_blocks.append((delimiter, position))
-            continue
-        start, start_position = open_blocks.pop()
-        size += (position - start_position) * (start.repeat_count - 1) + start.repeat_count
-        if size > limits.MAX_EXPANDED_SIZE:
-            problem = (
-                f"the circuit expands to at least {size:,} instructions and targets; "
-                f"the limit is {limits.MAX_EXPANDED_SIZE:,}"
-            )
-            raise build_line_error(scanned.text, start.line, problem)
-    limits.check_limit(size, limits.MAX_EXPANDED_SIZE, "instructions and targets")
+from qpunet.circuit.scanner import ScannedText
 
 
 def sum_preceding_counts(scanned: ScannedText, counts: Array) -> Array:

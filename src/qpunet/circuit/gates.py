@@ -8,7 +8,6 @@ import numpy as np
 import stim
 
 from qpunet.circuit.model import GATE1, GATE2, PAULI_NAMES, PAULI_X, PAULI_Y, PAULI_Z
-from qpunet.jit import inline_kernel
 
 GATE_DATA: dict[str, Any] = stim.gate_data()
 """Stim's description of each instruction, by canonical name."""
@@ -46,12 +45,6 @@ CONTROLLED_PAULI_NAMES: dict[int, str] = {
 
 ANTICOMMUTING_PAULI = np.array([0, PAULI_Z, PAULI_X, PAULI_X], np.uint8)
 """uint8, shape (4,): for each Pauli other than I, one that anticommutes with it."""
-
-
-@inline_kernel
-def anticommute(p: int, q: int) -> bool:
-    """Return whether the single-qubit Paulis `p` and `q` anticommute."""
-    return p != 0 and q != 0 and p != q
 
 
 def _find_single_qubit_code(tableau: Any) -> int:

@@ -3,18 +3,22 @@
 from qpunet.errors import InvalidInputError
 
 MAX_TEXT_SIZE = 256 << 20
-"""Characters of circuit text."""
+"""Bytes of circuit text."""
 
 MAX_LINE_COUNT = 16_000_000
 
 MAX_LINE_LENGTH = 32 << 20
 
+MAX_BLOCK_COUNT = 100_000
+"""`REPEAT` blocks in the text."""
+
 MAX_REPEAT_DEPTH = 32
+NESTING_PROBLEM = f"REPEAT blocks nest deeper than the limit of {MAX_REPEAT_DEPTH}"
 
 MAX_QUBIT_COUNT = 50_000
 """Distinct qubits that operations act on. Their indices may be as large as Stim allows."""
 
-MAX_NAMED_QUBIT_COUNT = 500_000
+MAX_NAMED_QUBIT_COUNT = 200_000
 """Distinct qubit indices in the text, including those that only annotations name."""
 
 MAX_OBSERVABLE_COUNT = 50_000

@@ -8,7 +8,7 @@ import stim
 
 from qpunet.circuit.gates import GATE_DATA
 from qpunet.circuit.parser import validate_circuit_text
-from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text, split_columns
+from qpunet.circuit.scanner import GATE_NAMES, ScannedText, iterate_lines, scan_text
 from qpunet.errors import InvalidInputError
 
 _COMBINER = re.compile(r"\s*\*\s*")
@@ -40,10 +40,10 @@ def _split_layers(gate: Any, targets: str) -> Iterator[tuple[list[str], list[int
     yield layer, list(layer_qubits)
 
 
-def _add_instruction_noise(gate: Any, targets: str, probability: float) -> Iterator[str]:
+def _add_instruction_noise(gate: Any, tag: str, targets: str, probability: float) -> Iterator[str]:
     """Yield the lines of a gate, measurement or reset with its noise."""
     if gate.produces_measurements and not gate.is_single_qubit_gate:
-        yield f"{gate.name}({probability!r}){targets}"
+        yield f"{gate.name}{tag}({probability!r}){targets}"
         return
     if gate.is_unitary:
         channel = "DEPOLARIZE2" if gate.is_two_qubit_gate else "DEPOLARIZE1"
@@ -54,12 +54,12 @@ def _add_instruction_noise(gate: Any, targets: str, probability: float) -> Itera
         if qubits and gate.produces_measurements:
             yield noise
         if layer:
-            yield f"{gate.name} {' '.join(layer)}"
+            yield f"{gate.name}{tag} {' '.join(layer)}"
         if qubits and (gate.is_unitary or gate.is_reset):
             yield noise
 
 
-def add_standard_noise(text: str, probability: float) -> str:
+def add_standard_noise(text: str | bytes, probability: float) -> str:
     """Return noiseless Stim `text` with noise of strength `probability`. Blocks stay folded.
 
     Each unitary gate is followed by depolarization, each single-qubit measurement is preceded by a
@@ -74,15 +74,15 @@ def add_standard_noise(text: str, probability: float) -> str:
     scanned = scan_text(text)
     _check_noiseless(scanned)
     lines = []
-    for delimiters, name, arguments, targets in zip(*split_columns(scanned.text), strict=True):
+    for delimiters, name, tag, arguments, targets in iterate_lines(scanned.text):
         if delimiters:
-            lines.append(delimiters.replace("repeat", "REPEAT"))
+            lines.append(delimiters)
         if not name:
             continue
         gate = stim.gate_data(name)
         is_measurement = gate.produces_measurements and not gate.name.startswith(("MPAD", "HERALD"))
         if gate.is_unitary or gate.is_reset or is_measurement:
-            lines += _add_instruction_noise(gate, targets, float(probability))
+            lines += _add_instruction_noise(gate, tag, targets.lower(), float(probability))
         else:
-            lines.append(gate.name + arguments + targets)
+            lines.append(gate.name + tag + (arguments + targets).lower())
     return "\n".join(lines) + "\n"

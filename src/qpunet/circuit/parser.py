@@ -64,29 +64,34 @@ def _compact_qubits(operations: Array) -> Array:
     is_used = np.zeros(max(first.max(initial=0), second.max(initial=0)) + 1, np.bool_)
     is_used[first] = is_used[second] = True
     labels = np.flatnonzero(is_used).astype(np.int32)
-    limits.check_limit(len(labels), limits.MAX_QUBIT_COUNT, "qubits")
     indices = np.zeros(len(is_used), np.int32)
     indices[labels] = np.arange(len(labels))
     operations["a"][has_a], operations["b"][has_b] = indices[first], indices[second]
     return labels
 
 
-def _validate_text(text: str) -> _ValidatedText:
+def _validate_text(text: str | bytes) -> _ValidatedText:
     scanned = scan_text(text)
-    blocks.check_expanded_size(scanned)
     observable_count = _count_observables(scanned)
     folded = translate_instructions(scanned)
     _check_lookbacks(scanned, folded)
     return _ValidatedText(scanned, folded, _compact_qubits(folded.operations), observable_count)
 
 
-def validate_circuit_text(text: str) -> None:
+def validate_circuit_text(text: str | bytes) -> None:
     """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block.
 
     Text without instructions, such as the empty file that a failed script leaves, is refused too.
     """
     if not len(_validate_text(text).scanned.instructions):
         raise InvalidInputError("the circuit has no instructions")
+
+
+def locate_operations(text: str | bytes) -> tuple[ScannedText, Array, Array]:
+    """Return the scan of `text`, the instruction of each parsed operation, and `qubit_labels`."""
+    scanned, folded, qubit_labels, _ = _validate_text(text)
+    instructions = folded.instructions[folded.operations["kind"] < DETECTOR_START]
+    return scanned, instructions[blocks.expand_blocks(scanned, instructions)], qubit_labels
 
 
 def _number_records(operations: Array) -> tuple[int, int]:
@@ -121,7 +126,7 @@ def _build_parities(set_count: int, sets: Array, records: Array) -> Parities:
     return Parities(offsets.astype(np.int64), keys.astype(np.int32))
 
 
-def parse_circuit(text: str) -> Circuit:
+def parse_circuit(text: str | bytes) -> Circuit:
     """Parse Stim `text`, with its blocks expanded and its qubits numbered without gaps.
 
     Raises:

@@ -17,7 +17,13 @@ from qpunet.circuit.gates import (
 )
 from qpunet.circuit.model import OPERATION, PAULI_NAMES, PAULI_Z
 from qpunet.circuit.products import PHASE_GATE_CODES, build_chains
-from qpunet.circuit.scanner import GATE_NAMES, QUBIT_TARGET, RECORD_TARGET, ScannedText
+from qpunet.circuit.scanner import (
+    GATE_NAMES,
+    QUBIT_TARGET,
+    RECORD_TARGET,
+    WITHOUT_EFFECT,
+    ScannedText,
+)
 
 # Kinds that the parser moves from the operations to `Circuit.detectors` and `.observables`.
 DETECTOR_START = 253
@@ -26,7 +32,6 @@ OBSERVABLE_RECORD = 255
 """`b` is the observable."""
 
 _CONTROLLED_PAULI_CODES = {name: code for code, name in CONTROLLED_PAULI_NAMES.items()}
-_WITHOUT_EFFECT = ("TICK", "QUBIT_COORDS", "SHIFT_COORDS", "I_ERROR", "II_ERROR", "II")
 
 
 @dataclass(frozen=True)
@@ -326,6 +331,6 @@ def translate_instructions(scanned: ScannedText) -> FoldedCircuit:
     gates = scanned.instructions["gate"].astype(np.uint8)
     target_gates = gates[translator.owners]
     for gate in np.flatnonzero(np.bincount(gates)).tolist():
-        if (name := GATE_NAMES[gate]) not in _WITHOUT_EFFECT:
+        if (name := GATE_NAMES[gate]) not in WITHOUT_EFFECT:
             translator.select_method(name)(name, np.flatnonzero(target_gates == gate))
     return translator.build_result()

@@ -17,7 +17,15 @@ from qpunet.arrays import Array
 from qpunet.circuit import limits
 from qpunet.circuit.gates import GATE_DATA
 from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
+from qpunet.circuit.text import (
+    build_line_error,
+    normalize_circuit_text,
+    parse_arguments,
+    split_chunks,
+)
+from qpunet.circuit.text_size import check_text_size
 from qpunet.errors import InvalidInputError
+from qpunet.spec.text_files import decode_lines
 
 GATE_NAMES = tuple(GATE_DATA)
 
@@ -32,7 +40,9 @@ TARGET = np.dtype(
 
 QUBIT_TARGET, RECORD_TARGET, SWEEP_TARGET = 0, 4, 5
 
-_CHUNK_SIZE = 1 << 20
+WITHOUT_EFFECT = ("TICK", "QUBIT_COORDS", "SHIFT_COORDS", "I_ERROR", "II_ERROR", "II")
+
+_USES_QUBITS = ~np.isin(GATE_NAMES, [*WITHOUT_EFFECT, "MPAD"])
 _GATE_INDICES = {
     alias.lower(): index for index, gate in enumerate(GATE_DATA.values()) for alias in gate.aliases
 }
@@ -42,7 +52,6 @@ _IGNORES_ARGUMENTS = np.isin(
 _TYPE_BY_PREFIX = np.zeros(256, np.uint8)
 _TYPE_BY_PREFIX[list(b"xyz-[")] = PAULI_X, PAULI_Y, PAULI_Z, RECORD_TARGET, SWEEP_TARGET
 _KEEP_DIGITS = bytes(byte if byte in b"0123456789" else ord(" ") for byte in range(256))
-_IS_WORD_BYTE = bytes(byte not in b" \t\n*{}" for byte in range(256))
 
 # Groups are atomic rather than possessive: before Python 3.11.5, a possessive group that fails
 # partway leaves the position corrupt, and `split` then allocates without end.
@@ -50,13 +59,11 @@ _TAG = r"(?>\[[^\]\n]*+\]|)"
 _DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
     rf"^((?>(?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*))[ \t]*+"
-    rf"([a-z][a-z0-9_]*+(?={_TAG}(?![\[a-z0-9_]))|)(?>(?<=\w){_TAG}|)"
+    rf"([a-z][a-z0-9_]*+(?={_TAG}(?![\[a-z0-9_]))|)((?>(?<=\w){_TAG}|))"
     r"((?>\([^)\n]*+\)|))([^#\n]*+).*+",
-    re.MULTILINE,
+    re.MULTILINE | re.IGNORECASE | re.ASCII,
 )
-"""Block delimiters, name, parenthesized arguments and targets. It matches every line."""
-_NOT_TARGETS = tuple(map(re.compile, (r"#.*", r"\([^)\n]*", r"\[(?!-)[^\]\n]*")))
-"""Comments, arguments and tags. Patterns that start with one fixed character search fastest."""
+"""Block delimiters, name, tag, parenthesized arguments and targets. It matches every line."""
 _NON_CLIFFORD_NAME = re.compile(
     r"(c*t|sqrt_t|c+s|csx|c+h|cc+[xyz]|ccnot|cswap|toffoli|fredkin|c*r_?[xyz]{1,2}|c*u[123]?"
     r"|c*p|c*phase|sqrt_i?swap)(_dag|dg)?"
@@ -83,7 +90,7 @@ class ScannedText:
         delimiters: balanced, in text order.
     """
 
-    text: str
+    text: bytes
     instructions: Array
     targets: Array
     arguments: list[tuple[float, ...]]
@@ -94,30 +101,19 @@ class ScannedText:
         return build_line_error(self.text, int(self.instructions["line"][instruction]), problem)
 
 
-def build_line_error(text: str, line: int, problem: str) -> InvalidInputError:
-    """Return an error that quotes the start of line number `line` of `text`."""
-    match = re.match(rf"(?:.*+\n){{{line - 1}}}+[ \t]*+(.{{0,60}})(.?)", text)
-    assert match is not None
-    quoted = match[1] + ("..." if match[2] else "")
-    return InvalidInputError(f"line {line}, {quoted!r}: {problem}")
-
-
-def _split_chunks(text: str) -> Iterator[str]:
-    """Yield whole lines of `text`, about `_CHUNK_SIZE` characters at a time, to bound memory."""
-    start = 0
-    while (end := text.find("\n", start + _CHUNK_SIZE)) >= 0:
-        yield text[start:end]
-        start = end + 1
-    yield text[start:]
-
-
 def split_columns(text: str) -> list[list[str]]:
-    """Return the block delimiters, names, arguments and targets of all lines, in lower case.
+    """Return the block delimiters, names, tags, arguments and targets of all lines.
 
     `findall` would build a tuple per line, which keeps the garbage collector busy.
     """
-    parts = _LINE.split(text.lower())
+    parts = _LINE.split(text)
     return [parts[column :: _LINE.groups + 1] for column in range(1, _LINE.groups + 1)]
+
+
+def iterate_lines(text: bytes) -> Iterator[tuple[str, ...]]:
+    """Yield the `split_columns` of each line of valid, normalized `text`."""
+    for chunk in split_chunks(text):
+        yield from zip(*split_columns(chunk.decode()), strict=True)
 
 
 def _is_printable_ascii(source: str) -> bool:
@@ -151,17 +147,12 @@ def _describe_syntax_error(name: str, arguments: str, targets: str) -> str | Non
     return _find_stim_error(name + arguments + targets)
 
 
-def _mark_run_starts(is_member: Array) -> Array:
-    """Return whether each entry of `is_member` after the first starts a run of true entries."""
-    is_start: Array = is_member[1:] & ~is_member[:-1]
-    return is_start
-
-
 def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
     """Return the `TARGET` array of valid, lower-case target lists, one per instruction."""
     text = (" " + "\n".join(lines)).encode()
     data, digits = np.frombuffer(text, np.uint8), text.translate(_KEEP_DIGITS)
-    starts = np.flatnonzero(_mark_run_starts(data - np.uint8(ord("0")) < 10)) + 1
+    is_digit = data - np.uint8(ord("0")) < 10
+    starts = np.flatnonzero(is_digit[1:] & ~is_digit[:-1]) + 1
     targets = np.zeros(len(starts), TARGET)
     if len(starts):
         line_ends = np.flatnonzero(data == ord("\n"))
@@ -174,9 +165,9 @@ def _scan_targets(lines: Sequence[str], first_instruction: int) -> Array:
 
 
 class _Scanner:
-    """Accumulates the arrays of consecutive chunks of `text`."""
+    """Accumulates the arrays of consecutive, lower-case chunks of `text`."""
 
-    def __init__(self, text: str) -> None:
+    def __init__(self, text: bytes) -> None:
         self.text = text
         self.instructions: list[Array] = []
         self.targets: list[Array] = []
@@ -185,10 +176,10 @@ class _Scanner:
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
-        self.is_qubit_named = np.zeros(0, np.bool_)
+        self.qubit_flags = np.zeros((2, 0), np.bool_)
 
     def scan_chunk(self, chunk: str) -> None:
-        delimiters, names, arguments, targets = split_columns(chunk)
+        delimiters, names, _, arguments, targets = split_columns(chunk)
         self._check_syntax(names, arguments, targets)
         gates = np.array([_GATE_INDICES.get(name, -1) for name in names])
         rows = np.flatnonzero(gates >= 0)
@@ -207,19 +198,23 @@ class _Scanner:
         ]
         self.instructions.append(instructions)
         target_lists = [targets[row] for row in rows.tolist()]
-        self.targets.append(_scan_targets(target_lists, self.instruction_count))
-        self._count_qubits(self.targets[-1])
+        scanned = _scan_targets(target_lists, self.instruction_count)
+        self.targets.append(scanned)
+        self._count_qubits(scanned, gates[rows][scanned["instruction"] - self.instruction_count])
         self.next_line += len(names)
         self.instruction_count += len(rows)
 
-    def _count_qubits(self, targets: Array) -> None:
-        """Stop early in a text far above the limit on used qubits, which needs a whole scan."""
-        qubits = targets["value"][targets["type"] < RECORD_TARGET]
-        if (size := int(qubits.max(initial=0)) + 1) > len(self.is_qubit_named):
-            self.is_qubit_named = np.pad(self.is_qubit_named, (0, size - len(self.is_qubit_named)))
-        self.is_qubit_named[qubits] = True
-        qubit_count = int(np.count_nonzero(self.is_qubit_named))
-        limits.check_limit(qubit_count, limits.MAX_NAMED_QUBIT_COUNT, "or more qubit indices")
+    def _count_qubits(self, targets: Array, gates: Array) -> None:
+        """Check the limits on qubits after each chunk. `gates` has the gate of each target."""
+        is_qubit = targets["type"] < RECORD_TARGET
+        qubits = targets["value"][is_qubit]
+        if (missing_count := int(qubits.max(initial=0)) + 1 - self.qubit_flags.shape[1]) > 0:
+            self.qubit_flags = np.pad(self.qubit_flags, ((0, 0), (0, missing_count)))
+        is_used, is_named = self.qubit_flags
+        is_used[qubits[_USES_QUBITS[gates[is_qubit]]]] = is_named[qubits] = True
+        used_count, named_count = (int(np.count_nonzero(flags)) for flags in self.qubit_flags)
+        limits.check_limit(used_count, limits.MAX_QUBIT_COUNT, "or more qubits")
+        limits.check_limit(named_count, limits.MAX_NAMED_QUBIT_COUNT, "or more qubit indices")
 
     def _check_syntax(
         self, names: Sequence[str], arguments: Sequence[str], targets: Sequence[str]
@@ -240,9 +235,6 @@ class _Scanner:
                 self.open_block_lines.pop()
             elif int(match[1]) == 0:
                 raise build_line_error(self.text, line, "the REPEAT count must be at least 1")
-            elif len(self.open_block_lines) == limits.MAX_REPEAT_DEPTH:
-                problem = f"REPEAT blocks nest deeper than the limit of {limits.MAX_REPEAT_DEPTH}"
-                raise build_line_error(self.text, line, problem)
             else:
                 self.open_block_lines.append(line)
             self.delimiters.append(BlockDelimiter(instruction, int(match[1] or 0), line))
@@ -251,41 +243,23 @@ class _Scanner:
         if self.open_block_lines:
             problem = "the REPEAT block has no closing '}'"
             raise build_line_error(self.text, self.open_block_lines[-1], problem)
-        arguments = [  # Stim reads an empty argument as 0.
-            tuple(float(value.strip() or 0) for value in source[1:-1].split(",")) if source else ()
+        arguments = [
+            tuple(parse_arguments(source[1:-1])) if source else ()
             for source in self.argument_indices
         ]
         instructions, targets = np.concatenate(self.instructions), np.concatenate(self.targets)
         return ScannedText(self.text, instructions, targets, arguments, self.delimiters)
 
 
-def _check_chunk_sizes(text: str) -> None:
-    """Refuse long lines and too many words before the scan, which is many times slower."""
-    if len(text) <= min(limits.MAX_LINE_LENGTH, limits.MAX_EXPANDED_SIZE):
-        return
-    word_count = 0
-    for chunk in _split_chunks(text):
-        limits.check_limit(
-            len(chunk) - chunk.rfind("\n") - 1, limits.MAX_LINE_LENGTH, "characters a line"
-        )
-        for pattern in _NOT_TARGETS:
-            chunk = pattern.sub("", chunk)
-        is_word = f" {chunk}".encode(errors="replace").translate(_IS_WORD_BYTE)
-        word_count += int(np.count_nonzero(_mark_run_starts(np.frombuffer(is_word, np.bool_))))
-        limits.check_limit(word_count, limits.MAX_EXPANDED_SIZE, "or more instructions and targets")
-
-
-def scan_text(text: str) -> ScannedText:
+def scan_text(text: str | bytes) -> ScannedText:
     """Scan Stim `text` in any letter case, with any line ends and an optional byte-order mark.
 
     Raises:
         InvalidInputError: the syntax is invalid, or the text exceeds a limit.
     """
-    limits.check_limit(len(text), limits.MAX_TEXT_SIZE, "characters")
-    text = text.removeprefix("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
-    limits.check_limit(text.count("\n"), limits.MAX_LINE_COUNT, "lines")
-    _check_chunk_sizes(text)
+    text = normalize_circuit_text(text)
+    check_text_size(text)
     scanner = _Scanner(text)
-    for chunk in _split_chunks(text):
-        scanner.scan_chunk(chunk)
+    for chunk in split_chunks(text):
+        scanner.scan_chunk(decode_lines(chunk.lower(), scanner.next_line))
     return scanner.build_result()

@@ -93,3 +93,6 @@ def main() -> None:
     except (QpunetError, OSError) as error:
         print_message(f"{'refused' if isinstance(error, RefusalError) else 'error'}: {error}")
         sys.exit(_get_exit_code(error))
+    except MemoryError:
+        print_message("error: the process ran out of memory")
+        sys.exit(ExitCode.FAILURE)

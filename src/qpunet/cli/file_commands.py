@@ -119,10 +119,10 @@ def plan_sweep(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show each plan, its cost and its budget verdict. Needs no cluster and takes no shots."""
+    sweep = qpunet.Sweep.from_file(sweep_file)
     from qpunet.analysis.explanation import explain_plans
     from qpunet.spec.partition_files import write_partition_file
 
-    sweep = qpunet.Sweep.from_file(sweep_file)
     is_single = index is not None or len(sweep) == 1
     if write_partition and not is_single:
         raise InvalidInputError(

@@ -5,6 +5,8 @@ import time
 
 import msgspec
 
+from qpunet.circuit.text import normalize_circuit_text
+from qpunet.circuit.text_size import check_text_size
 from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
@@ -35,6 +37,14 @@ def _check_size(body: bytes) -> None:
             raise InvalidInputError(f"the submission has {count:,} {unit}; the limit is {limit:,}")
 
 
+def _check_circuit_size(digest: str, text: bytes) -> None:
+    """An oversized circuit is refused before every host stores it."""
+    try:
+        check_text_size(normalize_circuit_text(text))
+    except InvalidInputError as error:
+        raise InvalidInputError(f"circuits[{digest!r}]: {error}") from None
+
+
 def _build_spec(configuration: Configuration) -> ConfigurationSpec:
     circuit = configuration.circuit
     return ConfigurationSpec(
@@ -49,6 +59,8 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
     """Validate the body of `task`, or raise `InvalidInputError`."""
     _check_size(task.body)
     submission = parse_json(Submission, task.body)
+    for digest, text in submission.circuits.items():
+        _check_circuit_size(digest, text)
     entry = SubmitSweep(
         task.owner,
         submission.idempotency_key or secrets.token_hex(16),
@@ -57,4 +69,4 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
         submission.swept_keys,
         time.time(),
     )
-    return ParsedSubmission(entry, [text.encode() for text in submission.circuits.values()])
+    return ParsedSubmission(entry, list(submission.circuits.values()))

@@ -66,7 +66,7 @@ def _compile(task: CompileTask) -> Compilation:
     directory = Path(task.output_directory)
     compiled = compile_configuration(
         Configuration.model_validate_json(task.configuration_json),
-        None if task.circuit is None else task.circuit.decode(),
+        task.circuit,
         Path(task.cache_directory),
         task.recipe,
     )

@@ -4,16 +4,18 @@ The text is assembled from indices into a table of distinct tokens, so no Python
 """
 
 import dataclasses
+import re
 from collections.abc import Callable, Iterable
-from typing import Protocol
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit import channels, model
+from qpunet.circuit.annotations import Annotations
 from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, SINGLE_QUBIT_NAMES
 from qpunet.circuit.model import PAULI_NAMES, PAULI_X, Circuit, Parities
 from qpunet.circuit.products import enumerate_members
+from qpunet.compiler.waiting_sites import NoisyCircuit
 
 _ROW = np.dtype([("position", "i8"), ("header", "i4"), ("first", "i4"), ("second", "i4")])
 """An instruction header and up to two targets, as token indices; token 0 is empty. Rows are written
@@ -21,16 +23,9 @@ in order of `position`, then of creation. Operation i has position 2i + 1, and w
 before it has position 2i."""
 
 _BASIS_SUFFIXES = ("", "X", "", "Y")
-
-
-class PlacedCircuit(Protocol):
-    """A circuit with the QPU of each qubit."""
-
-    @property
-    def circuit(self) -> Circuit: ...
-
-    @property
-    def qubit_qpus(self) -> Array: ...
+_NAME = re.compile(r"^\n\w+")
+_UNTAGGED_KINDS = (model.FEEDBACK, model.CORRELATED_TARGET, model.NOISE_COPY, model.PROBE)
+"""Protocols repeat the first three on cat copies, and a probe has its observable's tag."""
 
 
 def get_export_record_indices(circuit: Circuit) -> Array:
@@ -45,8 +40,9 @@ def get_export_record_indices(circuit: Circuit) -> Array:
 class _Writer:
     """Collects the rows of one circuit. An `add_*` method handles one kind of operation."""
 
-    def __init__(self, circuit: Circuit) -> None:
+    def __init__(self, circuit: Circuit, annotations: Annotations) -> None:
         self.circuit = circuit
+        self.annotations = annotations
         self.kinds = np.ascontiguousarray(circuit.operations["kind"])
         self.token_indices = {"": 0}
         self.rows: list[Array] = []
@@ -95,6 +91,9 @@ class _Writer:
 
     def _format_flip(self, row: int) -> str:
         return f"({float(self.circuit.channels1[row, PAULI_X])!r})" if row >= 0 else ""
+
+    def _format_observable(self, index: int) -> str:
+        return f"\nOBSERVABLE_INCLUDE{self.annotations.observable_tags.get(index, '')}({index})"
 
     def _format_controlled_paulis(self, codes: Array, tag: str = "") -> Array:
         names = (CONTROLLED_PAULI_NAMES.get(code) for code in range(16))
@@ -162,7 +161,7 @@ class _Writer:
 
     def add_probes(self) -> None:
         positions, probes = self._select(model.PROBE)
-        headers = self._format_each("\nOBSERVABLE_INCLUDE({})".format, probes["b"])
+        headers = self._format_each(self._format_observable, probes["b"])
         self._add_rows(positions, headers, self._format_paulis(probes))
 
     def add_pairs_and_transfers(self) -> None:
@@ -205,9 +204,10 @@ class _Writer:
         positions = np.zeros(detector_count, np.int64)
         np.maximum.at(positions, detectors, term_positions)
         positions = np.maximum.accumulate(positions)  # A detector's index is its rank in the text.
+        suffixes = self.annotations.detector_suffixes or [""] * detector_count
         tokens = np.concatenate(
             [
-                self._intern(["\nDETECTOR"]).repeat(detector_count),
+                self._intern(f"\nDETECTOR{suffix}" for suffix in suffixes),
                 self._format_lookbacks(positions[detectors], records),
             ]
         )
@@ -217,35 +217,53 @@ class _Writer:
 
     def add_observables(self) -> None:
         indices = range(len(self.circuit.observables))
-        headers = self._intern(f"\nOBSERVABLE_INCLUDE({index})" for index in indices)
+        headers = self._intern(map(self._format_observable, indices))
         observables, records, positions = self._locate_terms(self.circuit.observables)
         self._add_rows(positions, headers[observables], self._format_lookbacks(positions, records))
         without_records = np.setdiff1d(indices, observables).astype(np.intp)
         positions = np.full(len(without_records), 2 * len(self.kinds))
         self._add_rows(positions, headers[without_records], 0)
 
+    def _add_tags(self, rows: Array) -> None:
+        """Insert each operation's tag after its name, which is in one of two columns."""
+        operation_tags, tokens = self.annotations.operation_tags, list(self.token_indices)
+        indices = np.flatnonzero(rows["position"] % 2)
+        row_tags = operation_tags[rows["position"][indices] // 2]
+        indices, row_tags = indices[row_tags > 0], row_tags[row_tags > 0]
+
+        def insert_tag(token: int, tag: int) -> str:
+            return _NAME.sub(lambda name: name[0] + self.annotations.tags[tag], tokens[token])
+
+        for column in ("header", "first"):
+            rows[column][indices] = self._format_each(insert_tag, rows[column][indices], row_tags)
+
     def build_text(self) -> str:
         """Join the rows. A header that equals its predecessor is omitted, which merges lines."""
         rows = np.concatenate(self.rows)
         rows = rows.take(np.argsort(rows["position"], kind="stable"))
+        if len(self.annotations.operation_tags):
+            self._add_tags(rows)
         headers = np.where(np.diff(rows["header"], prepend=0) == 0, 0, rows["header"])
         indices = np.column_stack([headers, rows["first"], rows["second"]]).ravel()
         tokens = np.array(list(self.token_indices), object)
         return "".join(tokens[indices[indices != 0]].tolist()).lstrip() + "\n"
 
 
-def format_circuit(circuit: Circuit, *, keeps_labels: bool = False) -> str:
+def format_circuit(
+    circuit: Circuit, annotations: Annotations | None = None, *, keeps_labels: bool = False
+) -> str:
     """Return Stim text that is equivalent to `circuit`, with probabilities in full precision.
 
     Detectors and observables keep their indices. `get_export_record_indices` maps the records.
 
     Args:
+        annotations: the tags and detector coordinates of `circuit`.
         keeps_labels: whether qubits keep their `qubit_labels`. Otherwise they are numbered without
             gaps, because Stim's tableau simulator needs memory quadratic in the largest index.
     """
     if not keeps_labels:
         circuit = dataclasses.replace(circuit, qubit_labels=np.arange(circuit.qubit_count))
-    writer = _Writer(circuit)
+    writer = _Writer(circuit, annotations or Annotations())
     # Annotations come first, because they share positions with the gates of `add_noise_copies`.
     writer.add_detectors()
     writer.add_observables()
@@ -261,8 +279,27 @@ def format_circuit(circuit: Circuit, *, keeps_labels: bool = False) -> str:
     return writer.build_text()
 
 
-def export_circuit(distributed: PlacedCircuit) -> str:
-    """Return a distributed circuit as Stim text, after a comment that lists qubits by QPU."""
+def _distribute_tags(noisy: NoisyCircuit, source: Circuit, source_tags: Array) -> Array:
+    """Return the tag of each distributed operation. Those of `source` keep their order."""
+    operations = noisy.distributed.circuit.operations
+    is_input = (operations["flags"] & model.PROTOCOL == 0) & ~np.isin(
+        operations["kind"], _UNTAGGED_KINDS
+    )
+    is_input[noisy.site_positions] = is_input[noisy.pair_positions] = False
+    tags = np.zeros(len(operations), np.int32)
+    tags[is_input] = source_tags[~np.isin(source.operations["kind"], _UNTAGGED_KINDS)]
+    return tags
+
+
+def export_circuit(noisy: NoisyCircuit, source: Circuit, annotations: Annotations) -> str:
+    """Return the cut of `source` as Stim text, after a comment that lists qubits by QPU.
+
+    Physical qubit i is the first slot of qubit i of `source`, and gets its coordinates.
+    """
+    distributed = noisy.distributed
+    if len(annotations.operation_tags):
+        tags = _distribute_tags(noisy, source, annotations.operation_tags)
+        annotations = dataclasses.replace(annotations, operation_tags=tags)
     lines = [
         "# A circuit distributed over QPUs. Waiting noise is at its mean probability.",
         "# [pair] prepares a Bell pair that a link delivers. [transfer] moves a state to another",
@@ -271,4 +308,7 @@ def export_circuit(distributed: PlacedCircuit) -> str:
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
         lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")
-    return "\n".join([*lines, format_circuit(distributed.circuit, keeps_labels=True)])
+    lines += (
+        f"QUBIT_COORDS{suffix} {qubit}" for qubit, suffix in annotations.qubit_suffixes.items()
+    )
+    return "\n".join([*lines, format_circuit(distributed.circuit, annotations, keeps_labels=True)])

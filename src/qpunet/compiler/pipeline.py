@@ -10,6 +10,7 @@ import stim
 import xxhash
 
 from qpunet.arrays import Array, pack_arrays, unpack_arrays
+from qpunet.circuit.annotations import read_annotations
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
@@ -52,7 +53,7 @@ class CompiledConfiguration:
     configuration: Configuration
     circuit: Circuit
     plan: Plan
-    qubit_coordinates: list[list[float]] | None = None
+    circuit_text: str | bytes
     engine_version: int = ENGINE_VERSION
 
     @property
@@ -74,7 +75,9 @@ class CompiledConfiguration:
             "decoder_requested": self.configuration.decoder,
             "batch_size": self.batch_size,
             "alternatives": self.plan.alternatives,
-            "qubit_coordinates": self.qubit_coordinates,
+            "qubit_coordinates": find_qubit_coordinates(
+                self.circuit_text, self.circuit.qubit_labels
+            ),
         }
 
     @cached_property
@@ -113,7 +116,8 @@ class CompiledConfiguration:
 
     def export(self) -> str:
         """Return the distributed circuit as Stim text."""
-        return export_circuit(self.plan.evaluation.distributed)
+        annotations = read_annotations(self.circuit_text)
+        return export_circuit(self.plan.evaluation.noisy, self.circuit, annotations)
 
     def get_reference_sample(self) -> Array:
         """Return one noiseless result of every measurement, which records are flips against."""
@@ -156,7 +160,7 @@ def write_decoder_file(model: bytes, directory: Path) -> None:
 
 def compile_configuration(
     configuration: Configuration,
-    circuit_text: str | None,
+    circuit_text: str | bytes | None,
     cache_directory: Path | None = None,
     recipe: bytes | None = None,
 ) -> CompiledConfiguration:
@@ -190,5 +194,4 @@ def compile_configuration(
             routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
         )
     verify_plan(plan.evaluation)
-    coordinates = find_qubit_coordinates(circuit_text, circuit.qubit_labels)
-    return CompiledConfiguration(configuration, circuit, plan, coordinates)
+    return CompiledConfiguration(configuration, circuit, plan, circuit_text)

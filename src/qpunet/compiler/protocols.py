@@ -11,7 +11,8 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.circuit import model
-from qpunet.circuit.gates import CONJUGATED_PAULI, CONJUGATED_SIGN, SINGLE_QUBIT_CODES, anticommute
+from qpunet.circuit.commutation import anticommute
+from qpunet.circuit.gates import CONJUGATED_PAULI, CONJUGATED_SIGN, SINGLE_QUBIT_CODES
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.hardware import (

@@ -15,7 +15,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit import model
-from qpunet.circuit.gates import ANTICOMMUTING_PAULI, CONJUGATED_PAULI, anticommute
+from qpunet.circuit.commutation import anticommute
+from qpunet.circuit.gates import ANTICOMMUTING_PAULI, CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
 from qpunet.decoding.set_pool import MAX_ELEMENT_COUNT, extend_array
 from qpunet.decoding.set_table import SetTable

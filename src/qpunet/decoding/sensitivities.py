@@ -11,7 +11,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit import model
-from qpunet.circuit.gates import CONJUGATED_PAULI, anticommute
+from qpunet.circuit.commutation import anticommute
+from qpunet.circuit.gates import CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
 from qpunet.decoding.set_pool import (
     EMPTY_SET,

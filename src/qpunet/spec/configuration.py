@@ -74,9 +74,9 @@ _SuccessProbability = Annotated[float, Field(ge=1e-12, le=1), NOT_BOOLEAN]
 _Fidelity = Annotated[float, Field(ge=0.25, le=1), NOT_BOOLEAN]
 
 
-def hash_circuit_text(text: str) -> str:
+def hash_circuit_text(text: str | bytes) -> str:
     """Return the digest that identifies a stored circuit."""
-    return hashlib.sha256(text.encode()).hexdigest()
+    return hashlib.sha256(text.encode() if isinstance(text, str) else text).hexdigest()
 
 
 def _check_coherence_times(prefix: str, t1: float, t2: float) -> None:

@@ -45,7 +45,7 @@ from qpunet.spec.validation import (
 MAX_LIST_ENTRY_COUNT = 8_000_000
 """Entries of partitions, topologies and other lists, summed over a sweep's configurations."""
 
-CircuitLoader = Callable[[object, float | None], str]
+CircuitLoader = Callable[[object, float | None], bytes]
 """Returns the Stim text of a `Path` or a circuit object, with noise of a given strength added."""
 
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
@@ -113,7 +113,7 @@ class _ConfigurationBuilder:
     """Validates settings, and reads each file that they name once."""
 
     def __init__(self, base_directory: Path, load_circuit: CircuitLoader) -> None:
-        self.circuit_texts: dict[str, str] = {}
+        self.circuit_texts: dict[str, bytes] = {}
         self._base_directory = base_directory
         self._load_circuit = load_circuit
         self._read_partition = functools.cache(read_partition_file)

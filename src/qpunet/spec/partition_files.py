@@ -70,9 +70,10 @@ def _parse_index(cell: str, column: str) -> int:
 
 
 def _parse_row(cells: list[str], names: list[str]) -> tuple[int, int | None]:
-    if len(cells) <= max(map(names.index, _COLUMNS)) or any(cells[len(names) :]):
+    qubit_column, qpu_column = names.index("qubit"), names.index("qpu")
+    if len(cells) <= max(qubit_column, qpu_column) or any(cells[len(names) :]):
         raise ValueError(f"expected {len(names)} cells, found {format_value(cells)}")
-    qubit, qpu = (cells[names.index(column)] for column in _COLUMNS)
+    qubit, qpu = cells[qubit_column], cells[qpu_column]
     is_unused = qpu.lower() in ("", "null")
     return _parse_index(qubit, "qubit"), None if is_unused else _parse_index(qpu, "qpu")
 
@@ -85,7 +86,7 @@ def _parse_csv(text: str) -> list[int | None]:
     qpus: dict[int, int | None] = {}
     try:
         for row in reader:
-            cells = [cell.strip() for cell in row]
+            cells = list(map(str.strip, row))
             if any(cells) and not cells[0].startswith(_COMMENT_PREFIX):
                 qubit, qpu = _parse_row(cells, names)
                 if qpus.setdefault(qubit, qpu) != qpu:

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, model_validator
+from pydantic import Field, TypeAdapter, WithJsonSchema, model_validator
 
 from qpunet.spec.configuration import Configuration, StoredCircuit, hash_circuit_text
 from qpunet.spec.validation import FrozenModel, Label
@@ -15,7 +15,7 @@ class Submission(FrozenModel):
     """A sweep with everything that it refers to.
 
     Attributes:
-        circuits: the Stim text of every `StoredCircuit`, by digest.
+        circuits: the Stim text of every `StoredCircuit` in UTF-8, by digest.
         swept_keys: the keys of the results' `parameters` that vary, slowest first.
         idempotency_key: submissions of one user with the same key are one sweep.
     """
@@ -26,14 +26,20 @@ class Submission(FrozenModel):
         tuple[Configuration, ...],
         Field(min_length=1, max_length=MAX_CONFIGURATION_COUNT, fail_fast=True),
     ]
-    circuits: dict[str, str] = Field(default_factory=dict)
+    circuits: dict[str, Annotated[bytes, WithJsonSchema({"type": "string"})]] = Field(
+        default_factory=dict
+    )
     swept_keys: Annotated[tuple[Label, ...], Field(max_length=100)] = ()
     idempotency_key: Label | None = None
 
-    def get_circuit_text(self, configuration: Configuration) -> str | None:
+    def get_circuit_text(self, configuration: Configuration) -> bytes | None:
         """Return the Stim text of `configuration`, or None if a generator makes it."""
         circuit = configuration.circuit
         return self.circuits[circuit.digest] if isinstance(circuit, StoredCircuit) else None
+
+    def encode_json(self) -> bytes:
+        """Return the body of the HTTP request."""
+        return TypeAdapter(Submission).dump_json(self)
 
     @model_validator(mode="after")
     def _check_circuits(self) -> Self:

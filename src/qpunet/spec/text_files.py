@@ -1,22 +1,44 @@
 """Reads users' text files."""
 
+import codecs
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError
 
 
-def read_text_file(path: Path, max_bytes: int) -> str:
-    """Return the UTF-8 text at `path`, without a byte-order mark and with `\\n` line ends."""
+def read_file(path: Path, max_bytes: int) -> bytes:
+    """Return the content of `path`, which may be a pipe, or refuse more than `max_bytes`."""
     try:
         with path.open("rb") as file:
             content = file.read(max_bytes + 1)
-        if len(content) > max_bytes:
-            raise InvalidInputError(f"{path}: the file exceeds the limit of {max_bytes:,} bytes")
-        return content.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n")
     except OSError as error:
-        raise InvalidInputError(f"{path}: {error.strerror}") from error
+        raise InvalidInputError(error.strerror) from error
+    if len(content) > max_bytes:
+        raise InvalidInputError(f"the file exceeds the limit of {max_bytes:,} bytes")
+    return content
+
+
+def normalize_text(content: bytes) -> bytes:
+    """Return UTF-8 `content` without a byte-order mark and with `\\n` line ends."""
+    if b"\r" in content:
+        content = content.replace(b"\r\n", b"\n").replace(b"\r", b"\n")
+    return content.removeprefix(codecs.BOM_UTF8)
+
+
+def decode_lines(content: bytes, first_line_number: int = 1) -> str:
+    """Return normalized `content` as a string, or raise an error that names the invalid line."""
+    try:
+        return content.decode()
     except UnicodeDecodeError as error:
-        line_number = error.object.count(b"\n", 0, error.start) + 1
+        line_number = first_line_number + content.count(b"\n", 0, error.start)
         raise InvalidInputError(
-            f"{path}, line {line_number}: the text is not UTF-8; save the file in that encoding"
+            f"line {line_number}: the text is not UTF-8; save the file in that encoding"
         ) from error
+
+
+def read_text_file(path: Path, max_bytes: int) -> str:
+    """Return the normalized text at `path`."""
+    try:
+        return decode_lines(normalize_text(read_file(path, max_bytes)))
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None

@@ -7,26 +7,27 @@ from typing import Any
 import stim
 
 from qpunet.circuit import limits
+from qpunet.circuit.importers.qasm_size import check_program_size
+from qpunet.circuit.text import format_arguments, normalize_circuit_text
 from qpunet.errors import InvalidInputError
+from qpunet.spec.text_files import decode_lines
 
-_INSTRUCTION_HEADER = re.compile(r"\w+(\[[^\]]*\])?(\([^)]*\))?")
+_INSTRUCTION_HEADER = re.compile(r"(\w+(?:\[[^\]]*\])?)(?:\([^)]*\))?")
 
 
 def _format_stim_lines(circuit: Any, depth: int) -> Iterator[str]:
     """`str(circuit)` would round every argument to six digits."""
     if depth > limits.MAX_REPEAT_DEPTH:
-        raise InvalidInputError(
-            f"REPEAT blocks nest deeper than the limit of {limits.MAX_REPEAT_DEPTH}"
-        )
+        raise InvalidInputError(limits.NESTING_PROBLEM)
+    limits.check_limit(len(circuit), limits.MAX_LINE_COUNT, "or more lines")
     for item in circuit:
         if isinstance(item, stim.CircuitRepeatBlock):
             yield f"REPEAT {item.repeat_count} {{"
             yield from _format_stim_lines(item.body_copy(), depth + 1)
             yield "}"
         else:
-            arguments = ", ".join(repr(value).removesuffix(".0") for value in item.gate_args_copy())
-            targets = _INSTRUCTION_HEADER.sub("", str(item), count=1)
-            yield item.name + (f"({arguments})" if arguments else "") + targets
+            _, tagged_name, targets = _INSTRUCTION_HEADER.split(str(item), maxsplit=1)
+            yield tagged_name + format_arguments(item.gate_args_copy()) + targets
 
 
 def convert_circuit_object(circuit: object) -> str:
@@ -52,16 +53,18 @@ def convert_circuit_object(circuit: object) -> str:
     )
 
 
-def convert_qasm(text: str) -> str:
+def convert_qasm(text: str | bytes) -> str:
     """Return the Stim text of an OpenQASM 2 or 3 program.
 
     Raises:
         InvalidInputError: `text` is malformed or not Clifford, or the `qiskit` extra is missing.
     """
+    text = normalize_circuit_text(text)
+    code = check_program_size(text)
     try:
         from qpunet.circuit.importers.qiskit_circuits import convert_qasm_text
 
-        return convert_qasm_text(text.removeprefix("\ufeff"))
+        return convert_qasm_text(decode_lines(text), code)
     except ImportError as error:
         raise InvalidInputError(
             f"reading OpenQASM needs the extra qpunet[qiskit], which is not installed: {error}"

@@ -9,7 +9,6 @@ from qiskit.circuit import ClassicalRegister, Clbit, Gate
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import Clifford, Operator
 
-from qpunet.circuit import limits
 from qpunet.circuit.importers.builder import (
     MAX_MATRIX_QUBIT_COUNT,
     Gates,
@@ -19,17 +18,11 @@ from qpunet.circuit.importers.builder import (
     convert_unitary,
     locate_errors,
 )
+from qpunet.circuit.importers.qasm_size import list_defined_gates
 from qpunet.errors import InvalidInputError
 
 _STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
 _WITHOUT_EFFECT = ("barrier", "delay", "global_phase")
-_COMMENT = re.compile(r"//.*|/\*(?s:.*?)(?:\*/|\Z)")
-_GATE_DEFINITION = re.compile(r"\bgate\s+(\w+)[^{};]*+\{([^{}]*+)")
-_REGISTER = re.compile(r"\b(?:[qc]reg\s+\w+|(?:qu)?bit)\s*\[\s*([0-9]{1,30})")
-_QUBIT_REGISTER = re.compile(
-    r"\bqreg\s+(\w+)\s*\[\s*([0-9]{1,30})|\bqubit\s*\[\s*([0-9]{1,30})\s*\]\s*(\w+)"
-)
-_WHOLE_OPERAND = re.compile(r"\b(\w++)\s*+(?:,|->|$)")
 
 
 def _list_instructions(circuit: Any) -> Iterator[tuple[Any, list[int], list[int]]]:
@@ -180,6 +173,7 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
     Raises:
         InvalidInputError: an instruction is not Clifford or not supported.
     """
+    check_operation_count(len(circuit.data))
     converter = _Converter(are_names_unique)
     with locate_errors("the circuit", circuit.name):
         operations = (instruction.operation for instruction in circuit.data)
@@ -193,43 +187,16 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
     return converter.builder.build_text()
 
 
-def _check_declarations(code: str) -> None:
-    """Qiskit allocates registers, and in OpenQASM 3 expands gate definitions, while it parses."""
-    if not code.strip():
-        raise InvalidInputError("the OpenQASM program has no statements")
-    bit_count = sum(map(int, _REGISTER.findall(code)))
-    limits.check_limit(bit_count, limits.MAX_IMPORTED_BIT_COUNT, "declared qubits and bits")
-    sizes: dict[str, int] = {}
-    for name, body in _GATE_DEFINITION.findall(code):
-        sizes[name] = body.count(";") + sum(sizes.get(word, 0) for word in re.findall(r"\w+", body))
-        check_operation_count(sizes[name])
-
-
-def _check_broadcasts(code: str) -> None:
-    """While Qiskit parses, it expands a gate on a whole register to one gate per qubit."""
-    sizes = {
-        old_name or name: int(old_size or size)
-        for old_name, old_size, size, name in _QUBIT_REGISTER.findall(code)
-    }
-    if code.count(";") * max(sizes.values(), default=1) <= limits.MAX_IMPORTED_OPERATION_COUNT:
-        return
-    operation_count = 0
-    for statement in re.finditer("[^;]+", _GATE_DEFINITION.sub("", code)):
-        operands = _WHOLE_OPERAND.findall(statement[0])
-        operation_count += max((sizes.get(operand, 1) for operand in operands), default=1)
-        check_operation_count(operation_count)
-
-
-def convert_qasm_text(text: str) -> str:
+def convert_qasm_text(text: str, code: bytes) -> str:
     """Return the Stim text of an OpenQASM 2 or 3 program. It can include only standard gates.
+
+    Args:
+        code: `text` without its comments.
 
     Raises:
         InvalidInputError: `text` is malformed, too large or not Clifford.
     """
-    code = _COMMENT.sub(" ", text)
-    _check_declarations(code)
-    _check_broadcasts(code)
-    is_version_2 = re.match(r"\s*OPENQASM\s+2", code) or '"qelib1.inc"' in code
+    is_version_2 = re.match(rb"\s*OPENQASM\s+2", code) or b'"qelib1.inc"' in code
     try:
         if is_version_2:
             circuit = qasm2.loads(
@@ -246,9 +213,9 @@ def convert_qasm_text(text: str) -> str:
     return convert_qiskit_circuit(circuit, are_names_unique=True)
 
 
-def _select_legacy_gates(code: str) -> list[Any]:
+def _select_legacy_gates(code: bytes) -> list[Any]:
     """Return the gates that Qiskit's exporter assumes, except those that `code` defines itself."""
-    defined_names = {name for name, _ in _GATE_DEFINITION.findall(code)}
+    defined_names = set(list_defined_gates(code))
     return [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
 
 
