@@ -184,3 +184,20 @@ def test_delayed_retries_neither_restore_nor_revoke_a_token(ledger):
     assert ledger.state.authenticate("old") is None
     assert ledger.state.authenticate("new").name == "bob"
     assert ledger.apply(RevokeUser("nobody")).status == "rejected"
+
+
+def test_only_active_sweeps_stay_resident_and_the_index_survives_a_reload(ledger):
+    sweeps = [replace(create_sweep(str(i)), owner=owner) for i, owner in enumerate("abab")]
+    for sweep in sweeps:
+        ledger.apply(sweep)
+    ledger.apply(create_plan(get_key(sweeps[1])))
+    ledger.apply(create_batch(get_key(sweeps[1]), 0))
+    for sweep in sweeps[:2]:
+        ledger.apply(CancelSweep(sweep.sweep_id))
+    for _ in range(2):
+        table = ledger.state.sweeps
+        assert list(table.active) == [sweep.sweep_id for sweep in sweeps[2:]]
+        assert [sweep.name for sweep in table.iterate_newest()] == ["3", "2", "1", "0"]
+        assert [sweep.name for sweep in table.iterate_newest("a")] == ["2", "0"]
+        assert (+table.state_counts, table.committed_shots) == ({"queued": 2, "cancelled": 2}, 100)
+        ledger.reload()

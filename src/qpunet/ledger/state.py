@@ -14,6 +14,7 @@ from qpunet.ledger.model import (
     User,
     hash_token,
 )
+from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowSource, Table
 from qpunet.spec.batches import BatchResult, combine_digests
 
@@ -30,7 +31,7 @@ def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
 class LedgerState:
     """The result of applying every record up to `position`.
 
-    Memory holds the sweeps, users, members and active statuses. Other rows load on demand.
+    Memory holds the users, members, and active sweeps and statuses. Other rows load on demand.
 
     Attributes:
         active_statuses: the queued and running configurations, in order of submission.
@@ -39,7 +40,7 @@ class LedgerState:
 
     def __init__(self, source: RowSource, position: Position) -> None:
         self.position = position
-        self.sweeps = ResidentTable("sweeps", Sweep, source)
+        self.sweeps = SweepTable(source)
         self.users = ResidentTable("users", User, source)
         self.hosts = ResidentTable("hosts", Member, source)
         self.blob_references = ResidentTable("blob_references", int, source)
@@ -52,8 +53,8 @@ class LedgerState:
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
-        for sweep in self.list_sweeps():
-            statuses = self.list_statuses(sweep.sweep_id) if sweep.is_active else []
+        for sweep_id in self.sweeps.active:
+            statuses = self.list_statuses(sweep_id)
             self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
 
     @property
@@ -67,7 +68,7 @@ class LedgerState:
 
     def list_sweeps(self) -> list[Sweep]:
         """Return every sweep, oldest first."""
-        return sorted(self.sweeps.rows.values(), key=lambda s: (s.submission_index, s.sweep_id))
+        return list(self.sweeps.iterate_newest())[::-1]
 
     def get_status(self, key: ConfigurationKey) -> ConfigurationStatus | None:
         """Return a configuration's progress, or None if `key` is unknown."""

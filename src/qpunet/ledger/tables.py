@@ -14,6 +14,9 @@ RowGroup = tuple[str, dict[str, bytes | None]]
 """A table's name, and some of its changed rows in their stored form; None deletes a row."""
 
 _CACHE_BYTES = 8 << 20
+_ROW_OVERHEAD_BYTES = 2 << 10
+"""Added to the length of a cached row's JSON, which understates the objects of a small row."""
+
 _GROUP_ROW_COUNT = 200
 
 
@@ -64,12 +67,12 @@ class Table(Generic[Value]):
         self._source = source
         self._decoder = msgspec.json.Decoder(value_type)
         self._cache: OrderedDict[str, tuple[Value, int]] = OrderedDict()
-        """Values with the length of their JSON, least recently used first."""
+        """Values with their estimated sizes, least recently used first."""
         self._cached_bytes = 0
 
     def _decode(self, data: bytes) -> tuple[Value, int]:
         text = zstandard.decompress(data)
-        return self._decoder.decode(text), len(text)
+        return self._decoder.decode(text), len(text) + _ROW_OVERHEAD_BYTES
 
     def _evict(self, key: str) -> tuple[Value, int] | None:
         if cached := self._cache.pop(key, None):

@@ -40,9 +40,8 @@ def _summarize_host(agent: Agent, name: str, found: AgentStatus | None) -> model
 
 def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
     queued_counts: Counter[str] = Counter()
-    for sweep in agent.host.state.sweeps.rows.values():
-        if sweep.is_active:
-            queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0)
+    for sweep in agent.host.state.sweeps.active.values():
+        queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0)
     return [
         models.UserShare(
             user=name,

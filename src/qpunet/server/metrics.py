@@ -35,16 +35,12 @@ class Metrics(Collector):
             ("leases", "Leases that this host holds.", status.lease_count),
         ]:
             yield GaugeMetricFamily(f"qpunet_{name}", description, value)
-        configuration_counts: Counter[str] = Counter()
-        shot_count = 0
-        for sweep in host.state.sweeps.rows.values():
-            configuration_counts.update(sweep.state_counts)
-            shot_count += sweep.committed_shots
+        shot_count = host.state.sweeps.committed_shots
         yield CounterMetricFamily("qpunet_committed_shots", "In the whole cluster.", shot_count)
         configurations = GaugeMetricFamily(
             "qpunet_configurations", "In the whole cluster.", labels=["state"]
         )
-        for state, count in configuration_counts.items():
+        for state, count in host.state.sweeps.state_counts.items():
             configurations.add_metric([state], count)
         yield configurations
         processes = GaugeMetricFamily("qpunet_processes", "On this host.", labels=["role", "state"])

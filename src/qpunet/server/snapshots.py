@@ -9,10 +9,11 @@ import cachetools
 
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
+from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
 
 _Item = TypeVar("_Item")
 _MAX_BLOCKING_S = 0.005
-_CACHED_ROW_COUNT = 100_000
+_CACHED_ROW_COUNT = 2 * MAX_CONFIGURATION_COUNT
 
 
 async def iterate_cooperatively(items: Iterable[_Item]) -> AsyncIterator[_Item]:

@@ -14,6 +14,7 @@ from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
+from qpunet.server.snapshots import iterate_cooperatively
 from qpunet.server.views import summarize_sweep
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.validation import format_value
@@ -71,11 +72,13 @@ async def submit_sweep(
     task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
     parsed = await _parse_body(agent, task)
     entry, circuits = parsed.entry, parsed.circuits
-    sweeps = agent.host.state.sweeps.rows
+    sweeps = agent.host.state.sweeps
     queued_count = len(entry.configurations) + sum(
-        sweep.state_counts.get("queued", 0) for sweep in sweeps.values() if sweep.owner == user.name
+        sweep.state_counts.get("queued", 0)
+        for sweep in sweeps.active.values()
+        if sweep.owner == user.name
     )
-    if queued_count > MAX_QUEUED_PER_USER and entry.sweep_id not in sweeps:
+    if queued_count > MAX_QUEUED_PER_USER and sweeps.get(entry.sweep_id) is None:
         raise HTTPException(
             status.HTTP_409_CONFLICT,
             f"{user.name} would have {queued_count:,} queued configurations, but the limit is "
@@ -93,8 +96,13 @@ async def list_sweeps(
     agent: AgentDependency, user: str = "", limit: Annotated[int, Query(ge=1)] = 1000
 ) -> Response:
     """List the newest `limit` sweeps of `user`, or of everyone."""
-    sweeps = [sweep for sweep in agent.host.state.list_sweeps() if user in ("", sweep.owner)]
-    return JsonResponse({"sweeps": [summarize_sweep(sweep) for sweep in sweeps[::-1][:limit]]})
+    newest = iterate_cooperatively(agent.host.state.sweeps.iterate_newest(user or None))
+    summaries = []
+    async for sweep in newest:
+        summaries.append(summarize_sweep(sweep))
+        if len(summaries) == limit:
+            break
+    return JsonResponse({"sweeps": summaries})
 
 
 @router.get("/{sweep_id}", response_model=models.SweepResults)

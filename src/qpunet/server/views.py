@@ -7,29 +7,21 @@ import time
 import weakref
 from collections.abc import Sequence
 
-import cachetools
 import msgspec
 
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
 from qpunet.cluster.leases import SchedulerStatus
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.model import ConfigurationKey, Sweep
+from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
-from qpunet.spec.configuration import Configuration
-from qpunet.spec.results import (
-    CommittedTotals,
-    Document,
-    build_configuration_result,
-    build_sweep_results,
-)
+from qpunet.spec.results import Document, build_sweep_results
 from qpunet.spec.states import get_sweep_state
 
-_RESULT_CACHE_BYTES = 256 << 20
 _SCHEDULER_STATUS_AGE_S = 0.25
-_SCHEDULER_STATUS_TIMEOUT_S = 0.1
+_SCHEDULER_STATUS_WAIT_S = 0.025
 _MIN_POLL_S = 0.05
 """A long poll on a running sweep lasts at least this long, however often batches commit."""
 
@@ -51,52 +43,26 @@ def summarize_sweep(sweep: Sweep) -> Document:
     }
 
 
-def _read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTotals:
-    if not status.committed_shots:
-        return CommittedTotals()
-    sums, digest = state.get_totals(status.key), state.get_outcome_digest(status.key)
-    return CommittedTotals(sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest)
-
-
-def _encode_result(
-    state: LedgerState, status: ConfigurationStatus, totals: CommittedTotals, is_detailed: bool
-) -> bytes:
-    """Encode a result without `reason`, which changes while a configuration is queued."""
-    plan = state.get_plan(status.key) if status.batch_size else None
-    summary = msgspec.json.decode(plan.summary_json) if plan else {}
-    result = build_configuration_result(
-        status.key.configuration_index,
-        Configuration.model_validate_json(state.get_spec(status.key).configuration_json),
-        status.state,
-        decoder=summary.pop("decoder", None),
-        plan=summary,
-        totals=totals,
-        is_detailed=is_detailed,
-    )
-    del result["reason"]
-    return msgspec.json.encode(result)
-
-
 class SweepViews:
     """Builds replies from one host's replica. Each reflects a single ledger position."""
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._snapshots = SnapshotReader(host)
-        self._results = cachetools.LRUCache[tuple[ConfigurationKey, bool], tuple[int, bytes]](
-            _RESULT_CACHE_BYTES, getsizeof=lambda entry: len(entry[1])
-        )
+        self._results = ResultCache(host)
         self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
         self._scheduler_status = SchedulerStatus()
         self._scheduler_status_time = -math.inf
+        self._status_task: asyncio.Task[SchedulerStatus] | None = None
         host.subscribe(self._notify_watchers)
 
-    async def get_scheduler_status(self) -> SchedulerStatus:
-        """Return a recent status from the leader, or the last one if the leader is slow."""
+    async def _refresh_scheduler_status(self) -> None:
+        """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
         if time.monotonic() > self._scheduler_status_time + _SCHEDULER_STATUS_AGE_S:
             self._scheduler_status_time = time.monotonic()
-            await self.fetch_scheduler_status(_SCHEDULER_STATUS_TIMEOUT_S)
-        return self._scheduler_status
+            fetch = self.fetch_scheduler_status(_SCHEDULER_STATUS_AGE_S)
+            self._status_task = asyncio.create_task(fetch)
+            await asyncio.wait([self._status_task], timeout=_SCHEDULER_STATUS_WAIT_S)
 
     async def fetch_scheduler_status(self, timeout: float) -> SchedulerStatus:
         """Return the leader's current status, or the last one after `timeout` seconds."""
@@ -129,13 +95,13 @@ class SweepViews:
     ) -> tuple[Sweep, list[ConfigurationRow], list[Document]]:
         """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
         if "queued" in self._host.state.sweeps[sweep_id].state_counts:
-            await self.get_scheduler_status()
+            await self._refresh_scheduler_status()
         rows = await self._snapshots.read_rows(sweep_id)
-        sweeps, statuses = self._host.state.sweeps.rows, [row.status for row in rows]
+        sweeps, statuses = self._host.state.sweeps, [row.status for row in rows]
         sweep, queue = sweeps[sweep_id], {}
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
-            queue = explain_queue(sweep, statuses, sweeps.values(), compiling)
+            queue = explain_queue(sweep, statuses, sweeps.active.values(), compiling)
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
         return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
 
@@ -174,20 +140,17 @@ class SweepViews:
         self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool
     ) -> list[msgspec.Raw]:
         """Only a running configuration's totals can change, so only they are read up front."""
-        state = self._host.state
-        cached = [self._results.get((row.status.key, is_detailed), (None, b"")) for row in rows]
+        state, cache = self._host.state, self._results
         running_totals = {
-            status.key: _read_totals(state, status)
-            for (status, _), (revision, _) in zip(rows, cached, strict=True)
-            if status.state == "running" and revision != status.revision
+            status.key: read_totals(state, status)
+            for status, _ in rows
+            if status.state == "running"
         }
         results = []
         async for index, (status, _) in iterate_cooperatively(enumerate(rows)):
-            revision, encoded = cached[index]
-            if revision != status.revision:
-                totals = running_totals.get(status.key) or _read_totals(state, status)
-                encoded = _encode_result(state, status, totals, is_detailed)
-                self._results[status.key, is_detailed] = status.revision, encoded
+            if (encoded := cache.get_result(status, is_detailed)) is None:
+                totals = running_totals.get(status.key) or read_totals(state, status)
+                encoded = cache.encode_result(status, totals, is_detailed)
             explanation = msgspec.json.encode(explanations[index])
             results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))
         return results
