@@ -14,6 +14,12 @@ import psutil
 from qpunet.arrays import Array, map_arrays, pack_arrays
 
 MAX_CACHE_BYTES = 2 << 30
+MAX_ENTRY_COUNT = 1024
+"""Eviction scans all entries, and small circuits would leave 300,000 within the byte limit."""
+
+_SMALL_ENTRY_BYTES = 1 << 20
+"""Only one in 16 entries up to this size triggers an eviction, which takes longer than they do."""
+
 _LOCK_POLL_INTERVAL_S = 0.01
 
 
@@ -86,8 +92,9 @@ def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[st
             arrays = build()
             # The cache is optional, so a full disk is no failure.
             with contextlib.suppress(OSError):
-                _write_entry(path, pack_arrays(arrays))
-                _evict_oldest(path.parent)
+                _write_entry(path, content := pack_arrays(arrays))
+                if len(content) > _SMALL_ENTRY_BYTES or path.name.startswith("0"):
+                    _evict_oldest(path.parent)
         finally:
             lock_path.unlink(missing_ok=True)
     return arrays
@@ -109,7 +116,7 @@ def _write_entry(path: Path, content: bytes) -> None:
 def _evict_oldest(directory: Path) -> None:
     entries = [(path.stat(), path) for path in directory.iterdir() if path.is_file()]
     total_size = 0
-    for status, path in sorted(entries, key=lambda entry: -entry[0].st_mtime):
+    for index, (status, path) in enumerate(sorted(entries, key=lambda entry: -entry[0].st_mtime)):
         total_size += status.st_size
-        if total_size > MAX_CACHE_BYTES:
+        if total_size > MAX_CACHE_BYTES or index >= MAX_ENTRY_COUNT:
             path.unlink(missing_ok=True)
