@@ -13,12 +13,12 @@ from typing import TYPE_CHECKING, Any, Literal, Self
 from urllib.parse import quote
 
 import httpx
-import msgspec
 
 from qpunet.analysis.results import Results
 from qpunet.api.connection import (
     CLIENT_FILE_VARIABLE,
     Connection,
+    decode_document,
     find_client_file,
 )
 from qpunet.cluster.client_file import ClientSettings, read_client_file
@@ -198,4 +198,4 @@ class Client:
         return self._get_document("/v1/cluster")
 
     def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
-        return msgspec.json.decode(self.request("GET", path, params=params).content, type=Document)
+        return decode_document(self.request("GET", path, params=params))

@@ -1,5 +1,6 @@
 """HTTP requests to a cluster, with failover between its hosts."""
 
+import gc
 import itertools
 import os
 import random
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import msgspec
 
 from qpunet.cluster.client_file import CLIENT_FILE_NAME, POSITION_HEADER, ClientSettings
 from qpunet.errors import InvalidInputError, QpunetError
@@ -39,6 +41,21 @@ def find_client_file() -> Path | None:
     directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
     default_path = directory / "qpunet" / CLIENT_FILE_NAME
     return default_path if default_path.exists() else None
+
+
+def decode_document(response: httpx.Response) -> dict[str, Any]:
+    """Return the JSON object in `response`.
+
+    The garbage collector pauses meanwhile. JSON has no cycles, and scanning the growing document
+    would take twice as long as decoding it.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return msgspec.json.decode(response.content, type=dict[str, Any])
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def _get_error_message(response: httpx.Response) -> str:
