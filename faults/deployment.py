@@ -111,6 +111,10 @@ class Host:
     def disk(self) -> Path:
         return self.machine.directory / self.name
 
+    @property
+    def identity_directory(self) -> Path:
+        return self.machine.directory / "identity" / self.name
+
     def list_processes(self) -> list[psutil.Process]:
         """Return the agent, then its descendants."""
         for agent in (child for w in self.machine.list_watchdogs() for child in w.children()):

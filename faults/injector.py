@@ -86,12 +86,13 @@ class Injector:
             yield
 
     def save_disk(self, host: Host) -> None:
-        """Copy the disk of `host` at one instant, for a later rollback."""
-        shutil.rmtree(_get_saved_disk(host), ignore_errors=True)
+        """Copy the disk and the identity of `host` at one instant, for a later rollback."""
+        shutil.rmtree(_get_saved_disk(host).parent, ignore_errors=True)
         processes = host.list_processes()
         with self._suspend_processes(processes):
             time.sleep(0.05)  # A system call that is in progress still completes.
             shutil.copytree(host.disk, _get_saved_disk(host))
+            shutil.copytree(host.identity_directory, _get_saved_identity(host))
 
     @contextlib.contextmanager
     def cut_links(
@@ -144,7 +145,11 @@ class Injector:
 
 
 def _get_saved_disk(host: Host) -> Path:
-    return host.machine.directory.with_name(f"saved-{host.name}")
+    return host.machine.directory.with_name(f"saved-{host.name}") / "disk"
+
+
+def _get_saved_identity(host: Host) -> Path:
+    return _get_saved_disk(host).with_name("identity")
 
 
 def wipe_disk(host: Host) -> None:
@@ -155,6 +160,13 @@ def roll_back_disk(host: Host) -> None:
     """Replace the disk of a stopped host with the copy from `Injector.save_disk`."""
     wipe_disk(host)
     shutil.copytree(_get_saved_disk(host), host.disk)
+
+
+def roll_back_machine(host: Host) -> None:
+    """Roll back every file of a stopped host, as a snapshot of its virtual machine does."""
+    roll_back_disk(host)
+    shutil.rmtree(host.identity_directory)
+    shutil.copytree(_get_saved_identity(host), host.identity_directory)
 
 
 def corrupt_disk(host: Host) -> None:

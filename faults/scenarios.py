@@ -7,14 +7,16 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import psutil
 
 from faults.deployment import Deployment, Host
-from faults.injector import DISK_DAMAGES, Injector, roll_back_disk, wipe_disk
+from faults.injector import DISK_DAMAGES, Injector, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
+from faults.session import Session, open_http_client
+from faults.truth import CONFIGURATION_NAMES, build_submission
 from faults.workload import Workload, wait_until
 
 _ACTIONS = ("kill", "pause", "slow")
@@ -279,19 +281,57 @@ def restart_with_old_disk(run: Run) -> None:
         deployment.start_machines()
 
 
+def _save_founder_and_grow(run: Run) -> list[Host]:
+    _save_disks(run)
+    run.deployment.grow(3)
+    run.workload.settings = run.deployment.settings
+    run.wait_for_recovery()
+    return run.deployment.hosts
+
+
 def roll_back_founder(run: Run) -> None:
     """A host returns with a disk from when it was the only member, while the others are paused."""
     deployment = run.deployment
-    _save_disks(run)
-    deployment.grow(3)
-    run.workload.settings = deployment.settings
-    run.wait_for_recovery()
-    founder, *others = deployment.hosts
+    founder, *others = _save_founder_and_grow(run)
     with _create_fault(run, "pause", "host", others):
         with run.injector.damage_disks("roll back", [founder]):
             pass
         wait_until(lambda: deployment.get_document(founder, "/health"), "the host does not start")
         time.sleep(10)
+
+
+def fork_founder(run: Run) -> None:
+    """As `roll_back_founder`, but with its identity too, so that it runs as a cluster of one.
+
+    Nothing can protect a client that sends no position to the fork, so of the recorded clients
+    only one that does send it asks the fork. An unrecorded one makes the fork's ledger diverge.
+    """
+    deployment, settings = run.deployment, run.workload.settings
+    founder, *others = _save_founder_and_grow(run)
+    run.workload.settings = replace(settings, endpoints=tuple(host.endpoint for host in others))
+    run.workload.wait_for_new_sweep()
+    names = list(CONFIGURATION_NAMES[:1])
+    with open_http_client(settings, 10) as http:
+        session = Session("fork-client", http, run.workload.history, sends_position=True)
+
+        def list_sweeps() -> bool:
+            return session.call(founder.endpoint, "list").is_successful
+
+        wait_until(list_sweeps, "the founder does not answer")
+        with _create_fault(run, "pause", "host", others):
+            with run.injector.crash_hosts([founder], "roll back machine"):
+                roll_back_machine(founder)
+            wait_until(
+                lambda: deployment.get_document(founder, "/health").get("reason", "") is None,
+                "the fork does not start",
+            )
+            submission = build_submission("fork", names)
+            http.post(f"{founder.endpoint}/v1/sweeps", json=submission).raise_for_status()
+            list_sweeps()
+            session.call(founder.endpoint, "submit", "refused-by-fork", argument=names)
+        run.workload.wait_for_new_sweep()
+        wait_until(list_sweeps, "the founder does not rejoin")
+    run.workload.settings = deployment.settings
 
 
 def measure_failover(run: Run) -> None:
@@ -339,6 +379,7 @@ CAMPAIGN_SCENARIOS = {
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
     "founder": Scenario(roll_back_founder, 1),
+    "fork": Scenario(fork_founder, 1),
 }
 """The longest come first, so that all of a campaign's clusters end at about the same time."""
 

@@ -121,6 +121,18 @@ class LedgerCluster:
         self.wipe(index)
         shutil.copytree(self.directory / f"saved-{index}", self.identities[index].ledger_directory)
 
+    def save_machine(self, index):
+        """Like `save_disk`, but with the host's identity, for `roll_back_machine`."""
+        self.save_disk(index)
+        target = self.directory / f"saved-identity-{index}"
+        shutil.copytree(self.identities[index].identity_directory, target)
+
+    def roll_back_machine(self, index):
+        self.roll_back(index)
+        identity_directory = self.identities[index].identity_directory
+        shutil.rmtree(identity_directory)
+        shutil.copytree(self.directory / f"saved-identity-{index}", identity_directory)
+
     async def call(self, index, method, request=None, timeout=TIMEOUT_S):
         return await self.rpc.call(self.identities[index].member, method, request, timeout)
 

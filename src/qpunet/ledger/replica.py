@@ -277,7 +277,7 @@ class Replica:
 
         def prepare() -> None:
             with closing(Database(snapshot)) as database:
-                if database.metadata.position.index < self.state.position.index:
+                if database.metadata.position < self.state.position:
                     raise UnavailableError(f"the snapshot is older than {self.state.position}")
                 is_intact = self.metadata.is_intact
                 database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)

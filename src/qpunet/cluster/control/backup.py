@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from qpunet.cluster.control.founding import get_founding_directory, require_no_ledger
+from qpunet.cluster.control.generations import EPOCHS_PER_GENERATION
 from qpunet.cluster.control.identity import JOIN_FILE_NAME
 from qpunet.cluster.control.rpc import RpcEndpoint
 from qpunet.cluster.control.transfer import download_blob, download_snapshot
@@ -24,11 +25,11 @@ from qpunet.ledger.files import (
     sync_path,
 )
 from qpunet.ledger.model import Member, Position
-from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import LedgerState
 from qpunet.ledger.transitions import apply_record
 
-_RESTORED_EPOCH_GAP = 1_000_000
+_RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 """Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
@@ -68,6 +69,17 @@ async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Positi
             if not await download_blob(rpc, source, digest, blobs):
                 raise UnavailableError(f"host {source.name} lacks blob {digest}; try again")
     return position
+
+
+async def save_replica(replica: Replica, blobs: BlobStore, target: Path) -> None:
+    """Copy this process's `replica` and the available `blobs` to the new directory `target`."""
+    with _create_atomically(target) as directory:
+        await replica.write_snapshot(directory / DATABASE_NAME)
+        sync_path(directory / DATABASE_NAME)
+        copies = BlobStore(directory / BLOB_DIRECTORY_NAME)
+        for digest in replica.referenced_blobs:
+            if (data := await blobs.get(digest)) is not None:
+                await copies.put(data)
 
 
 async def restore_backup(backup: Path, data_directory: Path) -> Position:

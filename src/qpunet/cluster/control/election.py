@@ -15,6 +15,7 @@ from qpunet.cluster.control.etcd_maintenance import (
     list_etcd_endpoints,
 )
 from qpunet.cluster.control.etcd_member import get_client_url
+from qpunet.cluster.control.generations import is_obsolete_sole_voter, matches_generation
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.membership import Membership
 from qpunet.cluster.control.participant import Participant
@@ -146,6 +147,12 @@ class Election:
                 f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
                 f"members changed at index {self._durable_index}"
             )
+        promised_epoch = max(report.promised_epoch for report in poll.reports.values())
+        if is_obsolete_sole_voter(poll.members, poll.best.head.position.epoch, promised_epoch):
+            raise UnavailableError(
+                "the disk is rolled back: the reachable ledgers have one voter, but epoch "
+                f"{promised_epoch} has several"
+            )
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
         if not self._participant.disk.is_writable:
@@ -194,6 +201,7 @@ class Election:
             len(endpoints) > get_etcd_size(poll.members) // 2
             and poll.has_admitted_majority
             and epoch != self._failed_etcd_epoch
+            and matches_generation(poll.members, epoch)
             and all(report.promised_epoch <= epoch for report in poll.reports.values())
         ):
             await self._take_over(poll, epoch, endpoints)

@@ -353,6 +353,8 @@ class LedgerHost:
 
     async def _join(self) -> None:
         """Ask the seeds for membership, until a leader has filled this host's empty replica."""
+        if self.name in self._membership.names:
+            return  # The leader calls a member, and a seed might be a fork that would admit it.
         participant = self._participant
         seeds = [seed for seed in self._identity.seeds if seed.name != self.name]
         change = MemberChange("join", participant.member)

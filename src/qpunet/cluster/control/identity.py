@@ -4,6 +4,7 @@ DATA_DIRECTORY/
   join.json            the CA with its key, and hosts to contact: the secret needed to join
   identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json
   <name>/              the host's state, which it can rebuild from the other hosts
+  <name>.fork-<position>/   a backup of what the host ran alone, after this directory's rollback
 """
 
 import fcntl
@@ -28,7 +29,7 @@ from qpunet.cluster.control.tls import (
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.entries import Entry
 from qpunet.ledger.files import create_private_directory, write_durably
-from qpunet.ledger.model import Member
+from qpunet.ledger.model import Member, Position
 
 Document = TypeVar("Document")
 
@@ -104,6 +105,10 @@ class HostIdentity:
         """The TLS files."""
         names = ("ca.pem", "certificate.pem", "key.pem")
         return Credentials(*(self.identity_directory / name for name in names))
+
+    def get_fork_directory(self, position: Position) -> Path:
+        """Return the directory for the backup of a fork that ended at `position`."""
+        return self.data_directory / f"{self.name}.fork-{position}"
 
 
 def _read_document(path: Path, document_type: type[Document]) -> Document:

@@ -4,12 +4,14 @@ import asyncio
 
 from msgspec.structs import replace
 
+from qpunet.cluster.control.generations import matches_generation
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.protocol import (
     RETRY_DELAY_S,
     MemberChange,
 )
 from qpunet.ledger.entries import Outcome, SetMembers
+from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Member
 
 
@@ -25,10 +27,18 @@ class Membership:
         self._replica = leader.participant.replica
         self._lock = asyncio.Lock()
 
+    def _require_generation(self) -> None:
+        """Raise after a change to or from a sole voter, which only a new epoch can follow."""
+        if self._leader.is_established and not matches_generation(
+            self._replica.state.members, self._leader.term.epoch
+        ):
+            raise UnavailableError("the number of voters needs an epoch of the next generation")
+
     async def _set_member(self, name: str, member: Member | None) -> Outcome:
         members = dict(self._replica.members)
         if members.get(name) == member:
             return Outcome("duplicate")
+        self._require_generation()
         if member:
             members[name] = member
         else:
@@ -68,10 +78,11 @@ class Membership:
         return await asyncio.shield(tasks.start_once(repr(change), run_exclusively))
 
     async def promote_hosts(self) -> None:
-        """Give a vote to each host that has caught up. Return once this host has been removed."""
+        """Give a vote to each host that has caught up, until this host cannot remain the leader."""
         own_name = self._leader.participant.member.name
         while own_name in self._replica.members or own_name in self._replica.state.members:
             await asyncio.sleep(2 * RETRY_DELAY_S)
+            self._require_generation()
             for name, link in list(self._leader.links.items()):
                 if not link.member.is_voter and link.acknowledged_index:
                     async with self._lock:

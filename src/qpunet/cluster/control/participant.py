@@ -11,6 +11,7 @@ from pathlib import Path
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.concurrency import Notifier, TaskSet
 from qpunet.cluster.control.etcd_member import EtcdMember
+from qpunet.cluster.control.forks import ForkGuard
 from qpunet.cluster.control.identity import HostIdentity
 from qpunet.cluster.control.protocol import (
     HEARTBEAT_INTERVAL_S,
@@ -62,6 +63,7 @@ class Participant:
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
+        self.fork_guard = ForkGuard(self, identity)
         self._start_incarnation()
         self.rpc.register(protocol.REPORT, self._serve_report)
         self.rpc.register(protocol.LIST_MEMBERS, self._serve_list_members)
@@ -239,6 +241,7 @@ class Participant:
         return self.replica.members
 
     async def _serve_sync(self, request: SyncRequest) -> Report:
+        await self.fork_guard.fence_fork(request.term.epoch)
         if self.accepts_term(request.term) and not self.replica.is_damaged:
             self._highest_term = request.term
             self.follow(request.leader)
@@ -262,6 +265,7 @@ class Participant:
             await self.admit_at(request.admission[1])
 
     async def _serve_promise(self, request: PromiseRequest) -> Report:
+        await self.fork_guard.fence_fork(request.epoch)
         if request != self._promise:
             if request.epoch <= self.promised_epoch:
                 raise UnavailableError(f"epoch {request.epoch} is already taken")

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from qpunet.cluster.control import protocol
+from qpunet.cluster.control.generations import get_generation
 from qpunet.cluster.control.participant import Participant
 from qpunet.cluster.control.protocol import (
     POLL_TIMEOUT_S,
@@ -29,8 +30,17 @@ class Poll:
 
     @property
     def has_admitted_majority(self) -> bool:
-        """Whether a majority has been running since it was admitted, and so forgot nothing."""
-        names = (name for name, report in self.reports.items() if report.admission == "admitted")
+        """Whether a majority has been running since it was admitted, and so forgot nothing.
+
+        A host of an earlier generation may be a fork, which has admitted itself.
+        """
+        generation = get_generation(self.best.head.position.epoch)
+        names = (
+            name
+            for name, report in self.reports.items()
+            if report.admission == "admitted"
+            and get_generation(report.head.position.epoch) == generation
+        )
         return is_majority(self.members, names)
 
     def find_obstacle(self, is_forced: bool) -> str | None:
@@ -75,4 +85,5 @@ async def poll_hosts(participant: Participant) -> Poll:
         asked_names.update(poll.members)
         reports = await participant.rpc.call_all(peers, protocol.REPORT, None, POLL_TIMEOUT_S)
         poll = await create_poll(participant, poll.reports | reports)
+    await participant.fork_guard.notify_forks(poll.reports.values())
     return poll
