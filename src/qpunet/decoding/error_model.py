@@ -81,8 +81,15 @@ def build_error_model(circuit: Circuit, *, should_decompose: bool) -> ErrorModel
     Raises:
         RefusalError: a detector or observable is not deterministic, or the model is too large.
     """
+    sites = list_fault_sites(circuit, propagate_deterministic(circuit), should_factor=True)
+    return merge_fault_sites(circuit, *sites, should_decompose=should_decompose)
+
+
+def merge_fault_sites(
+    circuit: Circuit, pool: SetPool, site_groups: list[FaultSites], *, should_decompose: bool
+) -> ErrorModel:
+    """Return the model of `build_error_model` for a result of `list_fault_sites`."""
     detector_count = len(circuit.detectors)
-    pool, site_groups = list_fault_sites(circuit, propagate_deterministic(circuit))
     # The detector count that `_add_sites` sees is the length of `patterns`. With 0, nothing splits.
     patterns = np.zeros(detector_count * should_decompose, np.uint8)
     cases, counts = np.zeros(_MAX_CASE_COUNT, _CASE), np.zeros(_MAX_CASE_COUNT, np.int32)

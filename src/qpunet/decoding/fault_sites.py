@@ -37,9 +37,15 @@ class FaultSites(NamedTuple):
 
 
 def list_fault_sites(
-    circuit: Circuit, sensitivities: Sensitivities
+    circuit: Circuit, sensitivities: Sensitivities, *, should_factor: bool
 ) -> tuple[SetPool, list[FaultSites]]:
-    """Return the grown pool and the sites. Overwrites `sensitivities.operation_sets`."""
+    """Return the grown pool and the sites. Overwrites `sensitivities.operation_sets`.
+
+    Args:
+        should_factor: whether to apply `factor_channels`, whose logarithms can differ between
+            processors. Otherwise the cases of every channel exclude each other.
+    """
+    convert_channels = factor_channels if should_factor else _keep_cases_exclusive
     pool = _add_remote_targets(circuit, sensitivities)
     sets, record_sets = sensitivities.operation_sets, sensitivities.record_sets
     kinds, arguments, rows = (circuit.operations[name].copy() for name in ("kind", "argument", "b"))
@@ -54,8 +60,8 @@ def list_fault_sites(
         _get_unconditional_probabilities(circuit, circuit.operations["code"][members]),
     )
     return pool, [
-        FaultSites(sets[noise1, :2], arguments[noise1], *factor_channels(circuit.channels1)),
-        FaultSites(sets[noise2], arguments[noise2], *factor_channels(circuit.channels2)),
+        FaultSites(sets[noise1, :2], arguments[noise1], *convert_channels(circuit.channels1)),
+        FaultSites(sets[noise2], arguments[noise2], *convert_channels(circuit.channels2)),
         _create_exclusive_sites(flip_sets[:, None], flip_probabilities[:, None]),
         _create_exclusive_sites(
             np.column_stack((sets[heralds, :2], record_sets[arguments[heralds]])),
@@ -86,6 +92,10 @@ def factor_channels(channels: Array) -> tuple[Array, Array]:
     # Rounding must neither create a case nor remove one.
     is_replaced = is_independent & (factors > _TOLERANCE) & (cases > 0)
     return np.where(is_replaced, factors, cases).T.copy(), is_independent
+
+
+def _keep_cases_exclusive(channels: Array) -> tuple[Array, Array]:
+    return channels.copy(), np.zeros(len(channels), np.bool_)
 
 
 def _create_exclusive_sites(generator_sets: Array, probabilities: Array) -> FaultSites:
