@@ -41,6 +41,14 @@ def test_oversized_check_matrix_is_refused(decoder_name, monkeypatch):
         create_model(HYPEREDGE_CIRCUIT, decoder_name)
 
 
+@pytest.mark.parametrize("decoder_name", ["matching", "pymatching", "pymatching-correlated"])
+def test_parallel_edges_predict_the_observable_of_the_likelier_fault(decoder_name):
+    text = "X_ERROR(0.01) 0\nX_ERROR[a(1)](0.2) 1\nM 0 1\nDETECTOR rec[-1] rec[-2]\n"
+    text += "OBSERVABLE_INCLUDE(0) rec[-1]"
+    shots = sample_shots(text, 2000)
+    assert tally_shots(text, decoder_name, shots).errors == shots.measurements[:, 0].sum() > 0
+
+
 def test_auto_decodes_a_hyperedge_with_bposd():
     shots = sample_shots(HYPEREDGE_CIRCUIT, 300)
     assert get_decoder_name(create_model(HYPEREDGE_CIRCUIT, "auto")) == "bposd"

@@ -7,6 +7,7 @@ Every model has these arrays, and those of its decoder:
     target_flips: uint8, one per detector and then per observable: inverted before decoding.
 """
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -28,6 +29,8 @@ from qpunet.spec.configuration import DECODER_NAMES, PLUGIN_PREFIX
 
 MAX_BPOSD_ENTRY_COUNT = 1 << 22
 """Every decoder node holds its own copy of ldpc's matrix, at about 200 bytes an entry."""
+
+_ERROR_LINE = re.compile(r"error(?:\[[^\]]*\])?\(([^)]*)\)")
 
 
 def build_decoder_model(
@@ -141,8 +144,18 @@ def _build_stim_arrays(decoder_name: str, circuit: Circuit, text: str) -> dict[s
         raise _create_refusal(decoder_name, error) from error
     return {
         "node_detectors": np.arange(len(circuit.detectors), dtype=np.int32),
-        "error_model": encode_text(str(error_model)),
+        "error_model": encode_text(_format_likeliest_first(error_model)),
     }
+
+
+def _format_likeliest_first(error_model: Any) -> str:
+    """PyMatching gives parallel edges the observables of the first, however unlikely it is."""
+
+    def get_probability(line: str) -> float:
+        return float(match[1]) if (match := _ERROR_LINE.match(line)) else 0.0
+
+    lines = str(error_model.flattened()).split("\n")
+    return "\n".join(sorted(lines, key=get_probability, reverse=True))
 
 
 def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
