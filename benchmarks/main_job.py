@@ -14,6 +14,7 @@ from comparison import add_comparison_options, compare_with_sinter
 from qpunet import Sweep
 
 REFERENCE_DISTANCE, REFERENCE_ROUNDS = 31, 54
+BASES = ("x", "z")
 NETWORKS = ((40, 0.99), (52, 0.97), (64, 0.95))
 PLANS = {
     "baseline": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
@@ -39,6 +40,16 @@ def build_case(basis: str, network: tuple[int, float], plan: str, distance: int)
     }
 
 
+def build_sweep(cases: list[dict[str, Any]], shots: int, **settings: Any) -> Sweep:
+    return Sweep(name="main-job", shots=shots, sweep={"case": cases}, **settings)
+
+
+def list_cases() -> list[dict[str, Any]]:
+    """Return the keys of all 18 configurations."""
+    points = itertools.product(BASES, NETWORKS, PLANS)
+    return [build_case(*point, REFERENCE_DISTANCE) for point in points]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -46,7 +57,7 @@ def main() -> None:
     add = parser.add_argument
     add("--shots", type=int, default=1_000_000, help="shots per configuration")
     add("--distance", type=int, default=REFERENCE_DISTANCE)
-    add("--bases", nargs="+", choices=("x", "z"), default=("x", "z"))
+    add("--bases", nargs="+", choices=BASES, default=BASES)
     qpu_counts = [qpu_count for qpu_count, _ in NETWORKS]
     add("--qpu-counts", nargs="+", type=int, choices=qpu_counts, default=qpu_counts)
     add("--plans", nargs="+", choices=PLANS, default=list(PLANS))
@@ -62,13 +73,7 @@ def main() -> None:
         f"d={options.distance} {basis} {case['network.qpu_count']} QPUs F={network[1]} {plan}"
         for (basis, network, plan), case in zip(points, cases, strict=True)
     ]
-    sweep = Sweep(
-        name="main-job",
-        shots=options.shots,
-        seed=options.seed,
-        decoder=options.decoder,
-        sweep={"case": cases},
-    )
+    sweep = build_sweep(cases, options.shots, seed=options.seed, decoder=options.decoder)
     compare_with_sinter(sweep, labels, options)
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import threading
-import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
@@ -10,10 +9,7 @@ import psutil
 
 from qpunet import Client
 
-_MIN_SAMPLE_INTERVAL_S = 2.0
-_MAX_SAMPLING_CORES = 0.1
-"""Reading the memory maps of a thousand processes takes about a second."""
-
+_SAMPLE_INTERVAL_S = 2.0
 _ROLES_BY_PROCESS_NAME = {
     "qpunet-link": "link",
     "qpunet-qpu": "qpu",
@@ -44,6 +40,7 @@ class ResourceMonitor:
         rows = client.get_cluster_status()["processes"]
         self._agent_pids = [row["pid"] for row in rows if row["role"] == "agent"]
         self._usage: defaultdict[str, ResourceUsage] = defaultdict(ResourceUsage)
+        self._sizes: dict[int, tuple[int, int]] = {}  # RSS and PSS by process ID.
         self._add_cpu_times(sign=-1)
         self._is_stopped = threading.Event()
         self._thread = threading.Thread(target=self._sample_memory, daemon=True)
@@ -78,17 +75,22 @@ class ResourceMonitor:
                 self._usage[role].user_s += sign * (times.user + times.children_user)
                 self._usage[role].system_s += sign * (times.system + times.children_system)
 
+    def _measure_pss(self, process: psutil.Process) -> int:
+        """Read the PSS only if the RSS has changed: a thousand readings take over a second."""
+        rss = process.memory_info().rss
+        if self._sizes.get(process.pid, (None,))[0] != rss:
+            self._sizes[process.pid] = rss, process.memory_full_info().pss
+        return self._sizes[process.pid][1]
+
     def _sample_memory(self) -> None:
         while True:
-            start_cpu_s = time.thread_time()
             sizes: Counter[str] = Counter()
             for role, process in self._list_processes():
                 with contextlib.suppress(psutil.Error):
-                    sizes[role] += process.memory_full_info().pss
+                    sizes[role] += self._measure_pss(process)
             for role, size in sizes.items():
                 usage = self._usage[role]
                 usage.peak_memory_bytes = max(usage.peak_memory_bytes, size)
             self.peak_memory_bytes = max(self.peak_memory_bytes, sizes.total())
-            interval_s = (time.thread_time() - start_cpu_s) / _MAX_SAMPLING_CORES
-            if self._is_stopped.wait(max(interval_s, _MIN_SAMPLE_INTERVAL_S)):
+            if self._is_stopped.wait(_SAMPLE_INTERVAL_S):
                 return

@@ -1,39 +1,45 @@
-"""Measures a local cluster's control plane: start, idle cost, latency, throughput and restart.
+"""Measures a local cluster of any size: start, idle cost, latency and throughput.
 
 python benchmarks/scale.py
-python benchmarks/scale.py --hosts 16 --qpu-nodes 960  # 1,024 nodes on 32 cores
+python benchmarks/scale.py --main-job 1000000
+python benchmarks/scale.py --main-job 1000000 --hosts 16 --qpu-nodes 960  # 1,024 nodes on 32 cores
 """
 
 import argparse
-import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
 import psutil
-from cluster_runs import run_on_cluster
+from cluster_runs import ROLES, run_on_cluster
+from comparison import print_resource_usage
 from load_sweeps import create_sweep
+from main_job import build_sweep, list_cases
 
-from qpunet import Client
-from qpunet.cluster import launcher
-from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
+from qpunet import Client, LocalCluster, Sweep
+from qpunet.spec.batches import combine_digests
 
-NODE_ROLES = ("qpu", "link", "decoder")
+_CLEANUP_S = 45.0
+"""A node frees its memory at most 40 s after its last task."""
 
 
 def measure_idle_cost(client: Client, seconds: float) -> None:
+    """Print the nodes' private memory, and the CPU use of all of the cluster's processes."""
     rows = client.get_cluster_status()["processes"]
     processes = {psutil.Process(row["pid"]): row["role"] for row in rows}
-    sizes = [p.memory_full_info().uss for p, role in processes.items() if role in NODE_ROLES]
-    print(f"{len(sizes)} nodes, private memory of at most {max(sizes) / 1e6:.1f} MB each")
+    sizes = [p.memory_full_info().uss for p, role in processes.items() if role in ROLES]
+    for agent in [process for process, role in processes.items() if role == "agent"]:
+        processes = dict.fromkeys((agent.parent(), *agent.children()), "other") | processes
     start_s = {process: sum(process.cpu_times()[:2]) for process in processes}
     time.sleep(seconds)
     cores: Counter[str] = Counter()
     for process, role in processes.items():
         cores[role] += (sum(process.cpu_times()[:2]) - start_s[process]) / seconds
-    parts = ", ".join(f"{role} {value:.3f}" for role, value in cores.items())
-    print(f"idle: {cores.total():.3f} cores ({parts})")
+    parts = ", ".join(f"{role} {value:.3f}" for role, value in cores.items() if value)
+    print(
+        f"idle: {len(sizes)} nodes with at most {max(sizes) / 1e6:.1f} MB of private memory each; "
+        f"{cores.total():.3f} cores ({parts})"
+    )
 
 
 def measure_first_result(client: Client) -> None:
@@ -50,26 +56,15 @@ def measure_first_result(client: Client) -> None:
     )
 
 
-def measure_throughput(client: Client, distance: int, shots: int, count: int) -> None:
-    run = run_on_cluster(client, create_sweep(distance, shots, count))
+def measure_throughput(client: Client, sweep: Sweep) -> None:
+    run = run_on_cluster(client, sweep)
+    print_resource_usage(run)
+    digest = combine_digests(result["outcome_digest"] for result in run.results)
     print(
-        f"{count} x {shots:,} shots at distance {distance}: {run.total_s:.1f} s, "
-        f"{run.cpu_s / run.total_s:.1f} cores busy"
+        f"{len(sweep)} x {run.results[0]['committed_shots']:,} shots: {run.total_s:.1f} s, "
+        f"{run.cpu_s / run.total_s:.1f} cores busy, first commit after {run.first_commit_s:.1f} s, "
+        f"peak {run.peak_memory_bytes / 2**30:.1f} GiB, digest {digest[:16]}"
     )
-
-
-def add_cancelled_configurations(client: Client, count: int) -> None:
-    sweep = create_sweep(31, 1_000_000, min(count, MAX_CONFIGURATION_COUNT))
-    for _ in range(count // len(sweep)):
-        client.cancel(client.submit(sweep))
-
-
-def start_cluster(directory: Path, size: launcher.ClusterSize, name: str) -> Client:
-    started_at = time.monotonic()
-    client = Client(launcher.start_local_cluster(directory, size))
-    count = sum(summary["configuration_count"] for summary in client.list_sweeps())
-    print(f"{name} with {count:,} ended configurations: {time.monotonic() - started_at:.1f} s")
-    return client
 
 
 def main() -> None:
@@ -77,35 +72,38 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("--hosts", type=int, default=3)
+    add("--hosts", type=int)
     add("--qpu-nodes", type=int)
     add("--cores", type=int)
-    add("--idle-seconds", type=float, default=10)
+    add("--idle-seconds", type=float, default=10, help="0 skips the idle cost and the latency")
+    add("--main-job", type=int, metavar="SHOTS", help="time the main job's 18 configurations")
     add(
         "--sweep",
         nargs=3,
         type=int,
         action="append",
+        default=[],
         metavar=("DISTANCE", "SHOTS", "COUNT"),
         help="a sweep to time; by default one long configuration, and many short ones",
     )
-    add("--cancelled", type=int, default=0, help="configurations to add before the restart")
     options = parser.parse_args()
-    size = launcher.ClusterSize(options.hosts, options.qpu_nodes, cores=options.cores)
-    with tempfile.TemporaryDirectory(prefix="qpunet-scale-") as path:
-        directory = Path(path)
-        try:
-            with start_cluster(directory, size, "start") as client:
-                measure_idle_cost(client, options.idle_seconds)
-                measure_first_result(client)
-                for sweep in options.sweep or [(5, 100_000_000, 1), (5, 10_000, 1000)]:
-                    measure_throughput(client, *sweep)
-                if options.cancelled:
-                    add_cancelled_configurations(client, options.cancelled)
-            launcher.stop_local_cluster(directory)
-            start_cluster(directory, size, "restart").close()
-        finally:
-            launcher.stop_local_cluster(directory)
+    sweeps = [create_sweep(*arguments) for arguments in options.sweep]
+    if options.main_job:
+        sweeps.append(build_sweep(list_cases(), options.main_job))
+    sweeps = sweeps or [create_sweep(5, 100_000_000), create_sweep(5, 10_000, 1000)]
+    started_at = time.monotonic()
+    with LocalCluster(
+        hosts=options.hosts, qpu_nodes=options.qpu_nodes, cores=options.cores
+    ) as cluster:
+        print(f"ready after {time.monotonic() - started_at:.1f} s")
+        if options.idle_seconds:
+            measure_idle_cost(cluster.client, options.idle_seconds)
+        for sweep in sweeps:
+            measure_throughput(cluster.client, sweep)
+        if options.idle_seconds:
+            measure_first_result(cluster.client)
+            time.sleep(_CLEANUP_S)
+            measure_idle_cost(cluster.client, options.idle_seconds)
 
 
 if __name__ == "__main__":

@@ -22,6 +22,7 @@ from qpunet import Sweep
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.node_options import NodeCounts, NodeOptions
 from qpunet.cluster.node_pool import NodePool
+from qpunet.cluster.worker_operations import build_manifest
 from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.nodes.messages import ROLES
 
@@ -35,8 +36,14 @@ def compile_program(distance: int, directory: Path) -> BatchProgram:
     compiled = compile_configuration(configuration, None)
     compiled.write_programs(directory)
     write_decoder_file(compiled.build_decoder_model(), directory)
-    sizes = (compiled.batch_size, compiled.qpu_record_counts)
-    return BatchProgram(compiled.program_digest, directory, compiled.stream_key, *sizes)
+    return BatchProgram(
+        compiled.program_digest,
+        directory,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_record_counts,
+        build_manifest(directory, compiled.qpu_count).qpu_peers,
+    )
 
 
 class Load:

@@ -77,6 +77,47 @@ def test_hosts_of_a_machine_share_their_nodes(program, tmp_path):
     assert not list(directory.iterdir())
 
 
+def test_coordinators_of_a_machine_share_few_of_many_qpu_nodes(program, tmp_path):
+    """One decoder node stands for one core, which a single gang keeps busy."""
+
+    def count_sockets(pools):
+        pids = [pid for pool in pools for pid in list_pids(pool, "qpu")]
+        return [psutil.Process(pid).num_fds() for pid in pids]
+
+    async def run():
+        async with (
+            start_pool(tmp_path, host="a", counts=(12, 1, 1)) as first,
+            start_pool(tmp_path, host="b", counts=(12, 0, 0)) as second,
+        ):
+            pools = (first, second)
+            await wait_until(lambda: len(set(count_sockets(pools))) == 1 and second.can_run_batches)
+            await asyncio.sleep(1)  # Both coordinators receive the last nodes' greetings.
+            idle_count = max(count_sockets(pools))
+            batches = [pool.run_batch(program, 0, 5000) for pool in pools for _ in range(4)]
+            results = await asyncio.gather(*batches)
+            return results, sum(count > idle_count for count in count_sockets(pools))
+
+    results, used_node_count = asyncio.run(run())
+    assert used_node_count == program.qpu_count
+    assert all(remove_costs(r) == compute_expected_result(program, 0, 5000) for r in results)
+
+
+def test_large_batches_of_two_coordinators_take_turns_without_a_retry(program, tmp_path):
+    shot_count = 1 << 17
+
+    async def run():
+        async with (
+            start_pool(tmp_path, host="a", counts=(5, 3, 1)) as first,
+            start_pool(tmp_path, host="b", counts=(0, 3, 1)) as second,
+        ):
+            pools = (first, second) * 4
+            return await asyncio.gather(*(p.run_batch(program, 0, shot_count) for p in pools))
+
+    expected = compute_expected_result(program, 0, shot_count)
+    for result in asyncio.run(run()):
+        assert (remove_costs(result), result.costs["attempt_count"]) == (expected, 1)
+
+
 def test_batches_survive_the_death_of_any_node(program, tmp_path):
     async def run():
         results = []

@@ -5,7 +5,7 @@ import pytest
 import stim
 
 from qpunet.compiler.link_sites import lower_link_program
-from qpunet.engine.links import LinkProgram, read_tiles
+from qpunet.engine.links import LinkProgram, LinkRun, read_tiles
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
@@ -34,6 +34,19 @@ def test_shards_concatenate_to_the_whole_batch(layer):
         assert np.array_equal(buffer, np.concatenate([shard.events[qpu] for shard in shards]))
     statistics = [shard.statistics for shard in shards]
     assert functools.reduce(LinkStatistics.merge, statistics) == whole.statistics
+
+
+@pytest.mark.parametrize("group_count", [1, 5, 100])
+def test_interleaved_runs_do_not_depend_on_their_step_size(group_count):
+    program = LinkProgram(build_link_arrays({"qpu": {"t2": 2}}))
+    shot_count = TILE_SHOTS + 700
+    runs = {key: LinkRun(program, key, TILE_SHOTS, shot_count) for key in (1, 2)}
+    while not runs[1].is_finished:
+        assert all(0 < run.advance(group_count) <= group_count for run in runs.values())
+    for key, run in runs.items():
+        expected = program.simulate(key, TILE_SHOTS, shot_count)
+        assert all(map(np.array_equal, map(run.serialize_events, range(4)), expected.events))
+        assert run.summarize_statistics() == expected.statistics
 
 
 def test_events_do_not_depend_on_the_predicted_event_count():

@@ -8,7 +8,7 @@ from qpunet.nodes.task import STEP_NS, AmortizingStepSizer, FairQueue, StepSizer
 
 class EndlessTask(Task):
     def __init__(self, user, program_key, step_ns):
-        super().__init__(TaskHeader(0, user, program_key, "", 0, 0, 0), None)
+        super().__init__(TaskHeader(0, user, program_key, "", 0, 0, 0, 0), None)
         self.step_ns = step_ns
 
     def is_runnable(self):
@@ -65,3 +65,10 @@ def test_steps_settle_at_their_target_duration(sizer_type, unit_ns, start_ns):
 
 def test_steps_grow_until_a_fixed_cost_is_a_quarter():
     assert run_steps(AmortizingStepSizer(), 1000, 10**9) == pytest.approx(4e9, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("unit_ns", "expected_unit_count"), [(1000, 50_000), (300_000, 512), (2_000_000, 100)]
+)
+def test_steps_lengthen_up_to_a_limit_to_reach_the_efficient_size(unit_ns, expected_unit_count):
+    assert run_steps(AmortizingStepSizer(512), unit_ns) == expected_unit_count * unit_ns

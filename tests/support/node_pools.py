@@ -10,6 +10,7 @@ from qpunet.arrays import map_arrays
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.node_options import NodeCounts, NodeOptions
 from qpunet.cluster.node_pool import NodePool
+from qpunet.cluster.worker_operations import build_manifest
 from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
@@ -43,6 +44,7 @@ def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
         compiled.stream_key,
         compiled.batch_size,
         compiled.qpu_record_counts,
+        build_manifest(directory, compiled.qpu_count).qpu_peers,
     )
 
 

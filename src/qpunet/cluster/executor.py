@@ -17,7 +17,7 @@ from qpunet.cluster.leases import REPORT_INTERVAL_S, HostReport, Lease, Usage
 from qpunet.cluster.node_pool import NodePool
 from qpunet.cluster.program_cache import ProgramDirectory
 from qpunet.cluster.programs import ProgramBuilder, get_program_name
-from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME
+from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.cluster.workers import (
     TaskFailedError,
     WorkerPool,
@@ -213,13 +213,15 @@ class Executor:
         if key in self._prepared:
             directory.close()
             return self._prepared[key]
-        manifest = (directory.path / MANIFEST_FILE_NAME).read_bytes()
+        manifest_path = directory.path / MANIFEST_FILE_NAME
+        manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
         program = BatchProgram(
             key=get_program_name(plan),
             directory=directory.path,
             stream_key=plan.stream_key,
             batch_size=plan.batch_size,
-            qpu_record_counts=msgspec.json.decode(manifest, type=tuple[int, ...]),
+            qpu_record_counts=manifest.qpu_record_counts,
+            qpu_peers=manifest.qpu_peers,
         )
         self._prepared[key] = _Prepared(directory, program, plan.program_digest)
         self._report_due.set()

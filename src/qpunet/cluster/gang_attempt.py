@@ -140,7 +140,7 @@ class Attempt:
         return assignments
 
     def _add_task(self, node: NodeHandle, cpu_ns: float) -> None:
-        node.attempts[self._header.attempt_id] = self
+        node.add_attempt(self._header.attempt_id, self)
         self._assigned_ns[node] = cpu_ns
         node.assigned_ns += cpu_ns
 

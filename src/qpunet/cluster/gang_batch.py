@@ -1,6 +1,7 @@
 """One batch across its attempts: what is done, and whether to go on after a failure."""
 
 import secrets
+import time
 from collections import Counter
 
 from qpunet.cluster.gang_program import BatchFailedError, BatchProgram
@@ -50,6 +51,7 @@ class Batch:
         self.move_count = 0
         self._index = index
         self._user = user
+        self._start_ns = time.time_ns()
         self._attempt_count = 0
         self._tally = Tally()
         self._qpu_records: dict[int, QpuRecord] = {}
@@ -71,6 +73,7 @@ class Batch:
             program.stream_key,
             self._index,
             self.shot_count,
+            self._start_ns,
         )
 
     def add_tally(self, result: DecoderResult) -> None:

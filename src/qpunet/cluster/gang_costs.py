@@ -63,6 +63,11 @@ class CostModel:
         """Return the memory that a batch of `shot_count` shots holds over all of its nodes."""
         return int((self._record_bytes + self._message_bytes) * shot_count)
 
+    def count_filling_qpu_nodes(self, core_count: int) -> int:
+        """Return how many QPU nodes keep up with the other roles on `core_count` cores."""
+        qpu_fraction = self.shot_ns["qpu"] / sum(self.shot_ns.values())
+        return math.ceil(_OVERSUBSCRIPTION * core_count * qpu_fraction)
+
     def count_filling_batches(self, core_count: int, gang_size: int) -> int:
         """Return how many batches in flight keep `core_count` cores busy.
 

@@ -21,13 +21,15 @@ class BatchProgram:
     Attributes:
         key: identifies the content of `directory`. Nodes cache loaded programs by it.
         directory: holds `link.bin`, `qpu-<i>.bin`, `readout.bin` and `decoder.bin`.
+        qpu_peers: for each QPU, the QPUs that it exchanges corrections with.
     """
 
     key: str
     directory: Path
     stream_key: int
     batch_size: int
-    qpu_record_counts: tuple[int, ...] = field(hash=False)
+    qpu_record_counts: tuple[int, ...] = field(compare=False)
+    qpu_peers: tuple[tuple[int, ...], ...] = field(compare=False)
 
     @property
     def qpu_count(self) -> int:

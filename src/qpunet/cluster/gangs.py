@@ -27,12 +27,17 @@ class Gang:
         qpu_count = program.qpu_count
         placement = [nodes[qpu * len(nodes) // qpu_count] for qpu in range(qpu_count)]
         self.qpu_nodes = [node.address for node in placement]
-        remote_programs: dict[NodeHandle, dict[int, bytearray]] = {node: {} for node in nodes}
+        requests = {node: OpenGang(self.id, str(program.directory), [], {}, {}) for node in nodes}
         for qpu, node in enumerate(placement):
+            request = requests[node]
+            request.qpus.append(qpu)
+            for peer in program.qpu_peers[qpu]:
+                if placement[peer] is not node:
+                    request.peer_nodes[peer] = self.qpu_nodes[peer]
             if not node.is_local:
-                remote_programs[node][qpu] = _read_qpu_program(program, qpu)
-        for node, programs in remote_programs.items():
-            node.send(OpenGang(self.id, str(program.directory), self.qpu_nodes, programs))
+                request.programs[qpu] = _read_qpu_program(program, qpu)
+        for node, request in requests.items():
+            node.send(request)
 
     @property
     def spans_machines(self) -> bool:
@@ -55,7 +60,7 @@ def _read_qpu_program(program: BatchProgram, qpu: int) -> bytearray:
 
 
 class GangRegistry:
-    """The open gangs of a coordinator. A small program gets several, so that it uses every node."""
+    """The open gangs of a coordinator. A small program gets several, so that it fills the cores."""
 
     def __init__(self) -> None:
         self._gangs: dict[BatchProgram, list[Gang]] = {}
@@ -91,6 +96,14 @@ class GangRegistry:
 
 
 def _choose_nodes(nodes: list[NodeHandle], size: int) -> list[NodeHandle]:
-    """Prefer local nodes, then as few machines as possible, then idle nodes."""
-    nodes.sort(key=lambda node: (not node.is_local, node.address.machine, len(node.attempts)))
-    return nodes[:size]
+    """Prefer local nodes, then as few machines as possible, then idle nodes.
+
+    The result keeps the order of `nodes`, so coordinators that choose the same nodes put a QPU on
+    the same one, where its pages and its connections to its peers already exist.
+    """
+    chosen_nodes = set(sorted(nodes, key=_get_preference)[:size])
+    return [node for node in nodes if node in chosen_nodes]
+
+
+def _get_preference(node: NodeHandle) -> tuple[bool, str, int, float]:
+    return not node.is_local, node.address.machine, len(node.attempts), node.rank

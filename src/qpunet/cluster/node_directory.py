@@ -9,7 +9,10 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from itertools import islice
 from pathlib import Path
+
+import xxhash
 
 from qpunet.cluster import stragglers
 from qpunet.cluster.node_handle import NodeHandle
@@ -21,6 +24,9 @@ RemoteNodeLister = Callable[[], Awaitable[list[NodeAddress]]]
 
 _RESCAN_WINDOW_S = 2.0
 """Covers the resolution of the directory's modification time."""
+
+_PEER_TIMEOUT_NS = 10_000_000_000
+"""For how long a node without tasks remains a reference for the speed of the others."""
 
 _REMOTE_TIMEOUT_S = 2.0
 _REMOTE_REFRESH_INTERVAL_S = 5.0
@@ -70,6 +76,7 @@ class NodeDirectory:
         self._handles: dict[str, NodeHandle] = {}
         self._local_nodes: dict[Role, list[NodeHandle]] = {role: [] for role in ROLES}
         self._remote_nodes: list[NodeHandle] = []
+        self._monitored_nodes: dict[NodeHandle, int] = {}  # When each last needed a check, in ns.
         self._modification_time = 0.0
         self._rescan_until_s = 0.0
         self._remote_refresh: asyncio.Task[None] | None = None
@@ -81,10 +88,10 @@ class NodeDirectory:
     def count_local_nodes(self, role: Role) -> int:
         return len(self._local_nodes[role])
 
-    def list_usable_nodes(self, role: Role) -> list[NodeHandle]:
-        """Return this machine's running nodes of `role`, or its slow ones if there are none."""
+    def list_usable_nodes(self, role: Role, max_count: int | None = None) -> list[NodeHandle]:
+        """Return this machine's first running nodes of `role`, or slow ones if there are none."""
         nodes = self._local_nodes[role]
-        return _select_nodes(nodes, "running") or _select_nodes(nodes, "slow")
+        return _select_nodes(nodes, "running", max_count) or _select_nodes(nodes, "slow", max_count)
 
     async def list_remote_qpu_nodes(self) -> list[NodeHandle]:
         """Return the running QPU nodes of other machines. Only the first call waits for them."""
@@ -114,21 +121,32 @@ class NodeDirectory:
             await asyncio.gather(*(self._connect_local(name) for name in names))
 
     def check_health(self) -> None:
-        """Run one tick: probe the nodes that have tasks, and fail the attempts of stragglers."""
+        """Run one tick: probe the nodes that have tasks, and fail the attempts of stragglers.
+
+        Its cost follows the nodes that this coordinator uses, not those of the machine.
+        """
         now_ns = time.monotonic_ns()
         groups: defaultdict[tuple[str, Role], list[NodeHandle]] = defaultdict(list)
         watched_groups = set()
-        for node in (*self.list_local_nodes(), *self._remote_nodes):
+        for node, watched_ns in list(self._monitored_nodes.items()):
             group_key = (node.address.machine, node.address.role)
-            groups[group_key].append(node)
             is_suspect = node.health.is_silent or node.health.state != "running"
             if node.attempts or node.has_cancelled_task or is_suspect:
+                self._monitored_nodes[node] = now_ns
                 watched_groups.add(group_key)
-        for group_key in watched_groups:
-            nodes = groups[group_key]
+            elif watched_ns < now_ns - _PEER_TIMEOUT_NS:
+                del self._monitored_nodes[node]
+                continue
+            groups[group_key].append(node)
+        machine_overload = measure_overload() if watched_groups else 1.0
+        for machine, role in watched_groups:
+            nodes, is_local = groups[machine, role], machine == self._machine
             previous_states = [node.health.state for node in nodes]
-            overload = measure_overload() if nodes[0].is_local else 1.0
-            stragglers.find_slow_nodes([node.health for node in nodes], overload)
+            stragglers.find_slow_nodes(
+                [node.health for node in nodes],
+                machine_overload if is_local else 1.0,
+                has_idle_peers=not is_local or len(nodes) < self.count_local_nodes(role),
+            )
             for node, previous_state in zip(nodes, previous_states, strict=True):
                 _probe_node(node, now_ns)
                 if node.health.state not in ("running", previous_state):
@@ -151,21 +169,35 @@ class NodeDirectory:
 
     def handle_hello(self, node: NodeHandle, hello: Hello) -> None:
         nodes = self._local_nodes[hello.address.role] if node.is_local else self._remote_nodes
-        # Ties in load go to the earlier node. This order differs between coordinators, which
-        # hear of each other's work late, and it is stable, so that few nodes hold warm memory.
-        bisect.insort(nodes, node, key=lambda other: (other.address.host != self._host, other.rank))
+        bisect.insort(nodes, node, key=self._get_sort_key)
         if hello.crash is not None:
             self._handle_crash(hello.crash)
+
+    def handle_task(self, node: NodeHandle) -> None:
+        self._monitored_nodes[node] = time.monotonic_ns()
 
     def handle_coordinator_count(self, coordinator_count: int) -> None:
         self.coordinator_count = max(coordinator_count, 1)
 
     def handle_disconnection(self, node: NodeHandle) -> None:
         self._handles.pop(node.socket_name, None)
+        self._monitored_nodes.pop(node, None)
         for nodes in (*self._local_nodes.values(), self._remote_nodes):
             if node in nodes:
                 nodes.remove(node)
         self._request_rescan()
+
+    def _get_sort_key(self, node: NodeHandle) -> tuple[str, float]:
+        """Order the nodes of a role. The order is stable, so that few nodes hold warm memory.
+
+        All coordinators take QPU nodes from the start of the same order. For the other roles, ties
+        in load go to the earlier node, and the order differs between coordinators because they
+        hear of each other's work late.
+        """
+        address = node.address
+        if address.role == "qpu":
+            return address.machine, xxhash.xxh3_64_intdigest(address.id.encode())
+        return address.machine, node.rank + (address.host != self._host)
 
     def _request_rescan(self) -> None:
         self._rescan_until_s = time.monotonic() + _RESCAN_WINDOW_S
@@ -217,8 +249,10 @@ class NodeDirectory:
             self.handle_disconnection(node)
 
 
-def _select_nodes(nodes: list[NodeHandle], state: stragglers.NodeState) -> list[NodeHandle]:
-    return [node for node in nodes if node.health.state == state]
+def _select_nodes(
+    nodes: list[NodeHandle], state: stragglers.NodeState, max_count: int | None = None
+) -> list[NodeHandle]:
+    return list(islice((node for node in nodes if node.health.state == state), max_count))
 
 
 def _probe_node(node: NodeHandle, now_ns: int) -> None:

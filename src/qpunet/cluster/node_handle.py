@@ -30,6 +30,8 @@ class AttemptListener(Protocol):
 class ConnectionListener(Protocol):
     def handle_hello(self, node: "NodeHandle", hello: messages.Hello) -> None: ...
 
+    def handle_task(self, node: "NodeHandle") -> None: ...
+
     def handle_coordinator_count(self, coordinator_count: int) -> None: ...
 
     def handle_disconnection(self, node: "NodeHandle") -> None: ...
@@ -69,6 +71,10 @@ class NodeHandle(asyncio.Protocol):
         """Return the CPU time of the work that the node holds, for all coordinators."""
         foreign_ns = max(self._foreign_work_end_ns - now_ns, 0)
         return self.assigned_ns + foreign_ns + self.health.get_silence_ns()
+
+    def add_attempt(self, attempt_id: int, attempt: AttemptListener) -> None:
+        self.attempts[attempt_id] = attempt
+        self._listener.handle_task(self)
 
     def send(self, request: messages.Request) -> None:
         self.send_encoded(messages.encode_message(request))

@@ -79,7 +79,7 @@ class NodePool:
     @property
     def can_run_batches(self) -> bool:
         """Whether the machine has a usable node of every role."""
-        return all(self._directory.list_usable_nodes(role) for role in ROLES)
+        return all(self._directory.list_usable_nodes(role, 1) for role in ROLES)
 
     async def start(self) -> None:
         """Start this host's nodes in the background."""
@@ -138,8 +138,8 @@ class NodePool:
             model.count_filling_batches(self.core_count, max(gang_size, 1)),
             self._in_flight_bytes // batch_bytes,
         )
-        share = math.ceil(machine_count / self._directory.coordinator_count)
-        return max(share, min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // batch_bytes), 1)
+        min_count = min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // batch_bytes)
+        return math.ceil(max(machine_count, min_count, 1) / self._directory.coordinator_count)
 
     async def run_batch(
         self, program: BatchProgram, batch_index: int, shot_count: int, *, user: str = ""
@@ -169,7 +169,7 @@ class NodePool:
             del self._batches[batch.token]
 
     async def _run_attempt(self, batch: Batch, model: CostModel) -> BatchResult | None:
-        qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program)
+        qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
         key = batch.program.key
         link_nodes = choose_nodes(link_nodes, key, is_reserving=False)
         decoder_nodes = choose_nodes(decoder_nodes, key, is_reserving=model.may_have_long_steps)
@@ -190,15 +190,22 @@ class NodePool:
             gang.release()
 
     async def _wait_for_nodes(
-        self, program: BatchProgram
+        self, program: BatchProgram, model: CostModel
     ) -> tuple[list[NodeHandle], list[NodeHandle], list[NodeHandle]]:
-        """Return the usable QPU, link and decoder nodes, once there is at least one of each."""
+        """Return the usable QPU, link and decoder nodes, once there is at least one of each.
+
+        Of the machine's QPU nodes these are only as many as `program` can keep busy. Every further
+        node would fault in, and then hold, its own copy of a batch's buffers.
+        """
         directory = self._directory
+        qpu_node_count = max(
+            self._get_gang_size(program), model.count_filling_qpu_nodes(self.core_count)
+        )
         while True:
             remote_nodes = []
             if self._needs_remote_nodes(program):
                 remote_nodes = await directory.list_remote_qpu_nodes()
-            qpu_nodes = directory.list_usable_nodes("qpu") + remote_nodes
+            qpu_nodes = directory.list_usable_nodes("qpu", qpu_node_count) + remote_nodes
             link_nodes = directory.list_usable_nodes("link")
             decoder_nodes = directory.list_usable_nodes("decoder")
             if qpu_nodes and link_nodes and decoder_nodes:

@@ -189,17 +189,20 @@ class NodeHealth:
             self.usage = usage
 
 
-def find_slow_nodes(nodes: Sequence[NodeHealth], overload: float = 1.0) -> None:
-    """Update the state of `nodes`, which are those of one role on one machine.
+def find_slow_nodes(
+    nodes: Sequence[NodeHealth], overload: float = 1.0, *, has_idle_peers: bool = False
+) -> None:
+    """Update the state of `nodes`, which have one role and are on one machine.
 
     The reference is the lower median, so at most half of the nodes are slow at once.
 
     Args:
         overload: runnable threads per core. It shows a rise in load before the peers' windows do.
+        has_idle_peers: whether further nodes could take over the work of a slow one.
     """
     live_nodes = [node for node in nodes if node.state != "stalled"]
     usages = [node.usage for node in live_nodes if node.usage is not None]
-    if len(usages) < min(len(live_nodes), 2) or not usages:
+    if len(usages) < min(len(live_nodes) + has_idle_peers, 2) or not usages:
         usages.append(Usage(1, 1, 1, 0))
     typical_slowdown = max(statistics.median_low(usage.slowdown for usage in usages), overload)
     typical_stop_slowdown = statistics.median_low(usage.stop_slowdown for usage in usages)

@@ -16,6 +16,7 @@ from qpunet.cluster.worker_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
+    Manifest,
     ParseTask,
     Result,
     Samples,
@@ -26,6 +27,7 @@ from qpunet.compiler.cache import hash_source_code
 from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.readout import extract_samples, get_bit_count
+from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
@@ -62,6 +64,16 @@ def load_kernels(cache_directory: Path) -> None:
         marker.truncate(1)
 
 
+def build_manifest(directory: Path, qpu_count: int) -> Manifest:
+    """Describe the QPU programs in `directory`."""
+    record_counts, peers = [], []
+    for qpu in range(qpu_count):
+        program = FrameProgram(map_arrays(directory / f"qpu-{qpu}.bin"))
+        record_counts.append(program.record_count)
+        peers.append(tuple(program.peers))
+    return Manifest(tuple(record_counts), tuple(peers))
+
+
 def _compile(task: CompileTask) -> Compilation:
     directory = Path(task.output_directory)
     compiled = compile_configuration(
@@ -71,8 +83,8 @@ def _compile(task: CompileTask) -> Compilation:
         task.recipe,
     )
     compiled.write_programs(directory)
-    record_counts = [int(count) for count in compiled.qpu_record_counts]
-    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(record_counts))
+    manifest = build_manifest(directory, compiled.qpu_count)
+    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     summary = dict(compiled.summary)
     model_path = directory / MODEL_FILE_NAME
     decoder_digest = None

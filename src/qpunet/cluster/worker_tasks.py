@@ -11,7 +11,14 @@ SampleKind = Literal["detectors", "observables", "measurements"]
 
 MODEL_FILE_NAME = "model.bin"
 """The decoder model, from which a worker builds `decoder.bin`."""
-MANIFEST_FILE_NAME = "qpu_record_counts.json"
+MANIFEST_FILE_NAME = "manifest.json"
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """What an agent needs to know about the programs of the QPUs. See `BatchProgram`."""
+
+    qpu_record_counts: tuple[int, ...]
+    qpu_peers: tuple[tuple[int, ...], ...]
 
 
 class CompileTask(msgspec.Struct, frozen=True, tag=True):

@@ -134,49 +134,100 @@ class LinkProgram:
 
     Besides the fields of `Timeline`, it holds `busy_times`, and `packed_offsets` and
     `sparse_offsets`, which give each QPU's range of sites.
+
+    Attributes:
+        event_capacity: the sparse events of one tile for which a run allocates memory.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
-        self._timeline = Timeline(*(arrays[name] for name in Timeline._fields))
-        self._busy_times = arrays["busy_times"]
-        self._packed_offsets: list[int] = arrays["packed_offsets"].tolist()
-        self._sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
-        self._event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
+        self.timeline = Timeline(*(arrays[name] for name in Timeline._fields))
+        self.busy_times = arrays["busy_times"]
+        self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
+        self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
+        self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
 
     def simulate(self, batch_key: int, first_shot: int, shot_count: int) -> LinkOutput:
         """Simulate `shot_count` shots from `first_shot`, a multiple of `TILE_SHOTS`."""
-        totals = create_totals(self._timeline)
-        workspace = create_workspace(self._timeline, self._event_capacity, _NO_DRAW_LIMIT)
-        tiles, stop = [], first_shot + shot_count
-        for tile_start in range(first_shot, stop, TILE_SHOTS):
-            shape = (GROUPS_PER_TILE, self._packed_offsets[-1], 2 * MASK_WORDS)
-            masks = np.empty(shape, np.uint64)
-            totals.scalars[columns.EVENT_COUNT] = 0
-            for group, start in enumerate(range(tile_start, tile_start + TILE_SHOTS, LANE_COUNT)):
-                if start < stop:
-                    shots = (batch_key, start, min(LANE_COUNT, stop - start))
-                    simulate_lane_group(self._timeline, workspace, shots, masks[group], totals)
-                else:
-                    masks[group] = 0
-            if totals.scalars[columns.ABANDONED]:
-                raise QpunetError("a swapped or purified pair took longer than the clock's range")
-            event_count = int(totals.scalars[columns.EVENT_COUNT])
-            if event_count > self._event_capacity:
-                self._event_capacity = 2 * event_count
-                return self.simulate(batch_key, first_shot, shot_count)
-            events = workspace.process.events[:event_count]
-            tiles.append(TileErrors(masks, *_sort_events(events, self._sparse_offsets[-1])))
-        buffers = [
-            _serialize_tiles([self._select_qpu(tile, qpu) for tile in tiles])
-            for qpu in range(len(self._busy_times))
-        ]
-        statistics = summarize_totals(self._timeline, totals, self._busy_times, shot_count)
-        return LinkOutput(buffers, statistics)
+        run = LinkRun(self, batch_key, first_shot, shot_count)
+        while not run.is_finished:
+            run.advance(GROUPS_PER_TILE)
+        buffers = [run.serialize_events(qpu) for qpu in range(len(self.busy_times))]
+        return LinkOutput(buffers, run.summarize_statistics())
+
+
+class LinkRun:
+    """A simulation that can pause between lane groups: one tile of a large circuit takes seconds.
+
+    Args:
+        first_shot: a multiple of `TILE_SHOTS`.
+    """
+
+    def __init__(
+        self, program: LinkProgram, batch_key: int, first_shot: int, shot_count: int
+    ) -> None:
+        self.first_shot, self.shot_count = first_shot, shot_count
+        self._program, self._batch_key = program, batch_key
+        self._restart()
+
+    @property
+    def is_finished(self) -> bool:
+        return self._next_shot >= self.first_shot + self.shot_count
+
+    @property
+    def simulated_shot_count(self) -> int:
+        return min(self._next_shot - self.first_shot, self.shot_count)
+
+    def advance(self, max_group_count: int) -> int:
+        """Simulate the next lane groups, and return their number."""
+        timeline, stop = self._program.timeline, self.first_shot + self.shot_count
+        for group_count in range(1, max_group_count + 1):
+            start, group = self._next_shot, self._next_shot % TILE_SHOTS // LANE_COUNT
+            if group == 0:
+                shape = (GROUPS_PER_TILE, self._program.packed_offsets[-1], 2 * MASK_WORDS)
+                self._masks = np.empty(shape, np.uint64)
+            shots = (self._batch_key, start, min(LANE_COUNT, stop - start))
+            simulate_lane_group(timeline, self._workspace, shots, self._masks[group], self._totals)
+            self._next_shot += LANE_COUNT
+            if group == GROUPS_PER_TILE - 1 or self._next_shot >= stop:
+                self._masks[group + 1 :] = 0
+                self._finish_tile()
+                if self.is_finished:
+                    return group_count
+        return max_group_count
+
+    def serialize_events(self, qpu: int) -> Array:
+        """Return the buffer of `qpu`, once the run has finished."""
+        return _serialize_tiles([self._select_qpu(tile, qpu) for tile in self._tiles])
+
+    def summarize_statistics(self) -> LinkStatistics:
+        program = self._program
+        return summarize_totals(program.timeline, self._totals, program.busy_times, self.shot_count)
+
+    def _restart(self) -> None:
+        program = self._program
+        self._totals = create_totals(program.timeline)
+        self._workspace = create_workspace(program.timeline, program.event_capacity, _NO_DRAW_LIMIT)
+        self._tiles: list[TileErrors] = []
+        self._next_shot = self.first_shot
+
+    def _finish_tile(self) -> None:
+        """Store the tile, or start again with more capacity if its events did not fit."""
+        scalars, events = self._totals.scalars, self._workspace.process.events
+        if scalars[columns.ABANDONED]:
+            raise QpunetError("a swapped or purified pair took longer than the clock's range")
+        event_count, scalars[columns.EVENT_COUNT] = int(scalars[columns.EVENT_COUNT]), 0
+        if event_count > len(events):
+            self._program.event_capacity = 2 * event_count
+            self._restart()
+            return
+        site_count = self._program.sparse_offsets[-1]
+        self._tiles.append(TileErrors(self._masks, *_sort_events(events[:event_count], site_count)))
 
     def _select_qpu(self, tile: TileErrors, qpu: int) -> TileErrors:
-        offsets = tile.offsets[self._sparse_offsets[qpu] : self._sparse_offsets[qpu + 1] + 1]
+        packed_offsets, sparse_offsets = self._program.packed_offsets, self._program.sparse_offsets
+        offsets = tile.offsets[sparse_offsets[qpu] : sparse_offsets[qpu + 1] + 1]
         return TileErrors(
-            tile.masks[:, self._packed_offsets[qpu] : self._packed_offsets[qpu + 1]],
+            tile.masks[:, packed_offsets[qpu] : packed_offsets[qpu + 1]],
             offsets - offsets[0],
             tile.events[offsets[0] : offsets[-1]],
         )

@@ -87,7 +87,7 @@ class DecoderTask(Task):
 
     def _load_tallier(self) -> tuple[Tallier, StepSizer]:
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
-        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer()
+        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(_CACHE_LINE_SHOTS)
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)

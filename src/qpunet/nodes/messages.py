@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 WORD_SHOTS = 64
 
 Role = Literal["qpu", "link", "decoder"]
@@ -67,16 +67,17 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class OpenGang(_Message, frozen=True):
-    """Tells a QPU node where every QPU of a configuration runs.
+    """Tells a QPU node which QPUs of a configuration it runs, and where their peers run.
 
     Attributes:
-        qpu_nodes: the node of each QPU.
+        peer_nodes: by QPU, the other nodes that `qpus` exchange corrections with.
         programs: the receiver's programs by QPU, if it is on another machine than `directory`.
     """
 
     gang_id: int
     directory: str
-    qpu_nodes: list[NodeAddress]
+    qpus: list[int]
+    peer_nodes: dict[int, NodeAddress]
     programs: dict[int, bytearray]
 
 
@@ -85,7 +86,12 @@ class CloseGang(_Message, frozen=True):
 
 
 class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
-    """What all tasks of one attempt share. `shot_count` is the size of the whole batch."""
+    """What all tasks of one attempt share.
+
+    Attributes:
+        shot_count: the size of the whole batch.
+        start_ns: the coordinator's wall clock when the batch began. It only orders batches.
+    """
 
     attempt_id: int
     user: str
@@ -94,6 +100,7 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     stream_key: int
     batch_index: int
     shot_count: int
+    start_ns: int
 
 
 class RunLinks(_Message, frozen=True):

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from qpunet.arrays import Array
 from qpunet.engine.streams import ENGINE_VERSION
 from qpunet.nodes import messages
+from qpunet.nodes.admission import AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
@@ -26,7 +27,7 @@ _FLUSH_INTERVAL_NS = 1_000_000
 """Short steps run back to back for this long, so that their frames share system calls."""
 
 _DRAIN_TIMEOUT_S = 0.1
-"""How long a link node delays its next step, a long one, for output that has not left yet."""
+"""How long a link node delays its next step for output that has not left yet."""
 
 _CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
@@ -94,6 +95,7 @@ class Node:
         self._clock = BusyClock()
         self._programs = ProgramCache()
         self._queue = FairQueue()
+        self._admission = AdmissionQueue()
         self._coordinators: dict[Connection, _Coordinator] = {}
         self._probes: list[tuple[_Coordinator, messages.Probe]] = []
         self._tasks: dict[int, Task] = {}
@@ -117,12 +119,21 @@ class Node:
                 self._drain_output(task.header.attempt_id)
             if self._reporting_tasks:
                 self._send_reports()
+            if self._admission:
+                self._admit_tasks()
             if self._cleanup_time_s is not None and time.monotonic() > self._cleanup_time_s:
                 self._clean_up()
+
+    def _admit_tasks(self) -> None:
+        for task in self._admission.admit_tasks(time.monotonic()):
+            task.needs_admission = False
+            self._update_task(task)
 
     def _wait_for_input(self) -> None:
         if self._queue or self._probes:
             self._transport.poll(0)
+        elif self._admission:
+            self._sleep(self._admission.get_timeout_s(time.monotonic()))
         else:
             self._sleep(None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S)
 
@@ -159,10 +170,15 @@ class Node:
 
     def _update_task(self, task: Task) -> None:
         task.has_progressed = True
-        if task.is_runnable() and not task.is_finished:
-            self._queue.add(task)
-        else:
+        if task.is_finished:
             self._queue.discard(task)
+            self._admission.discard(task)
+        elif not task.is_runnable():
+            self._queue.discard(task)
+        elif task.needs_admission:
+            self._admission.add(task)
+        else:
+            self._queue.add(task)
         if task.results:
             self._reporting_tasks[task] = None
 
@@ -246,8 +262,7 @@ class Node:
             case messages.Probe():
                 self._probes.append((coordinator, request))
             case messages.OpenGang():
-                membership = GangMembership(request, self._address.socket_name)
-                coordinator.gangs[request.gang_id] = membership
+                coordinator.gangs[request.gang_id] = GangMembership(request)
             case messages.CloseGang():
                 coordinator.gangs.pop(request.gang_id, None)
                 self._schedule_cleanup()
@@ -263,7 +278,7 @@ class Node:
         self._charged_cpu_ns += probe.spin_ns
         active_attempts = []
         for attempt_id, task in coordinator.tasks.items():
-            if task.has_progressed or task in self._queue:
+            if task.has_progressed or task in self._queue or task in self._admission:
                 active_attempts.append(attempt_id)
             task.has_progressed = False
         clocks = (self._clock.get_busy_ns(), time.process_time_ns(), get_queued_ns())
@@ -296,6 +311,7 @@ class Node:
             del coordinator.tasks[attempt_id]
             coordinator.last_task_s = time.monotonic()
             self._queue.discard(task)
+            self._admission.discard(task)
             self._reporting_tasks.pop(task, None)
             self._transport.discard_output(attempt_id)
 

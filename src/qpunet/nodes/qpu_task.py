@@ -22,15 +22,16 @@ from qpunet.nodes.task import Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import QpuRecord
 
+_MIN_ADMISSION_BYTES_PER_PHASE = 1 << 18
+"""With less work between two exchanges a run mostly waits, and only many runs fill the cores."""
+
 
 class GangMembership:
     """The QPUs of a gang that run on this node, with their programs."""
 
-    def __init__(self, request: OpenGang, socket_name: str) -> None:
-        self.qpu_nodes = request.qpu_nodes
-        self.local_qpus = [
-            qpu for qpu, node in enumerate(request.qpu_nodes) if node.socket_name == socket_name
-        ]
+    def __init__(self, request: OpenGang) -> None:
+        self.local_qpus = request.qpus
+        self.peer_nodes = request.peer_nodes
         self._request = request
         self._programs: dict[int, FrameProgram] = {}
 
@@ -65,6 +66,7 @@ class QpuTask(Task):
         self._gang = gang
         self._states = {qpu: _QpuState(self.header.shot_count) for qpu in gang.local_qpus}
         self._runnable_qpus: dict[int, None] = {}
+        self._has_ready_qpu = False
         self._records: dict[int, QpuRecord] = {}
 
     def is_runnable(self) -> bool:
@@ -77,6 +79,8 @@ class QpuTask(Task):
             state.events[first_shot] = retain_payload(payload)
             state.missing_shot_count -= shot_count
             if state.missing_shot_count == 0:
+                if not self._has_ready_qpu:
+                    self._has_ready_qpu, self.needs_admission = True, self._is_large(qpu)
                 self._runnable_qpus[qpu] = None
         else:
             self._deliver_correction(*label[1:], payload)
@@ -90,9 +94,15 @@ class QpuTask(Task):
                 self._deliver_correction(peer, qpu, sequence, payload.data)
             else:
                 label = (CORRECTION_FRAME, peer, qpu, sequence)
-                self._send(self._gang.qpu_nodes[peer], label, payload, "correction")
+                self._send(self._gang.peer_nodes[peer], label, payload, "correction")
         if run.is_finished:
             self._finish_run(qpu, run)
+
+    def _is_large(self, qpu: int) -> bool:
+        program = self._gang.get_program(qpu)
+        row_count = program.sizes["rows"] + program.first_record_row + program.record_count
+        run_bytes = row_count * self.header.shot_count // 8
+        return run_bytes >= _MIN_ADMISSION_BYTES_PER_PHASE * len(program.phase_stops)
 
     def _deliver_correction(self, qpu: int, peer: int, sequence: int, payload: memoryview) -> None:
         state = self._states[qpu]

@@ -24,6 +24,7 @@ class Task(ABC):
     Attributes:
         results: what the node has yet to report. The last result of a finished task is final.
         costs: resource use since the last report.
+        needs_admission: whether the first step has yet to wait in the node's `AdmissionQueue`.
     """
 
     role: ClassVar[Role]
@@ -34,6 +35,7 @@ class Task(ABC):
         self.costs: Counter[str] = Counter()
         self.is_finished = False
         self.has_progressed = True
+        self.needs_admission = False
         self.arrival_index = next(_arrival_counter)
         self.user_cpu_ns = 0
         self.program_cpu_ns = 0
@@ -139,12 +141,18 @@ class AmortizingStepSizer(StepSizer):
 
     The fixed cost is where the line through the shortest and the latest step meets zero units.
     Until there is such a line, all of the shortest step is taken to be fixed.
+
+    Args:
+        efficient_unit_count: smaller steps are known to cost more per unit. A step may take a few
+            times `STEP_NS` to reach this size.
     """
 
     _MIN_STEP_TO_FIXED_COST = 4
+    _MAX_EFFICIENT_STEP_NS = 4 * STEP_NS
 
-    def __init__(self) -> None:
+    def __init__(self, efficient_unit_count: int = 1) -> None:
         super().__init__()
+        self._efficient_unit_count = efficient_unit_count
         self._shortest_step: tuple[int, int] | None = None
         self._fixed_ns: float | None = None
 
@@ -156,9 +164,14 @@ class AmortizingStepSizer(StepSizer):
             unit_ns = (duration_ns - shortest_ns) / (unit_count - shortest_count)
             self._fixed_ns = shortest_ns - shortest_count * unit_ns
         fixed_ns = shortest_ns if self._fixed_ns is None else self._fixed_ns
-        self._fit_step(
-            unit_count, duration_ns, max(STEP_NS, self._MIN_STEP_TO_FIXED_COST * fixed_ns)
+        # The extra half unit keeps rounding from ending just below the efficient size.
+        efficient_ns = duration_ns * (self._efficient_unit_count + 0.5) / unit_count
+        target_ns = max(
+            STEP_NS,
+            self._MIN_STEP_TO_FIXED_COST * fixed_ns,
+            min(efficient_ns, self._MAX_EFFICIENT_STEP_NS),
         )
+        self._fit_step(unit_count, duration_ns, target_ns)
 
 
 class ProgramCache:

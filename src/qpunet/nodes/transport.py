@@ -19,6 +19,9 @@ from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_t
 
 _READ_BUFFER_SIZE = 1 << 16
 _SEND_BUFFER_SIZE = 1 << 21
+_MAX_UNFLUSHED_SIZE = 1 << 19
+"""Output of this size is written at once, while it is in the cache, and its memory is reused."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -59,6 +62,7 @@ class Transport:
         self._connections: dict[int, Connection] = {}
         self._outgoing: dict[str, Connection] = {}
         self._unflushed: dict[Connection, None] = {}
+        self._unflushed_size = 0
         self._blocked: set[Connection] = set()
         self.machine = directory.get_machine_id()
         listener, self.socket_name = directory.create_listener()
@@ -71,7 +75,7 @@ class Transport:
             self.tcp_address = listener.getsockname()[:2]
 
     def send(self, node: NodeAddress, attempt_id: int, label: Label, payload: memoryview) -> None:
-        """Queue a frame for `node`. Frames leave at the next `flush`, in one call per peer."""
+        """Queue a frame for `node`. Small frames wait for `flush`, and share one call per peer."""
         connection = self._outgoing.get(node.socket_name)
         if connection is None:
             try:
@@ -80,6 +84,9 @@ class Transport:
                 _logger.debug("cannot connect to node %s: %s", node.id, error)
                 return
         self.reply(connection, attempt_id, label, payload)
+        self._unflushed_size += len(payload)
+        if self._unflushed_size >= _MAX_UNFLUSHED_SIZE:
+            self.flush()
 
     def reply(
         self, connection: Connection, attempt_id: int, label: Label, payload: memoryview
@@ -94,6 +101,7 @@ class Transport:
     def flush(self) -> None:
         """Write the queued frames. What a socket does not take leaves during later polls."""
         connections, self._unflushed = self._unflushed, {}
+        self._unflushed_size = 0
         for connection in connections:
             self._write(connection)
 

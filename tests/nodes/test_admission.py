@@ -1,0 +1,64 @@
+import itertools
+import random
+
+from qpunet.nodes.admission import AdmissionQueue
+from qpunet.nodes.messages import TaskHeader
+from qpunet.nodes.task import Task
+
+
+class IdleTask(Task):
+    def __init__(self, start_ns):
+        super().__init__(TaskHeader(0, "", "", "", 0, 0, 0, start_ns), None)
+
+    def is_runnable(self):
+        return True
+
+    def run_step(self):
+        pass
+
+
+def create_queue(tasks):
+    queue = AdmissionQueue()
+    for task in tasks:
+        queue.add(task)
+    return queue
+
+
+def test_two_tasks_run_at_once_and_the_oldest_go_first():
+    tasks = [IdleTask(start_ns) for start_ns in range(4)]
+    queue = create_queue(reversed(tasks))
+    assert queue.admit_tasks(0.0) == tasks[:2]
+    assert queue.admit_tasks(0.1) == []
+    queue.discard(tasks[1])
+    assert queue.admit_tasks(0.2) == [tasks[2]]
+    assert [task in queue for task in tasks] == [False, False, False, True]
+
+
+def test_stalled_tasks_lose_their_slots():
+    tasks = [IdleTask(start_ns) for start_ns in range(3)]
+    queue = create_queue(tasks)
+    queue.admit_tasks(10.0)
+    timeout_s = queue.get_timeout_s(10.0)
+    assert 0 < timeout_s <= 1
+    assert queue.admit_tasks(10.0 + timeout_s) == [tasks[2]]
+    assert not queue
+
+
+def test_nodes_that_see_batches_in_different_orders_need_no_timeout():
+    """A batch finishes only once all three nodes have admitted it. The clock stands still."""
+    generator = random.Random(0)
+    for _ in range(200):
+        queues = [AdmissionQueue() for _ in range(3)]
+        tasks = [IdleTask(start_ns) for start_ns in range(6)]
+        arrivals = list(itertools.product(queues, tasks))
+        generator.shuffle(arrivals)
+        for queue, task in arrivals:
+            queue.add(task)
+            queue.admit_tasks(0.0)
+        while tasks:
+            running = [task for task in tasks if not any(task in queue for queue in queues)]
+            assert running
+            tasks.remove(finished := generator.choice(running))
+            for queue in queues:
+                queue.discard(finished)
+                queue.admit_tasks(0.0)
