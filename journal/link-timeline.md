@@ -67,9 +67,28 @@ Purification and swapping track the error distribution instead of a sampled erro
 far the two are the same process, and the distribution gives each pair's fidelity for
 `min_pair_fidelity`.
 
-These requests run one shot at a time, at about 160 ns a purified pair and 200 ns a swapped one, against
-2 ns for a direct pair. Drawing 64 samples at once and skipping zero ages changed nothing measurable,
-so the time is in the branches. It was not kept.
+These requests first ran one shot at a time, at about 160 ns a purified pair and 200 ns a swapped one,
+against 2 ns for a direct pair. Drawing 64 samples at once and skipping zero ages changed nothing
+measurable, so the time was in the branches.
+
+They now run 16 shots a vector, with a mask for each branch (the scalar code is in commit 524daa7). Every
+shot already had its own stream, so the bits are the same: program digests, events and statistics were
+equal on 185 random plans, and 65 more were refused by both. The first attempt differed in a few
+attempt counts, because Numba's `float()` leaves a float32 as it is. Nanoseconds per request and shot,
+baseline plan at distance 15 on 16 QPUs, best of three on a busy machine:
+
+| Network | Hops per request | Scalar | Vector |
+|---|---|---|---|
+| All to all (unchanged code) | 1 | 5.9 | 3.5 |
+| Grid | 1.16 | 56 | 6.5 |
+| Line | 2.5 | 292 | 24 |
+| Line, cutoff 30 ms | 2.5 | 225 | 105 |
+| Line of 64 QPUs, distance 21 | 4.5 | 416 | 140 |
+| One purification round | 1 | 165 | 30 |
+| Two rounds at fidelity 0.9 | 1 | 311 | 82 |
+
+The first row shows the noise between the two runs. Frequent expiry gains least, because a vector
+loops until its slowest shot is finished. Long routes scan every hop for every swap.
 
 ## Clock
 
@@ -83,3 +102,6 @@ With 1,000 QPUs the clocks of one lane group take 11 MB, and every colour of a w
 them. Finishing a wave region by region keeps each QPU's own order, so no simulated time changes. On a
 distance-99 code with 10 rounds it took the link time from 1,230 to 630-700 us a shot (best of four, two
 alternations, busy machine); at 64 QPUs the difference was within the noise.
+
+Prefetching the clocks that the next request reads, if none of the last 100 requests used them, gained
+nothing at distance 101: 3,200 and 2,500 us a shot against 3,200 and 2,070 without. It was not kept.

@@ -138,13 +138,22 @@ def _emit_right_shift(builder: Any, element: Any, left: Any, right: Any) -> Any:
 _register_binary([operator.add, operator.iadd], _emit_arithmetic("add"))
 _register_binary([operator.sub, operator.isub], _emit_arithmetic("sub"))
 _register_binary([operator.mul, operator.imul], _emit_arithmetic("mul"))
-_register_binary([operator.and_], _emit_arithmetic("and_"))
+_register_binary([operator.truediv], _emit_arithmetic("div"))
+_register_binary([operator.and_, operator.iand], _emit_arithmetic("and_"))
+_register_binary([operator.or_, operator.ior], _emit_arithmetic("or_"))
 _register_binary([operator.xor, operator.ixor], _emit_arithmetic("xor"))
 _register_binary([operator.rshift], _emit_right_shift)
 _register_binary([operator.lt], _emit_comparison("<"), is_comparison=True)
+_register_binary([operator.le], _emit_comparison("<="), is_comparison=True)
+_register_binary([operator.eq], _emit_comparison("=="), is_comparison=True)
 _register_binary([operator.ge], _emit_comparison(">="), is_comparison=True)
+_register_binary([operator.gt], _emit_comparison(">"), is_comparison=True)
 _register_binary([min], _emit_extremum("<"))
 _register_binary([max], _emit_extremum(">"))
+type_callable(operator.invert)(lambda _context: lambda mask: _find_vector(mask))
+lower_builtin(operator.invert, VectorType)(
+    lambda _context, builder, _signature, values: builder.not_(values[0])
+)
 
 
 def _get_pointer(context: Any, builder: Any, array_type: Any, values: Any, pointee: Any) -> Any:
@@ -212,13 +221,29 @@ def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
 
 
 def _define_convert(_context: Any, value: Any, element: Any) -> Any:
-    """Convert lanes to int32 (truncating), or int32 lanes to float32 or int64."""
+    """Convert each lane to another NumPy type. A float becomes an integer by truncation."""
     vector = VectorType(element.dtype, value.lane_count)
-    instruction = "fptosi" if value.element == types.float32 else "trunc"
-    instruction = {types.float32: "sitofp", types.int64: "sext"}.get(element.dtype, instruction)
+    is_wider = element.dtype.bitwidth > value.element.bitwidth
+    instruction = {
+        (False, False): "sext" if is_wider else "trunc",
+        (False, True): "sitofp",
+        (True, False): "fptosi",
+        (True, True): "fpext" if is_wider else "fptrunc",
+    }[isinstance(value.element, types.Float), isinstance(element.dtype, types.Float)]
     return vector(value, element), lambda context, builder, _signature, values: getattr(
         builder, instruction
     )(values[0], context.get_value_type(vector))
+
+
+def _define_floor(_context: Any, value: Any) -> Any:
+    """Round each floating-point lane down to an integer value."""
+
+    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        signature = ir.FunctionType(values[0].type, [values[0].type])
+        name = f"llvm.floor.v{value.lane_count}f{value.element.bitwidth}"
+        return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), values)
+
+    return value(value), emit
 
 
 def _define_reinterpret(_context: Any, value: Any, element: Any) -> Any:
@@ -280,6 +305,7 @@ store = intrinsic(_define_store)
 prefetch = intrinsic(_define_prefetch)
 get_lane = intrinsic(_define_get_lane)
 convert = intrinsic(_define_convert)
+floor = intrinsic(_define_floor)
 reinterpret = intrinsic(_define_reinterpret)
 select = intrinsic(_define_select)
 pack_mask = intrinsic(_define_pack_mask)

@@ -23,24 +23,31 @@ from qpunet.engine.heralding import (
     sum_ageing,
     sum_attempts,
 )
+from qpunet.engine.pair_states import compute_pauli_probabilities
 from qpunet.engine.repeaters import (
-    SHOT_STATE,
-    STORED_PAIR,
     Route,
-    compute_pauli_probabilities,
+    allocate_route_arrays,
     deliver_pair,
-    draw_sample,
+    draw_uniform,
+    flush_counts,
     is_abandoned,
+    start_shots,
 )
 from qpunet.engine.simd import (
+    SHORT_LANES,
     VECTOR_LANES,
     Vector,
     allocate_aligned,
     broadcast,
+    broadcast_short,
     convert,
+    floor,
     get_lane_indices,
+    get_short_lane_indices,
     load,
+    load_short,
     max_lanes,
+    pack_mask,
     prefetch,
     select,
     store,
@@ -63,20 +70,18 @@ from qpunet.spec.batches import INFIDELITY_SCALE
 
 
 class Workspace(NamedTuple):
-    """Scratch space. The last three arrays are those of `Route`."""
+    """Scratch space. The last two arrays are those of `Route`."""
 
     registers: Array
     process: PoissonProcess
-    levels: Array
-    hop_pairs: Array
-    shot_state: Array
+    route_slots: Array
+    route_streams: Array
 
 
 def create_workspace(timeline: Timeline, event_capacity: int, max_draw_count: int) -> Workspace:
     """Allocate scratch space. A swapped or purified request stops after `max_draw_count` draws."""
     parameters = timeline.parameters[0]
-    shot_state = np.zeros(1, SHOT_STATE)
-    shot_state["max_draw_count"] = max_draw_count
+    slot_count = len(timeline.finish_times) + parameters["purification_rounds"]
     return Workspace(
         allocate_aligned(parameters["register_file_size"], np.int32),
         PoissonProcess(
@@ -85,9 +90,7 @@ def create_workspace(timeline: Timeline, event_capacity: int, max_draw_count: in
             allocate_aligned(LANE_COUNT, np.int32),
             np.empty(event_capacity, np.int64),
         ),
-        np.zeros(parameters["purification_rounds"], STORED_PAIR),
-        np.zeros(len(timeline.finish_times), STORED_PAIR),
-        shot_state,
+        *allocate_route_arrays(slot_count, max_draw_count),
     )
 
 
@@ -191,30 +194,36 @@ def _serve_repeated_request(
 ) -> bool:
     """Deliver a swapped or purified pair in every lane. Returns False if a lane is abandoned."""
     (key, shot_count), (sums, index) = stream, totals
-    state, row = route.state[0], sums.requests[index]
     for word in range(2 * MASK_WORDS):
         site_masks[word] = 0
-    for lane in range(LANE_COUNT):
-        state.key, state.draw_count, state.weight = derive_key(key, lane), 0, lane < shot_count
-        start = registers[START + lane]
-        consume, age, pair = deliver_pair(route, int(start), int(registers[NEED + lane]))
-        if is_abandoned(route, consume):
-            _update_maximum(sums, columns.MAX_DURATION, consume)
+    x_sum = z_sum = y_sum = age_sum = slot_time = max_age = max_infidelity = broadcast_short(0.0)
+    for lane in range(0, LANE_COUNT, SHORT_LANES):
+        is_counted = get_short_lane_indices(np.int32) < shot_count - lane
+        start_shots(route, key, lane, is_counted)
+        start = convert(load_short(registers, START + lane), np.float64)
+        need = convert(load_short(registers, NEED + lane), np.float64)
+        herald, age, pair = deliver_pair(route, start, need)
+        if pack_mask(is_abandoned(route, herald + age)):
+            _update_maximum(sums, columns.MAX_DURATION, max_lanes(herald + age))
             return False
-        registers[HERALD + lane] = consume - age
+        store(registers, HERALD + lane, convert(herald, np.int32))
         x, z, y = compute_pauli_probabilities(pair)
-        uniform = draw_sample(route)[1]
-        word, shift = divmod(lane, VECTOR_LANES)
-        site_masks[word] |= np.uint64(uniform < x + y) << np.uint64(shift)
-        site_masks[MASK_WORDS + word] |= np.uint64(x <= uniform < x + y + z) << np.uint64(shift)
-        if state.weight:
-            row[columns.X_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
-            row[columns.Z_ERRORS] += int(z * INFIDELITY_SCALE + 0.5)
-            row[columns.Y_ERRORS] += int(y * INFIDELITY_SCALE + 0.5)
-            row[columns.AGE] += age
-            row[columns.SLOT_TIME] += consume - start
-            _update_maximum(sums, columns.MAX_AGE, age)
-            _update_maximum(sums, columns.MAX_INFIDELITY, (x + y + z) * INFIDELITY_SCALE)
+        uniform = draw_uniform(route, is_counted)
+        word, shift = lane // VECTOR_LANES, np.uint64(lane % VECTOR_LANES)
+        site_masks[word] |= pack_mask(uniform < x + y) << shift
+        site_masks[MASK_WORDS + word] |= pack_mask((x <= uniform) & (uniform < x + y + z)) << shift
+        weight = select(is_counted, broadcast_short(1.0), 0)
+        x_sum += weight * floor(x * INFIDELITY_SCALE + 0.5)
+        z_sum += weight * floor(z * INFIDELITY_SCALE + 0.5)
+        y_sum += weight * floor(y * INFIDELITY_SCALE + 0.5)
+        age_sum += weight * age
+        slot_time += weight * (herald + age - start)
+        max_age = max(max_age, weight * age)
+        max_infidelity = max(max_infidelity, weight * (x + y + z))
+    for column, lane_sums in enumerate((x_sum, z_sum, y_sum, age_sum, slot_time)):
+        sums.requests[index, column] += int(sum_lanes(lane_sums))
+    _update_maximum(sums, columns.MAX_AGE, max_lanes(max_age))
+    _update_maximum(sums, columns.MAX_INFIDELITY, max_lanes(max_infidelity) * INFIDELITY_SCALE)
     return True
 
 
@@ -298,17 +307,12 @@ def simulate_lane_group(
                 timeline, registers, (index, hop_start), stream, site_masks, totals
             )
         else:
-            route = Route(
-                timeline.parameters,
-                timeline.hops[hop_start : request.hop_stop],
-                totals.hops[hop_start : request.hop_stop],
-                workspace.levels,
-                workspace.hop_pairs,
-                workspace.shot_state,
-            )
+            hops = timeline.hops[hop_start : request.hop_stop]
+            route = Route(timeline.parameters, hops, workspace.route_slots, workspace.route_streams)
             if not _serve_repeated_request(route, registers, stream, site_masks, (totals, index)):
                 totals.scalars[columns.ABANDONED] = index + 1
                 return
+            flush_counts(route, totals.hops[hop_start : request.hop_stop])
         _consume_pairs(registers, request, claims)
         _trace_times(totals.trace[index], registers, (START, HERALD, request.consume_address), 0)
         for release_index in range(release_start, request.release_stop):

@@ -1,0 +1,61 @@
+"""Bell-diagonal pairs in vectors of shots: ageing, purification and swapping.
+
+A pair's Pauli error is tracked as the eigenvalues of its channel, conditional on every purification
+outcome so far, and is drawn once on delivery. That gives the same joint distribution of times and
+errors as drawing it at the start.
+"""
+
+from qpunet.arrays import Row
+from qpunet.engine.simd import Vector
+from qpunet.engine.streams import compute_decay
+from qpunet.jit import inline_kernel
+
+Eigenvalues = tuple[Vector, Vector, Vector]
+"""The float64 factors by which a pair's error shrinks its correlations XX, ZZ and YY."""
+
+
+@inline_kernel
+def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
+    """Return the probabilities of X, Z and Y errors."""
+    x, z, y = pair
+    return (1 + x - z - y) / 4, (1 - x + z - y) / 4, (1 - x - z + y) / 4
+
+
+@inline_kernel
+def age_pair(pair: Eigenvalues, age: Vector | float, parameters: Row) -> Eigenvalues:
+    """Return the pair after both of its halves have waited for `age` ticks."""
+    x, z, y = pair
+    dephasing = 1 - compute_decay(2.0 * age * parameters.dephasing_rates[1])
+    if parameters.relaxation_rates[1] > 0:
+        z = z * (1 - compute_decay(2.0 * age * parameters.relaxation_rates[1]))
+    return x * dephasing, z, y * dephasing
+
+
+@inline_kernel
+def purify_pairs(
+    first: Eigenvalues, second: Eigenvalues, error: float
+) -> tuple[Vector, Eigenvalues]:
+    """Return the success probability and the resulting pair of one DEJMPS round.
+
+    Local rotations exchange Y and Z errors, a CX at each end adds the first pair's X error to the
+    second, and the round succeeds if measurements of the second pair agree. Each CX depolarizes
+    and each measurement flips with probability `error`.
+    """
+    gates = (1 - 16 * error / 15) * (1 - 16 * error / 15)
+    readout = (1 - 2 * error) * (1 - 2 * error)
+    success = (1 + gates * readout * first[2] * second[2]) / 2
+    scale = gates / (2 * success)
+    return success, (
+        scale * (first[0] * second[0] + readout * first[1] * second[1]),
+        scale * (first[2] + readout * second[2]),
+        scale * (first[1] * second[0] + readout * first[0] * second[1]),
+    )
+
+
+@inline_kernel
+def swap_pairs(first: Eigenvalues, second: Eigenvalues, error: float) -> Eigenvalues:
+    """Return the pair that a Bell measurement makes, with `error` for its CX and each result."""
+    readout = 1 - 2 * error
+    scale = (1 - 16 * error / 15) * readout
+    x, z, y = first[0] * second[0], first[1] * second[1], first[2] * second[2]
+    return x * scale, z * scale, y * scale * readout
