@@ -47,6 +47,30 @@ Time relative to the version before; differences under 3% are noise.
 
 The patches apply to commit d24e65e.
 
+## Shots that exceed the cache
+
+At distance 101 on 1,000 QPUs a shot has 24,400 defects, against 1,940 at distance 31, and a defect took
+six times as long. The guess was graph searches, since offsets beyond 16 bits end a node's rows. They were
+860 nodes a shot. Cycle counters around each stage showed all stages slower: the state is 5 MB, and every
+pass fetched it again. Cycles per defect, medians over 256 shots, on a busy machine:
+
+| Version | Candidates | Mutual neighbours | Pass 0 | Later passes | Total | Total at distance 31 |
+|---|---|---|---|---|---|---|
+| Before | 270 | 100 | 470 | 250 | 1,160 | 190 |
+| Lists of one cache line, state prefetched 1,536 vertices ahead, four passes alternating by block | 98 | 16 | 160 | 170 | 500 | 150 |
+| The same with later passes 128 vertices behind instead of 512 | 74 | 13 | 138 | 240 | 510 | 160 |
+| 512 behind, and prefetching nesting, node tables and the next far rows | 72 | 13 | 116 | 108 | 340 | 160 |
+| 1,024 ahead, only pass 0 by block | 77 | 12 | 102 | 95 | 310 | 165 |
+| 1,024 ahead, two passes by block, 768 behind (kept) | 74 | 12 | 102 | 85 | 300 | 160 |
+
+Each row is the better of two runs. A short lag makes trees grow into unmatched regions. Three
+alternations of the whole kernel gave 511 / 169, 423 / 262 and 537 / 301 ns a defect (old / new), and
+100 / 112, 94 / 87 and 83 / 98 at distance 31, whose shots keep their order and their results. Part of
+the remaining factor of 2 is the graph: 4.0 candidates a vertex against 3.4, and 30% more blossoms.
+
+Running the trees directly behind the candidate scan would fetch the state once instead of three times.
+It was not built: the safe lag is about 12 rounds, or 1 MB, which is no longer in the cache either.
+
 ## Table building
 
 A binary heap took 1.2 to 1.5 s for 256 neighbours of 26,400 nodes. A bucket queue gained less than

@@ -13,6 +13,7 @@ from benchmarks.matching_problems import (
 )
 from qpunet.decoding.matching import Matcher, build_matching_tables
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
+from qpunet.decoding.matching.trees import MAX_CACHED_VERTEX_COUNT
 from qpunet.errors import QpunetError
 from tests.support.decoding import generate_memory, store_and_load
 
@@ -97,6 +98,14 @@ def test_memory_circuits_agree_with_pymatching(generator, noise):
 @pytest.mark.parametrize(("shape", "rate"), [((40, 40), 0.1), ((40, 40), 0.3), ((10, 10, 10), 0.1)])
 def test_nested_blossoms_agree_with_pymatching(shape, rate, is_periodic):
     problem = create_lattice_problem(shape, [rate] * len(shape), 50, is_periodic=is_periodic)
+    result = compare_with_pymatching(problem)
+    assert (result.wrong_count, result.fallback_count) == (0, 0)
+
+
+@pytest.mark.parametrize(("shape", "rate"), [((200, 200), 0.06), ((30, 30, 30), 0.04)])
+def test_shots_that_are_decoded_in_blocks_agree_with_pymatching(shape, rate):
+    problem = create_lattice_problem(shape, [rate] * len(shape), 4, is_periodic=False)
+    assert problem.syndromes.sum(axis=1).min() > MAX_CACHED_VERTEX_COUNT
     result = compare_with_pymatching(problem)
     assert (result.wrong_count, result.fallback_count) == (0, 0)
 

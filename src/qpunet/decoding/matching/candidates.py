@@ -12,9 +12,11 @@ from qpunet.decoding.matching.state import (
     BASE_CANDIDATE_BUDGET,
     CANDIDATE_BUDGET_PER_VERTEX,
     LIST_CAPACITY,
+    LOOKAHEAD,
     NEVER,
     State,
     Syndrome,
+    prefetch_vertex,
 )
 from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
 from qpunet.engine.simd import count_trailing_zeros
@@ -91,6 +93,8 @@ def collect_candidates(state: State, syndrome: Syndrome) -> None:
         hits = 0
         for vertex in range(first, min(first + _MASKS_PER_WORD, vertex_count)):
             prefetch_item(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
+            if vertex + LOOKAHEAD < vertex_count:
+                prefetch_vertex(state, syndrome, vertex + LOOKAHEAD)
             row = rows[nodes[vertex]]
             state.regions[vertex].reach = row.reach
             state.regions[vertex].boundary_path = row.boundary_path
@@ -168,3 +172,4 @@ def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     else:
         _extend_by_search(state, syndrome, vertex)
     state.regions[vertex].level += 1
+    prefetch_far_rows(state, syndrome, vertex)

@@ -27,6 +27,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.decoding.matching.intrinsics import prefetch_item
 from qpunet.decoding.matching.paths import LABEL_BITS, Graph, Search
 from qpunet.decoding.matching.tables import Tables
 from qpunet.engine.simd import allocate_aligned
@@ -40,8 +41,11 @@ NO_SLOT = -1
 NEVER = 1 << 30
 LOW_HALF = (1 << 32) - 1
 
-LIST_CAPACITY = 16
-"""The initial capacity of a vertex's list of candidates."""
+LIST_CAPACITY = 8
+"""The initial capacity of a vertex's list of candidates, which is one cache line."""
+LOOKAHEAD = 1024
+"""How many vertices ahead a scan prefetches, for shots whose state exceeds the L2 cache. It is
+beyond most neighbours, and the state in between fits in that cache."""
 INITIAL_SLOT_COUNT = 16
 """The initial capacity of a tree's event queue."""
 BASE_CANDIDATE_BUDGET = 1 << 22
@@ -92,6 +96,7 @@ _COUNTERS = np.dtype(
         ("slot_count", "i8"),
         ("mark", "i8"),
         ("candidate_count", "i8"),
+        ("prefetched_count", "i8"),  # the vertices that the first pass has prefetched
         ("search_budget", "i8"),  # how many more nodes the shot may search; negative abandons it
     ]
 )
@@ -182,3 +187,12 @@ def get_top(state: State, vertex: int) -> int:
     """Return the top-level region that contains `vertex`."""
     top: int = state.regions[state.regions[vertex].leader].top
     return top
+
+
+@inline_int64_kernel
+def prefetch_vertex(state: State, syndrome: Syndrome, vertex: int) -> None:
+    """Start to load what adding an edge to `vertex` touches."""
+    prefetch_item(state.regions, vertex)
+    prefetch_item(state.lists, vertex)
+    prefetch_item(state.candidates, vertex * LIST_CAPACITY)
+    prefetch_item(syndrome.vertices, syndrome.nodes[vertex])

@@ -16,11 +16,12 @@ from qpunet.decoding.matching.events import (
     schedule_vertex,
     start_tree,
 )
-from qpunet.decoding.matching.intrinsics import keep_code_compact, select_value
+from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item, select_value
 from qpunet.decoding.matching.paths import LABEL_BITS
 from qpunet.decoding.matching.state import (
     BOUNDARY,
     INNER,
+    LOOKAHEAD,
     LOW_HALF,
     NEUTRAL,
     NEVER,
@@ -34,15 +35,21 @@ from qpunet.decoding.matching.state import (
     get_max_radius,
     get_top,
     load_edge,
+    prefetch_vertex,
     reverse_edge,
     store_edge,
 )
-from qpunet.jit import inline_int64_kernel, leaf_kernel
+from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
 _PASS_LIMITS = np.array(
     [(0, 8), (1, 32), (3, 128), (8, 512), (9, 2048), (10, 8192), (NEVER, NEVER)]
 )
 """For each pass: the level at which a reach is no longer extended, and the most members."""
+MAX_CACHED_VERTEX_COUNT = 4096
+"""A larger shot is prefetched, and its first two passes alternate over blocks of roots."""
+_BLOCK_ROOT_COUNT = 64
+_SECOND_PASS_LAG = 768
+"""In vertices. Trees that grow further before their neighbours are matched become larger."""
 
 
 @leaf_kernel
@@ -55,6 +62,8 @@ def _match_mutual_neighbors(state: State, roots: Array) -> int:
     keep_code_compact()
     root_count = 0
     for vertex in range(state.counters.vertex_count):
+        prefetch_item(state.regions, vertex + LOOKAHEAD)
+        prefetch_item(state.lists, vertex + LOOKAHEAD)
         nearest = state.lists[vertex].nearest
         target, path = nearest & LOW_HALF, nearest >> 32
         region, distance = state.regions[vertex], path >> LABEL_BITS
@@ -138,26 +147,60 @@ def _grow_tree(
     finish_tree(state, time)
 
 
+@inline_int64_kernel
+def _prefetch_beyond(state: State, syndrome: Syndrome, root: int) -> None:
+    counters = state.counters
+    for vertex in range(counters.prefetched_count, min(root + LOOKAHEAD, counters.vertex_count)):
+        prefetch_vertex(state, syndrome, vertex)
+        prefetch_item(state.nesting, vertex)
+        prefetch_item(syndrome.is_defect, syndrome.nodes[vertex])
+        counters.prefetched_count = vertex + 1
+
+
+@int64_kernel
+def _run_pass(
+    state: State, syndrome: Syndrome, roots: Array, pass_index: int, span: tuple[int, int, int]
+) -> int:
+    """Grow the trees of `roots[start:stop]`, where `span` is (suspended count, start, stop).
+
+    Appends the suspended roots to `roots[:suspended_count]`, and returns their new count.
+    """
+    keep_code_compact()
+    suspended_count, start, stop = span
+    max_level, max_members = _PASS_LIMITS[pass_index, 0], _PASS_LIMITS[pass_index, 1]
+    for position in range(start, stop):
+        vertex = roots[position]
+        _prefetch_beyond(state, syndrome, vertex)
+        if state.regions[get_top(state, vertex)].match.target == UNMATCHED:
+            _grow_tree(state, syndrome, get_top(state, vertex), max_level, max_members)
+            roots[suspended_count] = vertex
+            suspended_count += state.regions[get_top(state, vertex)].match.target == UNMATCHED
+    return suspended_count
+
+
 @leaf_kernel
 def match_vertices(state: State, syndrome: Syndrome, roots: Array) -> None:
     """Match every top-level region, unless the search budget runs out."""
     keep_code_compact()
     counters = state.counters
-    counters.region_count, counters.free_blossom, counters.mark = (
-        counters.vertex_count,
-        NO_REGION,
-        0,
-    )
+    counters.region_count, counters.mark = counters.vertex_count, 0
+    counters.free_blossom = NO_REGION
     root_count = _match_mutual_neighbors(state, roots)
-    pass_index = 0
-    while root_count > 0 and counters.search_budget >= 0:
-        max_level, max_members = _PASS_LIMITS[pass_index, 0], _PASS_LIMITS[pass_index, 1]
-        suspended_count = 0
-        for position in range(root_count):
-            vertex = roots[position]
-            if state.regions[get_top(state, vertex)].match.target == UNMATCHED:
-                _grow_tree(state, syndrome, get_top(state, vertex), max_level, max_members)
-                roots[suspended_count] = vertex
-                suspended_count += state.regions[get_top(state, vertex)].match.target == UNMATCHED
-        root_count = suspended_count
+    is_cached = counters.vertex_count <= MAX_CACHED_VERTEX_COUNT
+    counters.prefetched_count = counters.vertex_count if is_cached else 0
+    # The second pass reads what the first has suspended, from `second_stop` on.
+    first_stop = first_count = second_stop = suspended_count = 0
+    while first_stop < root_count:
+        start = first_stop
+        first_stop = root_count if is_cached else min(start + _BLOCK_ROOT_COUNT, root_count)
+        first_count = _run_pass(state, syndrome, roots, 0, (first_count, start, first_stop))
+        stop_vertex = roots[first_stop] - _SECOND_PASS_LAG if first_stop < root_count else NEVER
+        start = second_stop
+        while second_stop < first_count and roots[second_stop] < stop_vertex:
+            second_stop += 1
+        span = (suspended_count, start, second_stop)
+        suspended_count = _run_pass(state, syndrome, roots, 1, span)
+    pass_index = 2
+    while suspended_count > 0 and counters.search_budget >= 0:
+        suspended_count = _run_pass(state, syndrome, roots, pass_index, (0, 0, suspended_count))
         pass_index += 1
