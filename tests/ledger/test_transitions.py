@@ -1,12 +1,14 @@
 import random
+from collections import Counter, defaultdict
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.database import Database
-from qpunet.ledger.entries import AddUser, CancelSweep, EndConfiguration, RevokeUser
+from qpunet.ledger.entries import AddUser, CancelSweep, EndConfiguration, Entry, RevokeUser
 from qpunet.ledger.model import ConfigurationKey, Position, hash_token
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
@@ -172,6 +174,46 @@ def test_totals_exceed_64_bits(ledger):
         ledger.apply(create_batch(key, index, duration=2**63 + 1))
     ledger.reload()
     assert ledger.state.get_totals(key).link_statistics.duration == 5 * (2**63 + 1)
+
+
+@pytest.mark.parametrize("max_errors", [None, 10**6])
+@pytest.mark.parametrize("bit_counts", [[20], [63, 64], [20, 20, 20, 70]])
+def test_packed_counters_add_like_integers(ledger, max_errors, bit_counts):
+    generator = random.Random(0)
+    key = ledger.start_configuration(shots=4000, max_errors=max_errors)
+    expected = defaultdict(Counter)
+
+    def list_lists(value):
+        return [(n, v) for n, v in msgspec.structs.asdict(value).items() if isinstance(v, list)]
+
+    def fill_lists(value, length):
+        bit_count = generator.choice(bit_counts)
+        lists = {}
+        for offset, (name, _) in enumerate(list_lists(value)):
+            lists[name] = [generator.getrandbits(bit_count) for _ in range(length + offset)]
+            expected[name].update(dict(enumerate(lists[name])))
+        return replace(value, **lists)
+
+    for index in generator.sample(range(40), 40):
+        batch, length = create_batch(key, index), generator.choice([2, 2, 2, 2, 3])
+        statistics = fill_lists(batch.result.link_statistics, length)
+        tally = fill_lists(batch.result.tally, length)
+        batch = replace(
+            batch, result=replace(batch.result, link_statistics=statistics, tally=tally)
+        )
+        assert batch.pack().unpack_result() == batch.result
+        assert ledger.apply(batch.pack() if index % 7 else batch).status == "applied"
+        if index % 5 == 0:
+            ledger.reload()
+    totals = ledger.state.get_totals(key)
+    actual = dict(list_lists(totals.link_statistics) + list_lists(totals.tally))
+    assert actual == {name: list(sums.values()) for name, sums in expected.items()}
+
+
+def test_malformed_packed_counters_do_not_decode():
+    entry_json = msgspec.json.encode(create_batch(ConfigurationKey("a", 0), 0).pack())
+    with pytest.raises(msgspec.ValidationError, match="does not describe 0 bytes"):
+        msgspec.json.decode(entry_json.replace(b"[[0,0,", b"[[0,1,"), type=Entry)
 
 
 def test_delayed_retries_neither_restore_nor_revoke_a_token(ledger):

@@ -1,10 +1,12 @@
 """The entries of the ledger. Applying any entry a second time changes nothing."""
 
 import hashlib
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
+from msgspec.structs import replace
 
+from qpunet.ledger.counters import PackedCounters, pack_counters
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Member, Plan
 from qpunet.spec.batches import BatchResult
 
@@ -14,6 +16,10 @@ class _Entry(msgspec.Struct, frozen=True, tag=True):
     def blob_digests(self) -> set[str]:
         """The blobs that a host must hold before it acknowledges this entry."""
         return set()
+
+    def pack(self) -> Self:
+        """Return an equivalent entry in the form that is cheapest to apply."""
+        return self
 
 
 class SubmitSweep(_Entry, frozen=True):
@@ -56,12 +62,32 @@ class CommitPlan(_Entry, frozen=True):
 
 
 class CommitBatch(_Entry, frozen=True):
-    """Commits one whole batch. `program_digest` names the programs that ran it."""
+    """Commits one whole batch.
+
+    Attributes:
+        program_digest: names the programs that ran it.
+        counters: after `pack`, the lists of the link statistics and the tally of `result`.
+    """
 
     key: ConfigurationKey
     batch_index: int
     program_digest: str
     result: BatchResult
+    counters: PackedCounters | None = None
+
+    def pack(self) -> Self:
+        if self.counters:
+            return self
+        statistics, tally, counters = pack_counters(self.result.link_statistics, self.result.tally)
+        result = replace(self.result, link_statistics=statistics, tally=tally)
+        return replace(self, result=result, counters=counters)
+
+    def unpack_result(self) -> BatchResult:
+        """Return the result with all of its lists."""
+        if self.counters is None:
+            return self.result
+        statistics, tally = self.counters.merge_into(self.result.link_statistics, self.result.tally)
+        return replace(self.result, link_statistics=statistics, tally=tally)
 
 
 class EndConfiguration(_Entry, frozen=True):

@@ -4,8 +4,10 @@ import hashlib
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from qpunet.errors import InvalidInputError
+from qpunet.ledger.counters import PackedCounters
 from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
 
 ConfigurationState = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
@@ -167,7 +169,11 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
 
 
 class Totals(msgspec.Struct, frozen=True):
-    """Sums over a configuration's committed batches. Values may exceed 64 bits."""
+    """Sums over a configuration's committed batches. Values may exceed 64 bits.
+
+    Attributes:
+        counters: the part of the lists of `link_statistics` and `tally` that is still packed.
+    """
 
     shot_count: int = 0
     batch_count: int = 0
@@ -175,9 +181,20 @@ class Totals(msgspec.Struct, frozen=True):
     tally: Tally = Tally()
     correction_bit_count: int = 0
     costs: dict[str, int] = {}
+    counters: PackedCounters | None = None
 
-    def add(self, result: BatchResult) -> "Totals":
-        """Return these totals with `result` included."""
+    def unpack(self) -> "Totals":
+        """Return equal totals without `counters`."""
+        if self.counters is None:
+            return self
+        statistics, tally = self.counters.merge_into(self.link_statistics, self.tally)
+        return replace(self, link_statistics=statistics, tally=tally, counters=None)
+
+    def add(self, result: BatchResult, counters: PackedCounters | None = None) -> "Totals":
+        """Return these totals with `result` and its `counters` included."""
+        sums = self.counters.add(counters) if self.counters and counters else None
+        if self.counters and counters and not sums:
+            return self.unpack().add(result, counters)
         return Totals(
             self.shot_count + result.shot_count,
             self.batch_count + 1,
@@ -185,4 +202,5 @@ class Totals(msgspec.Struct, frozen=True):
             self.tally.merge(result.tally),
             self.correction_bit_count + sum(r.correction_bit_count for r in result.qpu_records),
             self.costs | {name: self.costs.get(name, 0) + n for name, n in result.costs.items()},
+            sums or counters or self.counters,
         )

@@ -90,9 +90,13 @@ class LedgerState:
         """Return a configuration's plan, or None if none is committed."""
         return self.plans.get(format_row_key(key))
 
+    def get_packed_totals(self, key: ConfigurationKey) -> Totals:
+        """Return the stored form of `get_totals`, in which the lists may be incomplete."""
+        return self.totals.get(format_row_key(key)) or Totals()
+
     def get_totals(self, key: ConfigurationKey) -> Totals:
         """Return the sums over a configuration's committed batches."""
-        return self.totals.get(format_row_key(key)) or Totals()
+        return self.get_packed_totals(key).unpack()
 
     def get_batch_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
         """Return the shot digest of a committed batch, or None if it is not committed."""

@@ -6,6 +6,7 @@ from typing import assert_never
 import msgspec
 from msgspec.structs import replace
 
+from qpunet.ledger.counters import PackedCounters
 from qpunet.ledger.entries import (
     AddUser,
     CancelSweep,
@@ -126,6 +127,8 @@ def _finish(
         status = replace(status, later_batches=())
     if status.state == "running" and (plan := state.get_plan(key)):
         _add_blob_references(state, plan.decoder_digest, -1)
+    if status.committed_shots:
+        state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
     _update_status(state, replace(status, state=final_state, reason=reason, outcome_digest=digest))
 
@@ -236,11 +239,12 @@ def _commit_batch(state: LedgerState, entry: CommitBatch) -> Outcome:
         status, later_batches=tuple(sorted((*status.later_batches, entry.batch_index)))
     )
     if status.max_errors is None:
-        _count_batch(state, entry.key, entry.batch_index, entry.result)
+        _count_batch(state, entry.key, entry.batch_index, entry.result, entry.counters)
     else:
-        state.held_results[format_row_key(entry.key, entry.batch_index)] = entry.result
+        state.held_results[format_row_key(entry.key, entry.batch_index)] = entry.unpack_result()
     status = _extend_prefix(state, status)
-    _update_status(state, replace(status, committed_shots=state.get_totals(entry.key).shot_count))
+    shot_count = state.get_packed_totals(entry.key).shot_count
+    _update_status(state, replace(status, committed_shots=shot_count))
     if status.prefix_length == status.batch_count or _has_reached_max_errors(state, status):
         _finish(state, entry.key, "completed", None)
     return _APPLIED
@@ -266,9 +270,13 @@ def _check_duplicate(
 
 
 def _count_batch(
-    state: LedgerState, key: ConfigurationKey, batch_index: int, result: BatchResult
+    state: LedgerState,
+    key: ConfigurationKey,
+    batch_index: int,
+    result: BatchResult,
+    counters: PackedCounters | None = None,
 ) -> None:
-    state.totals[format_row_key(key)] = state.get_totals(key).add(result)
+    state.totals[format_row_key(key)] = state.get_packed_totals(key).add(result, counters)
     page_key = format_row_key(key, batch_index // DIGEST_PAGE_SIZE)
     page = state.digest_pages.get(page_key) or {}
     state.digest_pages[page_key] = page | {batch_index: result.shot_digest}
@@ -277,7 +285,7 @@ def _count_batch(
 def _has_reached_max_errors(state: LedgerState, status: ConfigurationStatus) -> bool:
     if status.max_errors is None or status.prefix_length == 0:
         return False
-    return state.get_totals(status.key).tally.errors >= status.max_errors
+    return state.get_packed_totals(status.key).tally.errors >= status.max_errors
 
 
 def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:

@@ -59,7 +59,7 @@ class SnapshotReader:
             return self._ended_rows[key]
         status = status or state.get_status(key)
         assert status is not None
-        error_count = state.get_totals(key).tally.errors if status.committed_shots else 0
+        error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
         row = ConfigurationRow(status, error_count)
         if not status.is_active:
             self._ended_rows[key] = row

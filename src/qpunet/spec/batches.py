@@ -1,7 +1,7 @@
 """What one batch commits. All values are integers, so totals do not depend on commit order."""
 
 from collections.abc import Iterable
-from itertools import zip_longest
+from operator import add
 
 import msgspec
 import xxhash
@@ -11,10 +11,12 @@ INFIDELITY_SCALE = 1 << 24
 
 
 def _add_lists(left: list[int], right: list[int]) -> list[int]:
-    return [a + b for a, b in zip_longest(left, right, fillvalue=0)]
+    if not (left and right):
+        return left or right
+    return [*map(add, left, right), *left[len(right) :], *right[len(left) :]]
 
 
-class QpuRecord(msgspec.Struct, frozen=True, array_like=True):
+class QpuRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One QPU's part of a batch: the hex digest of its records, and its counts."""
 
     digest: str
@@ -44,14 +46,20 @@ class LinkStatistics(msgspec.Struct, frozen=True):
 
     def merge(self, other: "LinkStatistics") -> "LinkStatistics":
         """Return the statistics of both sets of shots."""
-        values = []
-        for name in self.__struct_fields__:
-            left, right = getattr(self, name), getattr(other, name)
-            if isinstance(left, list):
-                values.append(_add_lists(left, right))
-            else:
-                values.append(max(left, right) if name.startswith("max_") else left + right)
-        return LinkStatistics(*values)  # type: ignore[arg-type]
+        return LinkStatistics(
+            self.duration + other.duration,
+            self.delivered_pair_count + other.delivered_pair_count,
+            self.infidelity + other.infidelity,
+            max(self.max_infidelity, other.max_infidelity),
+            self.pair_age + other.pair_age,
+            max(self.max_pair_age, other.max_pair_age),
+            max(self.max_hold_time, other.max_hold_time),
+            _add_lists(self.qpu_occupied_time, other.qpu_occupied_time),
+            _add_lists(self.qpu_stall_time, other.qpu_stall_time),
+            _add_lists(self.link_ebit_count, other.link_ebit_count),
+            _add_lists(self.link_attempt_count, other.link_attempt_count),
+            _add_lists(self.link_expired_count, other.link_expired_count),
+        )
 
 
 class Tally(msgspec.Struct, frozen=True):
