@@ -18,9 +18,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from benchmarks import simulated_host
 from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.engine.local import run_batch
@@ -51,8 +54,7 @@ class Workload:
         return SubmitSweep("user", name, name, [replace(self.spec, shots=shots)] * size)
 
     def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatch:
-        records = [replace(r, digest=random.randbytes(16).hex()) for r in self.result.qpu_records]
-        result = replace(self.result, qpu_records=records)
+        result = simulated_host.perturb_result(self.result)
         return CommitBatch(key, index, self.plan.program_digest, result)
 
     async def start_configuration(self, cluster: LedgerCluster) -> ConfigurationKey:
@@ -144,44 +146,61 @@ async def measure_failover(
             print_latencies(f"commit after {number.name}", seconds)
 
 
+class SimulatedCluster(LedgerCluster):
+    main_module = simulated_host.__name__
+
+
 async def measure_leader(directory: Path, workload: Workload, options: argparse.Namespace) -> None:
-    """Measure the leader's CPU use while idle, and while all hosts commit and read."""
+    """Measure the control plane while its real scheduler and executors run simulated batches."""
 
-    async def commit_and_read(index: int) -> None:
-        await asyncio.sleep(index / options.rate)
-        host = random.choice(followers)
-        commit_s.append(
-            await measure_seconds(cluster.append(host, workload.create_batch(key, index)))
-        )
-        read_s.append(await measure_seconds(cluster.read(host)))
+    async def count_batches() -> int:
+        return sum((await cluster.read(reader)).committed_shots.values()) // batch_size
 
-    async def print_core_use(label: str, load: Awaitable[object]) -> None:
-        processes = [psutil.Process(cluster.processes[i].pid) for i in (leader, followers[-1])]
-        for process in processes:
-            process.cpu_percent()
+    async def take_sample() -> NDArray[np.float64]:
+        cpu_seconds = [sum(process.cpu_times()[:2]) for process in processes]
+        byte_count = sum((await cluster.get_sent_bytes(leader)).values())
+        return np.array([time.perf_counter(), await count_batches(), byte_count, *cpu_seconds])
+
+    async def print_rates(label: str, load: Awaitable[object]) -> None:
+        before = await take_sample()
         await load
-        leader_use, follower_use = (process.cpu_percent() / 100 for process in processes)
-        print(f"{label}: leader {leader_use:.3f} cores, a follower {follower_use:.3f} cores")
+        changes = await take_sample() - before
+        _, batch_rate, byte_rate, leader_cores, *cores = changes / changes[0]
+        print(
+            f"{label}: {batch_rate:.0f} batches/s; the leader sends {byte_rate / 1e6:.2f} MB/s and "
+            f"uses {leader_cores:.3f} cores; followers {np.median(cores):.3f}, at most "
+            f"{max(cores):.3f}"
+        )
 
-    commit_s: list[float] = []
+    async def read_periodically() -> None:
+        deadline = time.perf_counter() + options.seconds
+        while time.perf_counter() < deadline:
+            await asyncio.sleep(random.uniform(0, 0.2))
+            read_s.append(await measure_seconds(cluster.read(reader)))
+
     read_s: list[float] = []
+    batch_size = workload.plan.batch_size
     start_s = time.perf_counter()
-    async with LedgerCluster(directory, options.hosts) as cluster:
+    async with SimulatedCluster(directory, options.hosts) as cluster:
         print(f"{options.hosts} hosts ready after {time.perf_counter() - start_s:.1f} s")
-        start_s = time.perf_counter()
-        key = await workload.start_configuration(cluster)
-        size = next(directory.glob("host-0/ledger/blobs/*")).stat().st_size / 1e6
-        print(f"plan with a {size:.1f} MB blob durable after {time.perf_counter() - start_s:.1f} s")
         leader = await cluster.find_leader()
         followers = [index for index in cluster.processes if index != leader]
-        await asyncio.sleep(5)
-        await print_core_use("idle", asyncio.sleep(5))
-        load = asyncio.gather(*map(commit_and_read, range(10 * options.rate)))
-        await print_core_use(f"{options.rate} commits and reads a second", load)
-        print_latencies("commit", commit_s)
+        reader = followers[-1]
+        processes = [psutil.Process(cluster.processes[i].pid) for i in (leader, *followers)]
+        await asyncio.sleep(3)
+        await print_rates("idle", asyncio.sleep(5))
+        simulation = simulated_host.Simulation(workload.plan, workload.result, options.rate)
+        for index in cluster.processes:
+            await cluster.call(index, simulated_host.START_SIMULATION, simulation)
+        size = SWEEP_SIZE if options.users > 1 else 3 * options.hosts
+        for user in map(str, range(options.users)):
+            sweep = workload.create_sweep(user, size, 62 * batch_size)
+            await cluster.append(reader, replace(sweep, owner=user))
+        await asyncio.sleep(options.seconds)
+        await print_rates("busy", read_periodically())
         print_latencies("read", read_s)
-        cluster.kill(leader, *random.sample(followers[5:], options.hosts // 10))
-        seconds = await measure_seconds(cluster.append(followers[0], workload.create_sweep("last")))
+        cluster.kill(leader, *random.sample(followers[5:-1], options.hosts // 10))
+        seconds = await measure_seconds(cluster.append(reader, workload.create_sweep("last")))
         print(f"commit after losing the leader and 10% of the hosts: {seconds:.1f} s")
 
 
@@ -245,7 +264,9 @@ def main() -> None:
     parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS)
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=10, help="faults of each kind")
-    parser.add_argument("--rate", type=int, default=20, help="commits and reads a second")
+    parser.add_argument("--rate", type=float, default=1.9, help="batches a second on each host")
+    parser.add_argument("--users", type=int, default=1, help="each with a sweep")
+    parser.add_argument("--seconds", type=float, default=15, help="of warm-up, and of measurement")
     parser.add_argument("--finished", type=int, default=100_000, help="configurations")
     parser.add_argument("--partition", default="graph")
     parser.add_argument("--remote-gate", default="gate")

@@ -22,6 +22,21 @@ async def test_blob_survives_a_restart_and_a_corrupt_copy_is_never_returned(tmp_
 
 
 @run_async
+async def test_checksum_admits_only_the_verified_file(tmp_path):
+    source, target = BlobStore(tmp_path / "source"), BlobStore(tmp_path / "target")
+    digest = await source.put(b"circuit" * 1000)
+    checksum = await source.compute_checksum(digest)
+    compressed = source.get_path(digest).read_bytes()
+    damaged = compressed.replace(b"circuit", b"circuiT")
+    assert not await target.put_compressed(digest, damaged, checksum)
+    assert await target.compute_checksum(digest) is None
+    assert await target.put_compressed(digest, compressed, checksum)
+    assert await target.get(digest) == b"circuit" * 1000
+    source.get_path(digest).write_bytes(damaged)
+    assert await source.compute_checksum(digest) is None
+
+
+@run_async
 async def test_only_old_unreferenced_blobs_are_collected(tmp_path):
     blobs = BlobStore(tmp_path)
     referenced, unreferenced = await blobs.put(b"a"), await blobs.put(b"b")

@@ -54,6 +54,7 @@ class LedgerCluster:
     """Hosts are named by their indices. Each one logs to `host-<index>.log`."""
 
     circuit = b"H 0"
+    main_module = methods.__name__
 
     def __init__(self, directory, host_count, **settings):
         find_etcd()
@@ -87,7 +88,7 @@ class LedgerCluster:
             arguments = [host.data_directory, host.name, json.dumps(self.settings | settings)]
             with (self.directory / f"host-{index}.log").open("ab") as log_file:
                 self.processes[index] = subprocess.Popen(
-                    [sys.executable, "-m", methods.__name__, *arguments],
+                    [sys.executable, "-m", self.main_module, *arguments],
                     cwd=Path(__file__).parents[2],
                     stderr=log_file,
                     preexec_fn=functools.partial(exit_with_parent, os.getpid()),
@@ -155,6 +156,9 @@ class LedgerCluster:
     async def count_batches(self, index):
         """Return the number of committed batches of `start_configuration`, as one host reads it."""
         return (await self.read(index)).committed_shots["main"] / BATCH_SIZE
+
+    async def get_sent_bytes(self, index):
+        return await self.call(index, methods.GET_SENT_BYTES)
 
     async def get_blob(self, index, digest):
         return await self.call(index, methods.GET_BLOB, digest)

@@ -32,13 +32,17 @@ GET_STATUS = Method("test.get_status", NoneType, HostStatus)
 APPEND = Method("test.append", tuple[Entry, list[bytes], float], Outcome)
 READ = Method("test.read", tuple[Position | None, float], View)
 GET_BLOB = Method("test.get_blob", str, bytes)
+GET_SENT_BYTES = Method("test.get_sent_bytes", NoneType, dict[str, int])
 
 
-async def run_host(data_directory, name, settings):
+async def run_host(data_directory, name, settings, services):
     host = LedgerHost(load_identity(data_directory, name), find_etcd(), settings)
 
     async def get_status(_):
         return host.get_status()
+
+    async def get_sent_bytes(_):
+        return dict(host.sent_bytes)
 
     async def read(arguments):
         position = await host.synchronize(*arguments)
@@ -49,14 +53,23 @@ async def run_host(data_directory, name, settings):
     host.register(APPEND, lambda arguments: host.append(*arguments))
     host.register(READ, read)
     host.register(GET_BLOB, host.get_blob)
+    host.register(GET_SENT_BYTES, get_sent_bytes)
     stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
     await host.start()
+    tasks = [asyncio.create_task(serve(host)) for serve in services]
     await stopped.wait()
+    for task in tasks:
+        task.cancel()
     await host.stop()
 
 
-if __name__ == "__main__":
+def main(*services):
+    """Run the host that the command line names, and pass it to each of `services`."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     settings = StorageSettings(**json.loads(sys.argv[3]))
-    uvloop.run(run_host(Path(sys.argv[1]), sys.argv[2], settings))
+    uvloop.run(run_host(Path(sys.argv[1]), sys.argv[2], settings, services))
+
+
+if __name__ == "__main__":
+    main()

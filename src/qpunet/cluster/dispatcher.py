@@ -29,7 +29,7 @@ class Grant(msgspec.Struct, frozen=True):
     position: Position
 
 
-REPORT = Method("report", HostReport, Grant)
+REPORT = Method("report", HostReport, Grant, relay_interval_s=0.075)
 WAKE = Method("wake", Empty, Empty)
 """Asks a host to report now, because there is work for it."""
 
@@ -37,6 +37,9 @@ GET_SCHEDULER_STATUS = Method("get_scheduler_status", Empty, SchedulerStatus)
 
 _WAKE_DUTY_CYCLE = 0.1
 """The largest fraction of the leader's time that goes into looking for hosts to wake."""
+
+_FULL_DUTY_HOST_COUNT = 16
+"""A larger cluster searches proportionally less, because its leader has more other work."""
 
 _SECONDS_PER_EVENT = 1e-8
 """A rough cost of a shot's detectors, measurements and ebits, until a batch is measured."""
@@ -80,7 +83,7 @@ def _update_progress(work: Work, status: ConfigurationStatus, state: LedgerState
         size = msgspec.json.decode(plan.summary_json, type=_PlanSize)
         event_count = 1 + sum(msgspec.structs.astuple(size))
         work.set_plan(plan.batch_size, _SECONDS_PER_EVENT * event_count)
-    error_count = state.get_totals(work.key).tally.errors if status.max_errors else 0
+    error_count = state.get_packed_totals(work.key).tally.errors if status.max_errors else 0
     work.batch_limit = get_batch_limit(status, error_count)
     work.set_committed(status.prefix_length, status.later_batches)
 
@@ -112,7 +115,10 @@ class Dispatcher:
                 for name in set(self._scheduler.list_hosts_to_wake(started_at)) - self._waking:
                     self._waking.add(name)
                     calls.create_task(self._wake_host(name))
-                await asyncio.sleep((time.monotonic() - started_at) / _WAKE_DUTY_CYCLE)
+                pause_s = (time.monotonic() - started_at) / _WAKE_DUTY_CYCLE
+                await asyncio.sleep(
+                    pause_s * max(1, len(self._host.state.members) / _FULL_DUTY_HOST_COUNT)
+                )
 
     async def _wake_host(self, name: str) -> None:
         with contextlib.suppress(UnavailableError):
@@ -139,7 +145,9 @@ class Dispatcher:
         leases = self._get_scheduler().handle_report(report, time.monotonic())
         if leases or report.usage:
             self._changed.set()
-        return Grant(leases, self._host.state.position)
+        # Waiting for a position costs the host a read, which a prepared configuration never needs.
+        is_prepared = all(lease.batches and lease.key in report.prepared for lease in leases)
+        return Grant(leases, Position() if is_prepared else self._host.state.position)
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
         return self._get_scheduler().get_status()

@@ -164,9 +164,12 @@ class Executor:
 
     def _start_lease(self, lease: Lease, position: Position, tasks: asyncio.TaskGroup) -> None:
         def release_lease(_: object) -> None:
+            # A commit frees no core, so it can wait for the report that the next batch causes.
+            frees_capacity = lease in self._running or not lease.batches
+            if frees_capacity or not self._running or len(self._tasks) >= _MAX_LEASE_COUNT:
+                self._report_due.set()
             del self._tasks[lease]
             self._running.discard(lease)
-            self._report_due.set()
 
         self._tasks[lease] = tasks.create_task(self._run_lease(lease, position))
         self._tasks[lease].add_done_callback(release_lease)

@@ -9,6 +9,7 @@ import time
 from collections.abc import Set
 from pathlib import Path
 
+import xxhash
 import zstandard
 
 from qpunet.ledger.files import create_private_directory, write_durably
@@ -67,9 +68,17 @@ class BlobStore:
             await self._write(digest, await asyncio.to_thread(zstandard.compress, data, 3))
         return digest
 
-    async def put_compressed(self, digest: str, compressed: bytes) -> bool:
-        """Store a copy of another host's file if it matches `digest`, and return whether it did."""
-        if await asyncio.to_thread(_decompress_verified, digest, compressed) is None:
+    async def put_compressed(
+        self, digest: str, compressed: bytes, checksum: int | None = None
+    ) -> bool:
+        """Store a copy of another host's file if it matches `digest`, and return whether it did.
+
+        A file that matches `checksum`, from that host's `compute_checksum`, is not decompressed.
+        """
+        if (
+            xxhash.xxh3_64_intdigest(compressed) != checksum
+            and await asyncio.to_thread(_decompress_verified, digest, compressed) is None
+        ):
             return False
         await self._write(digest, compressed)
         return True
@@ -78,6 +87,19 @@ class BlobStore:
         create_private_directory(self._directory)
         await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
         self._use_times[digest] = time.monotonic()
+
+    async def compute_checksum(self, digest: str) -> int | None:
+        """Return the checksum of a blob's file, or None if that is absent or corrupt."""
+
+        def read_checksum() -> int | None:
+            compressed = self.get_path(digest).read_bytes()
+            is_correct = _decompress_verified(digest, compressed) is not None
+            return xxhash.xxh3_64_intdigest(compressed) if is_correct else None
+
+        try:
+            return await asyncio.to_thread(read_checksum) if digest in self else None
+        except FileNotFoundError:
+            return None
 
     async def get(self, digest: str) -> bytes | None:
         """Return a blob, or None if it is absent. A corrupt blob is deleted and so is absent."""

@@ -42,12 +42,24 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @classmethod
     def create(
-        cls, previous: RecordId, term: Position, author: str, entries: Sequence[Entry] = ()
+        cls,
+        previous: RecordId,
+        term: Position,
+        author: str,
+        entries: Sequence[Entry] = (),
+        entry_jsons: Sequence[bytes] | None = None,
     ) -> "Record":
-        """Return the record that follows `previous`."""
+        """Return the record that follows `previous`.
+
+        With `entry_jsons`, from which `entries` were decoded, no entry is encoded or decoded again.
+        """
         position = Position(term.epoch, previous.position.index + 1)
-        record = cls(position, term, author, previous.digest, encode_value(entries))
-        return replace(record, digest=record._compute_digest())
+        values = entries if entry_jsons is None else list(map(msgspec.Raw, entry_jsons))
+        record = cls(position, term, author, previous.digest, encode_value(values))
+        record = replace(record, digest=record._compute_digest())
+        if entry_jsons is not None:
+            vars(record)["entries"] = list(entries)
+        return record
 
     @classmethod
     def create_first_of_term(

@@ -28,25 +28,21 @@ from qpunet.cluster.control.protocol import (
     TRANSFER_TIMEOUT_S,
     AppendRequest,
     AppendResponse,
-    FetchRequest,
     MemberChange,
-    is_majority,
 )
 from qpunet.cluster.control.rpc import Method, Request, Response
 from qpunet.cluster.control.storage import StorageSettings
 from qpunet.errors import QpunetError
-from qpunet.ledger.entries import Entry, Outcome
+from qpunet.ledger.entries import CommitBatch, Entry, Outcome
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.files import create_private_directory
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 
 MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
-_CONCURRENT_DISTRIBUTION_COUNT = 2
-"""A distribution makes a call to every host, and all hosts may have several plans at once."""
 
 _logger = logging.getLogger(__name__)
 
@@ -77,8 +73,8 @@ class LedgerHost:
         self._membership = read_known_membership(identity)
         self._election = Election(self._participant, self._membership.index)
         self._changed = self._participant.changed
-        self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
         self.register(protocol.APPEND, self._serve_append)
+        self.register(protocol.APPEND_BATCH, self._serve_append)
         self.register(protocol.REQUIRE_SPACE, self._serve_require_space)
         self.register(protocol.CONFIRM_POSITION, self._serve_confirm_position)
         self.register(protocol.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
@@ -203,7 +199,9 @@ class LedgerHost:
         leader = participant.leader
         if leader is None:
             raise UnavailableError(f"host {self.name} has no leader: {self._election.obstacle}")
-        call = asyncio.ensure_future(participant.rpc.call(leader, method, request, timeout))
+        call = asyncio.ensure_future(
+            participant.leader_calls.call(leader, method, request, timeout)
+        )
         try:
             while not call.done() and participant.leader == leader:
                 await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
@@ -253,28 +251,6 @@ class LedgerHost:
             )
         return position
 
-    async def _distribute_blobs(self, digests: set[str]) -> bool:
-        """Return whether a majority has copied the blobs, which then delay no other entry."""
-        participant = self._participant
-        members = participant.replica.members
-        request = FetchRequest(participant.member, sorted(digests))
-        holder_names = set()
-
-        async def offer(peer: Member) -> None:
-            with suppress(UnavailableError):
-                await participant.rpc.call(
-                    peer, protocol.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S
-                )
-                holder_names.add(peer.name)
-
-        async with self._distribution_semaphore:
-            offers = [participant.tasks.start(offer(member)) for member in members.values()]
-            for offered in asyncio.as_completed(offers):
-                await offered
-                if is_majority(members, holder_names):
-                    return True
-        return False
-
     async def append(
         self, entry: Entry, blobs: Iterable[bytes] = (), timeout: float = 10
     ) -> Outcome:
@@ -283,7 +259,7 @@ class LedgerHost:
         After an `UnavailableError` the entry may still commit. Repeating it is safe.
         """
         participant = self._participant
-        request = AppendRequest(participant.member, msgspec.json.encode(entry))
+        request = AppendRequest(participant.member, msgspec.json.encode(entry.pack()))
         if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
             return Outcome(
                 "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
@@ -297,13 +273,16 @@ class LedgerHost:
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
 
         is_distributed = not entry.blob_digests
+        method = protocol.APPEND_BATCH if isinstance(entry, CommitBatch) else protocol.APPEND
 
         async def attempt() -> Outcome:
             # Without a leader, offers on every retry would load the hosts too much to elect one.
             nonlocal is_distributed
             if not is_distributed and participant.leader:
-                is_distributed = await self._distribute_blobs(entry.blob_digests)
-            response = await self.call_leader(protocol.APPEND, request, timeout)
+                is_distributed = await participant.transfer.distribute_blobs(
+                    entry.blob_digests, participant.member
+                )
+            response = await self.call_leader(method, request, timeout)
             await self._wait_for_position(response.position)
             return response.outcome
 

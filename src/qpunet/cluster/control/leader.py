@@ -3,15 +3,15 @@
 import asyncio
 import logging
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
 from qpunet.cluster.control.concurrency import Notifier, TaskSet
-from qpunet.cluster.control.follower_link import FollowerLink
+from qpunet.cluster.control.follower_link import FollowerLink, Progress
 from qpunet.cluster.control.participant import Participant
+from qpunet.cluster.control.proposals import Proposal, ProposalQueue
 from qpunet.cluster.control.protocol import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
@@ -19,35 +19,29 @@ from qpunet.cluster.control.protocol import (
     AppendRequest,
     AppendResponse,
     Report,
+    SyncRequest,
     get_majority_size,
     is_majority,
     list_voters,
 )
+from qpunet.cluster.control.relay_groups import RelayGroups
 from qpunet.ledger.entries import Entry, Outcome, SetMembers, SubmitSweep
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.etcd_client import EtcdUnavailableError
 from qpunet.ledger.etcd_log import EtcdLog
 from qpunet.ledger.model import Member, Position
-from qpunet.ledger.records import Record
+from qpunet.ledger.records import Record, RecordId
 
-_GROUP_BYTES = 2 << 20
 _MAX_PENDING_RECORD_COUNT = 8
-_MAX_QUEUE_TIME_S = 5.0
 _FULL_DISK_GRACE_S = 1.5
 _UNPACED_HOST_COUNT = 9
 _PACING_PER_HOST_S = 0.0006
+_BATCH_PACING_FACTOR = 4
+"""A record costs every host a disk sync, so records of batches alone are this much rarer."""
+
 _ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
 _logger = logging.getLogger(__name__)
-
-
-class _Proposal(NamedTuple):
-    """An entry that waits for its record. `result` gets None if the leadership ends first."""
-
-    entry: Entry
-    size: int
-    time: float
-    result: "asyncio.Future[AppendResponse | None]"
 
 
 class Leader:
@@ -81,13 +75,14 @@ class Leader:
         self._replica = participant.replica
         self._incarnation = participant.incarnation
         self._admissions = dict.fromkeys(founders, term)
-        self._proposals: deque[_Proposal] = deque()
-        self._groups: dict[int, list[_Proposal]] = {}
+        self._queue = ProposalQueue()
+        self._groups: dict[int, list[Proposal]] = {}
         self._confirmed_round = 0
         self._is_count_scheduled = False
         self._progressed = Notifier()
         self._resigned = asyncio.Event()
         self._tasks = TaskSet()
+        self.relay_groups = RelayGroups(self, self._tasks)
         self._update_links(reports)
 
     @property
@@ -109,6 +104,34 @@ class Leader:
     def pacing_s(self) -> float:
         """The pause between requests to one host. It bounds the leader's CPU use at any size."""
         return max(0, len(self.links) - _UNPACED_HOST_COUNT) * _PACING_PER_HOST_S
+
+    @property
+    def uses_relays(self) -> bool:
+        """Whether the cluster is large enough for a second hop to save time."""
+        return len(self.links) > _UNPACED_HOST_COUNT
+
+    def get_progress(self) -> Progress:
+        """Return what a request that is built now tells a follower."""
+        return Progress(self._replica.head, self._replica.state.position.index, self.round_number)
+
+    def build_request(
+        self,
+        previous: RecordId | None,
+        admission: tuple[str, Position] | None = None,
+        relay: Member | None = None,
+    ) -> SyncRequest:
+        """Return a request with the records after `previous`, or none if the log lacks it."""
+        records = self._replica.read_page(previous) if previous else None
+        return SyncRequest(
+            term=self.term,
+            leader=self.participant.member,
+            previous=previous if previous and records is not None else self._replica.head,
+            records=records or [],
+            durable_index=self._replica.state.position.index,
+            trim_index=self.participant.trim_index,
+            admission=admission,
+            relay=relay,
+        )
 
     def resign(self, reason: str) -> None:
         """End this term."""
@@ -153,7 +176,7 @@ class Leader:
             self._resigned.set()
             self._progressed.notify()
             await self._tasks.cancel()
-            for group in (self._proposals, *self._groups.values()):
+            for group in (self._queue.proposals, *self._groups.values()):
                 for proposal in group:
                     if not proposal.result.done():
                         proposal.result.set_result(None)
@@ -280,16 +303,10 @@ class Leader:
         self._tasks.start_once(incarnation, confirm_admission)
         return None
 
-    async def propose(self, entry: Entry, size: int = 0) -> AppendResponse:
-        """Add `entry`, of `size` bytes, to the next record, and wait until that is durable."""
+    async def propose(self, entry: Entry, entry_json: bytes | None = None) -> AppendResponse:
+        """Add `entry`, whose JSON may be given, to a record, and wait until that is durable."""
         self._require_current()
-        if self._proposals and time.monotonic() - self._proposals[0].time > _MAX_QUEUE_TIME_S:
-            # Callers retry, so the queue would otherwise grow for as long as the disks stall.
-            raise UnavailableError("the hosts' disks are full or too slow")
-        result = asyncio.get_running_loop().create_future()
-        proposal = _Proposal(entry, size, time.monotonic(), result)
-        self._proposals.append(proposal)
-        self._progressed.notify()
+        proposal = self._queue.add_entry(entry, entry_json or msgspec.json.encode(entry))
         response = await proposal.result
         if response is None:
             raise UnavailableError(f"term {self.term} ended before the entry was durable")
@@ -311,7 +328,7 @@ class Leader:
             await self.participant.transfer.fetch_blobs(entry.blob_digests, request.origin)
         except StorageFullError as error:
             raise UnavailableError(str(error)) from error  # A successor may have space.
-        return await self.propose(entry, len(request.entry_json))
+        return await self.propose(entry, request.entry_json)
 
     def require_space(self) -> None:
         """Raise `StorageFullError` if full disks leave no majority that can take new work."""
@@ -323,26 +340,20 @@ class Leader:
                 f"{self.participant.settings.min_free_bytes >> 20} MiB free or cannot be written"
             )
 
-    def _take_group(self) -> list[_Proposal]:
-        group = []
-        size = 0
-        while self._proposals and size < _GROUP_BYTES:
-            group.append(self._proposals.popleft())
-            size += group[-1].size
-        return group
-
     async def _write_records(self) -> None:
+        batch_deadline = 0.0
         while True:
+            await self._queue.wait_for_group(batch_deadline)
             await self._progressed.wait_until(
                 lambda: (
-                    self._proposals
-                    and self.is_established
-                    and len(self._replica.pending) < _MAX_PENDING_RECORD_COUNT
+                    self.is_established and len(self._replica.pending) < _MAX_PENDING_RECORD_COUNT
                 )
             )
-            group, previous = self._take_group(), self._replica.head
-            entries = [proposal.entry for proposal in group]
-            record = Record.create(previous, self.term, self._incarnation, entries)
+            group, previous = self._queue.take_group(), self._replica.head
+            interval_s = min(_BATCH_PACING_FACTOR * self.pacing_s, HEARTBEAT_INTERVAL_S)
+            batch_deadline = 0.0 if self._queue.proposals else time.monotonic() + interval_s
+            entries, entry_jsons = [p.entry for p in group], [p.entry_json for p in group]
+            record = Record.create(previous, self.term, self._incarnation, entries, entry_jsons)
             self._groups[record.position.index] = group
             await self.log.append(record, previous)
             await self.participant.store_records([record], self.term.epoch, None)

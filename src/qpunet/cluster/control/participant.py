@@ -13,6 +13,7 @@ from qpunet.cluster.control.concurrency import Notifier, TaskSet
 from qpunet.cluster.control.etcd_member import EtcdMember
 from qpunet.cluster.control.forks import ForkGuard
 from qpunet.cluster.control.identity import HostIdentity
+from qpunet.cluster.control.leader_calls import LeaderCalls
 from qpunet.cluster.control.protocol import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
@@ -20,6 +21,7 @@ from qpunet.cluster.control.protocol import (
     Admission,
     LogPage,
     PromiseRequest,
+    RelayRequest,
     Report,
     StartEtcdRequest,
     SyncRequest,
@@ -38,6 +40,9 @@ Subscriber = Callable[[set[ConfigurationKey] | None], object]
 
 _COORDINATOR_TIMEOUT_S = 4.0
 _MAINTENANCE_INTERVAL_S = 1.0
+_CHECKPOINT_ROWS_PER_S = 100
+_MAX_BUFFERED_ROW_COUNT = 4000
+_MAX_CHECKPOINT_INTERVAL_S = 15.0
 
 _logger = logging.getLogger(__name__)
 
@@ -61,13 +66,16 @@ class Participant:
         self.replica = Replica(identity.ledger_directory)
         self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
+        self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
         self.fork_guard = ForkGuard(self, identity)
+        self._checkpoint_time = time.monotonic()
         self._start_incarnation()
         self.rpc.register(protocol.REPORT, self._serve_report)
         self.rpc.register(protocol.LIST_MEMBERS, self._serve_list_members)
         self.rpc.register(protocol.SYNC, self._serve_sync)
+        self.rpc.register(protocol.RELAY_SYNC, self._serve_relay_sync)
         self.rpc.register(protocol.PROMISE, self._serve_promise)
         self.rpc.register(protocol.START_ETCD, self._serve_start_etcd)
         self.rpc.register(protocol.READ_LOG, self._serve_read_log)
@@ -126,6 +134,7 @@ class Participant:
         previous = self.leader
         self._leader, self._leader_deadline = leader, time.monotonic() + timeout
         if leader != previous:
+            self.leader_calls.set_relay(None)
             self.changed.notify()
 
     @property
@@ -245,10 +254,14 @@ class Participant:
         if self.accepts_term(request.term) and not self.replica.is_damaged:
             self._highest_term = request.term
             self.follow(request.leader)
+            self.leader_calls.set_relay(request.relay)
             # The answer does not wait long, so that a slow disk does not look like a lost host.
             acceptance = self.tasks.start_once("sync", lambda: self._accept_sync(request))
             await asyncio.wait([acceptance], timeout=HEARTBEAT_INTERVAL_S)
         return self.get_report()
+
+    async def _serve_relay_sync(self, relay: RelayRequest) -> dict[str, Report]:
+        return await self.rpc.call_all(relay.hosts, protocol.SYNC, relay.request, relay.timeout_s)
 
     async def _accept_sync(self, request: SyncRequest) -> None:
         leader, epoch = request.leader, request.term.epoch
@@ -307,6 +320,16 @@ class Participant:
         await asyncio.gather(*map(repair, self._missing_blobs & self.replica.referenced_blobs))
         self._find_missing_blobs()
 
+    def _is_checkpoint_due(self) -> bool:
+        """Running configurations change the same rows repeatedly, so a busy host waits longer."""
+        row_count = sum(len(table.changes) for table in self.replica.state.tables)
+        age_s = time.monotonic() - self._checkpoint_time
+        return (
+            row_count <= _CHECKPOINT_ROWS_PER_S * age_s
+            or row_count >= _MAX_BUFFERED_ROW_COUNT
+            or age_s >= _MAX_CHECKPOINT_INTERVAL_S
+        )
+
     async def _maintain_once(self) -> None:
         if await self.replica.needs_reopening():
             _logger.error("the replica is damaged, and is being reloaded")
@@ -315,7 +338,9 @@ class Participant:
         self._find_missing_blobs()
         self.transfer.delete_abandoned_snapshots()
         await self.etcd.stop(below_epoch=self.term.epoch)
-        await self.replica.write_checkpoint(self.trim_index)
+        if self._is_checkpoint_due():
+            await self.replica.write_checkpoint(self.trim_index)
+            self._checkpoint_time = time.monotonic()
         self.blobs.collect_garbage(self.replica.referenced_blobs, self.settings.blob_retention_s)
 
     async def maintain(self) -> None:

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from qpunet.cluster.control.rpc import Method
+from qpunet.cluster.control.rpc import Method, Reply
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import Record, RecordId
@@ -20,6 +20,7 @@ POLL_TIMEOUT_S = 0.5
 RETRY_DELAY_S = 0.05
 TRANSFER_TIMEOUT_S = 5.0
 """Limit on moving about 1 MiB between hosts."""
+_MIN_BYTES_PER_S = 2e6
 
 MemberAction = Literal["join", "drain", "resume", "remove"]
 Admission = Literal["none", "pending", "admitted"]
@@ -93,6 +94,7 @@ class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         trim_index: no host needs the records below it.
         admission: an incarnation, and the position that it must sync to be admitted.
+        relay: the host through which this request comes, and through which to call the leader.
     """
 
     term: Position
@@ -102,6 +104,37 @@ class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
     durable_index: int
     trim_index: int
     admission: tuple[str, Position] | None
+    relay: Member | None
+
+    @property
+    def transfer_timeout_s(self) -> float:
+        """The part of a call's timeout that allows for the size of `records`."""
+        return sum(len(record.payload) for record in self.records) / _MIN_BYTES_PER_S
+
+
+class RelayRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a host to send `request` to `hosts`, and return the reports that come in `timeout_s`."""
+
+    request: SyncRequest
+    hosts: list[Member]
+    timeout_s: float
+
+
+class ForwardRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a relay to call `leader`, at least `interval_s` after its last call of the method."""
+
+    leader: Member
+    method_name: str
+    body: msgspec.Raw
+    interval_s: float
+    timeout_s: float
+
+
+class CombinedCalls(msgspec.Struct, frozen=True, array_like=True):
+    """The encoded requests of several hosts to one method."""
+
+    method_name: str
+    bodies: list[msgspec.Raw]
 
 
 class PromiseRequest(msgspec.Struct, frozen=True):
@@ -145,10 +178,10 @@ class Chunk(msgspec.Struct, frozen=True):
 
 
 class FetchRequest(msgspec.Struct, frozen=True):
-    """Asks a host to copy the blobs `digests` from `source`."""
+    """Asks a host to copy blobs from `source`. `checksums` has their files' checksums by digest."""
 
     source: Member
-    digests: list[str]
+    checksums: dict[str, int | None]
 
 
 class AppendRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -175,6 +208,8 @@ class MemberChange(msgspec.Struct, frozen=True):
 REPORT = Method("ledger.report", NoneType, Report)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
 SYNC = Method("ledger.sync", SyncRequest, Report)
+RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, Report])
+FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, Reply)
 PROMISE = Method("ledger.promise", PromiseRequest, Report)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
@@ -184,6 +219,8 @@ FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
 # Served by the leader.
 APPEND = Method("ledger.append", AppendRequest, AppendResponse)
+APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, relay_interval_s=0.25)
+COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[Reply])
 REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
 LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)

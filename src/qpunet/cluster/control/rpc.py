@@ -26,7 +26,7 @@ from qpunet.ledger.model import Member
 Request = TypeVar("Request")
 Response = TypeVar("Response")
 
-_PROTOCOL = "qpunet/1"
+_PROTOCOL = "qpunet/2"
 _MAX_FRAME_BYTES = 256 << 20
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_SILENCE_S = 2.0
@@ -36,11 +36,32 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Method(Generic[Request, Response]):
-    """A remote method: its unique name, and the msgspec types of its request and response."""
+    """A remote method: its unique name, and the msgspec types of its request and response.
+
+    Attributes:
+        relay_interval_s: for a method of the leader, how long a relay may collect calls, or 0 for
+            direct calls.
+    """
 
     name: str
     request_type: type[Request]
     response_type: type[Response]
+    relay_interval_s: float = 0.0
+
+
+class Reply(msgspec.Struct, array_like=True):
+    """An encoded response, or the encoded message of the error whose class is `error_name`."""
+
+    error_name: str
+    body: msgspec.Raw
+
+    def decode(self, response_type: type[Response]) -> Response:
+        """Return the response, or raise the error."""
+        if self.error_name:
+            is_full = self.error_name == StorageFullError.__name__
+            message = msgspec.msgpack.decode(self.body)
+            raise (StorageFullError if is_full else UnavailableError)(message)
+        return msgspec.msgpack.decode(self.body, type=response_type)
 
 
 class _Frame(msgspec.Struct, array_like=True):
@@ -168,17 +189,23 @@ class RpcEndpoint:
                 )
             greeting = await _read_frame(reader)
             while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
-                self._tasks.start(self._serve_call(frame, writer))
+                self._tasks.start(self._serve_frame(frame, writer))
         finally:
             writer.transport.abort()
 
-    async def _serve_call(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
+    async def _serve_frame(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
+        reply = await self.serve_call(frame.label, frame.body)
+        byte_count = _write_frame(writer, frame.call_id, reply.error_name, reply.body)
+        if not reply.error_name:
+            self.sent_bytes[frame.label] += byte_count
+
+    async def serve_call(self, method_name: str, body: msgspec.Raw) -> Reply:
+        """Run the handler of `method_name` on the encoded request `body`."""
         try:
-            response = await self._invoke(frame.label, frame.body)
+            error_name, response = "", await self._invoke(method_name, body)
         except UnavailableError as error:
-            _write_frame(writer, frame.call_id, type(error).__name__, str(error))
-        else:
-            self.sent_bytes[frame.label] += _write_frame(writer, frame.call_id, "", response)
+            error_name, response = type(error).__name__, str(error)
+        return Reply(error_name, msgspec.Raw(msgspec.msgpack.encode(response)))
 
     async def _invoke(self, method_name: str, request: object) -> Any:
         try:
@@ -239,11 +266,7 @@ class RpcEndpoint:
             raise UnavailableError(message) from None
         if frame is None:
             raise UnavailableError(f"the connection to host {peer.name} closed")
-        if frame.label:
-            is_full = frame.label == StorageFullError.__name__
-            message = msgspec.msgpack.decode(frame.body)
-            raise (StorageFullError if is_full else UnavailableError)(message)
-        return msgspec.msgpack.decode(frame.body, type=method.response_type)
+        return Reply(frame.label, frame.body).decode(method.response_type)
 
     async def call_all(
         self,

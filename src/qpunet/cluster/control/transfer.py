@@ -6,10 +6,11 @@ import random
 import secrets
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from types import MappingProxyType
 from typing import BinaryIO, Literal
 
 from qpunet.cluster.control import protocol
@@ -26,6 +27,8 @@ _CHUNK_BYTES = 1 << 20
 _SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _CONCURRENT_FETCH_COUNT = 8
+_CONCURRENT_DISTRIBUTION_COUNT = 2
+"""A distribution makes a call to every host, and all hosts may have several plans at once."""
 
 
 class BlobLostError(UnavailableError):
@@ -46,11 +49,13 @@ async def _download(
             return True
 
 
-async def download_blob(rpc: RpcEndpoint, source: Member, digest: str, blobs: BlobStore) -> bool:
+async def download_blob(
+    rpc: RpcEndpoint, source: Member, digest: str, blobs: BlobStore, checksum: int | None = None
+) -> bool:
     """Copy a blob to `blobs`, and return whether `source` has a correct copy."""
     buffer = io.BytesIO()
     is_found = await _download(rpc, source, "blob", digest, buffer)
-    return is_found and await blobs.put_compressed(digest, buffer.getvalue())
+    return is_found and await blobs.put_compressed(digest, buffer.getvalue(), checksum)
 
 
 async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> None:
@@ -86,6 +91,7 @@ class FileTransfer:
         self._blobs = blobs
         self._tasks = tasks
         self._fetch_semaphore = asyncio.Semaphore(_CONCURRENT_FETCH_COUNT)
+        self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
@@ -122,7 +128,7 @@ class FileTransfer:
         return chunk
 
     async def _serve_fetch_blobs(self, request: FetchRequest) -> None:
-        await self.fetch_blobs(request.digests, request.source)
+        await self.fetch_blobs(request.checksums, request.source, request.checksums)
 
     def _delete_snapshot(self, snapshot_id: str) -> None:
         self._snapshot_read_times.pop(snapshot_id, None)
@@ -143,7 +149,9 @@ class FileTransfer:
         finally:
             path.unlink(missing_ok=True)
 
-    async def _fetch_blob(self, digest: str, first_source: Member | None) -> None:
+    async def _fetch_blob(
+        self, digest: str, first_source: Member | None, checksum: int | None
+    ) -> None:
         members = list(self._replica.members.values())
         sources = [first_source] if first_source else []
         sources += [
@@ -154,7 +162,7 @@ class FileTransfer:
             for source in sources:
                 try:
                     with suppress(UnavailableError):
-                        if await download_blob(self._rpc, source, digest, self._blobs):
+                        if await download_blob(self._rpc, source, digest, self._blobs, checksum):
                             return
                         answer_count += 1
                 except OSError as error:
@@ -163,10 +171,17 @@ class FileTransfer:
             raise BlobLostError(f"no host has blob {digest}")
         raise UnavailableError(f"no reachable host has blob {digest}")
 
-    async def fetch_blobs(self, digests: Iterable[str], first_source: Member | None) -> None:
+    async def fetch_blobs(
+        self,
+        digests: Iterable[str],
+        first_source: Member | None,
+        checksums: Mapping[str, int | None] = MappingProxyType({}),
+    ) -> None:
         """Sync the blobs that this host lacks, from `first_source` or else from any member."""
         fetches = [
-            self._tasks.start_once(digest, partial(self._fetch_blob, digest, first_source))
+            self._tasks.start_once(
+                digest, partial(self._fetch_blob, digest, first_source, checksums.get(digest))
+            )
             for digest in digests
             if not self._blobs.retain(digest)
         ]
@@ -174,3 +189,23 @@ class FileTransfer:
             await asyncio.wait(fetches)
             for fetch in fetches:
                 fetch.result()
+
+    async def distribute_blobs(self, digests: Iterable[str], own_member: Member) -> bool:
+        """Return whether a majority has copied the blobs, which then delay no other entry."""
+        members = self._replica.members
+        checksums = {digest: await self._blobs.compute_checksum(digest) for digest in digests}
+        request = FetchRequest(own_member, checksums)
+        holder_names = set()
+
+        async def offer(peer: Member) -> None:
+            with suppress(UnavailableError):
+                await self._rpc.call(peer, protocol.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S)
+                holder_names.add(peer.name)
+
+        async with self._distribution_semaphore:
+            offers = [self._tasks.start(offer(member)) for member in members.values()]
+            for offered in asyncio.as_completed(offers):
+                await offered
+                if protocol.is_majority(members, holder_names):
+                    return True
+        return False
