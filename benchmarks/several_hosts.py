@@ -14,12 +14,13 @@ Machine I runs its own three, as a cluster of one host, with `run --first-host I
 import argparse
 import functools
 import json
+import random
 import ssl
 import threading
 import time
 import tomllib
 import uuid
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -42,11 +43,13 @@ POLL_INTERVAL_S = 1.0
 OUTCOME_FIELDS = ("state", "committed_shots", "errors", "detection_events", "outcome_digest")
 
 
-def create_uniform_sweep(indices: range, shots: int) -> Sweep:
+def create_uniform_sweep(indices: range, options: argparse.Namespace) -> Sweep:
     cases = [{"seed": index, "circuit.noise": 0.001 + index * 1e-9} for index in indices]
+    generator = "surface_code:rotated_memory_x"
     return Sweep(
-        circuit={"generator": "surface_code:rotated_memory_x", "distance": 31, "rounds": 54},
-        shots=shots,
+        circuit={"generator": generator, "distance": 31, "rounds": options.rounds},
+        shots=options.shots,
+        batch_size=options.batch_size,
         network={"qpu_count": 52},
         link={"fidelity": 0.98},
         qpu={"t2": "60 s"},
@@ -73,11 +76,25 @@ def scrape_hosts(client: Client, scrapes: list[list[dict[str, float]]]) -> None:
         scrapes.append(list(pool.map(lambda url: read_metrics(session, url), endpoints)))
 
 
+def summarize_values(values: list[float]) -> dict[str, float]:
+    percentiles = np.percentile(values or [0], [0, 50, 95, 100]).round(3).tolist()
+    return dict(zip(("min", "p50", "p95", "max"), percentiles, strict=True))
+
+
+def time_progress_request(client: Client, sweep_id: str, durations_s: list[float]) -> Document:
+    """Return a sweep's progress, and append the request's duration to `durations_s`."""
+    start_s = time.perf_counter()
+    progress = client.get_progress(sweep_id)
+    durations_s.append(time.perf_counter() - start_s)
+    return progress
+
+
 def summarize_control_plane(
     before: list[dict[str, float]], after: list[dict[str, float]]
 ) -> Document:
     """Return the agents' CPU use and traffic between two scrapes."""
-    summary: Document = {"follower_cores": [], "bytes_per_s": Counter()}
+    summary: Document = {"bytes_per_s": Counter()}
+    follower_cores = []
     for first, last in zip(before, after, strict=True):
         if not (first and last):
             continue
@@ -93,10 +110,10 @@ def summarize_control_plane(
             summary["leader_cores"] = rates["process_cpu_seconds_total"]
             summary["shots_per_s"] = rates["qpunet_committed_shots_total"]
             summary["leader_bytes_per_s"] = sum(byte_rates.values())
+            summary["leader_memory_bytes"] = last["process_resident_memory_bytes"]
         else:
-            summary["follower_cores"].append(rates["process_cpu_seconds_total"])
-    summary["follower_cores"] = float(np.median(summary["follower_cores"] or [0]))
-    return summary
+            follower_cores.append(rates["process_cpu_seconds_total"])
+    return summary | {"follower_cores": summarize_values(follower_cores)}
 
 
 def follow_sweep(client: Client, sweep_id: str) -> tuple[list[tuple[float, int]], Document]:
@@ -104,8 +121,9 @@ def follow_sweep(client: Client, sweep_id: str) -> tuple[list[tuple[float, int]]
     timeline: list[tuple[float, int]] = []
     scrapes: list[list[dict[str, float]]] = []
     threads: list[threading.Thread] = []
+    durations_s: list[float] = []
     while True:
-        progress = client.get_progress(sweep_id)
+        progress = time_progress_request(client, sweep_id, durations_s)
         timeline.append((time.time(), progress["committed_shots"]))
         fraction = progress["committed_shots"] / progress["requested_shots"]
         if len(threads) < sum(fraction >= limit for limit in STEADY_FRACTIONS):
@@ -117,7 +135,8 @@ def follow_sweep(client: Client, sweep_id: str) -> tuple[list[tuple[float, int]]
         time.sleep(POLL_INTERVAL_S)
     for thread in threads:
         thread.join()
-    return timeline, summarize_control_plane(scrapes[0], scrapes[-1]) if scrapes[1:] else {}
+    summary = summarize_control_plane(scrapes[0], scrapes[-1]) if scrapes[1:] else {}
+    return timeline, summary | {"progress_request_s": summarize_values(durations_s)}
 
 
 def fit_steady_rate(timeline: list[tuple[float, int]]) -> float:
@@ -136,7 +155,7 @@ def run_sweep(options: argparse.Namespace) -> None:
         else:
             first_index = options.per_host * options.first_host
             indices = range(first_index, first_index + options.per_host * host_count)
-            sweep = create_uniform_sweep(indices, options.shots)
+            sweep = create_uniform_sweep(indices, options)
         started_at = time.time()
         sweep_id = client.submit(sweep)
         print(f"sweep {sweep_id} on {host_count} hosts", flush=True)
@@ -175,6 +194,12 @@ def submit_as_new_user(administrator: Client, path: Path, index: int) -> str:
         return client.submit(Sweep(settings))
 
 
+def read_cpu_seconds(client: Client) -> dict[str, float]:
+    """Return the CPU time that `cluster status` shows for each user with queued configurations."""
+    users = (user for user in client.get_cluster_status()["users"] if user["queued_configurations"])
+    return defaultdict(float, {user["user"]: user["cpu_seconds"] for user in users})
+
+
 def measure_backlog(options: argparse.Namespace) -> None:
     """Queue a sweep for each user, print the cluster's rates every period, and cancel."""
     with Client() as client, ThreadPoolExecutor(8) as pool:
@@ -182,10 +207,23 @@ def measure_backlog(options: argparse.Namespace) -> None:
         sweep_ids = list(pool.map(submit, range(options.users)))
         scrapes: list[list[dict[str, float]]] = []
         scrape_hosts(client, scrapes)
+        cpu_seconds = read_cpu_seconds(client)
         for _ in range(options.periods):
-            time.sleep(options.period_seconds)
+            durations_s: list[float] = []
+            deadline = time.monotonic() + options.period_seconds
+            while time.monotonic() < deadline:
+                time_progress_request(client, random.choice(sweep_ids), durations_s)
+                time.sleep(POLL_INTERVAL_S)
             scrape_hosts(client, scrapes)
-            print(json.dumps(summarize_control_plane(*scrapes[-2:])), flush=True)
+            previous_seconds, cpu_seconds = cpu_seconds, read_cpu_seconds(client)
+            used_seconds = [cpu_seconds[name] - previous_seconds[name] for name in cpu_seconds]
+            summary = summarize_control_plane(*scrapes[-2:]) | {
+                "progress_request_s": summarize_values(durations_s),
+                "user_count": len(cpu_seconds),
+                "user_cpu_seconds": summarize_values(used_seconds),
+                "total_user_cpu_seconds": summarize_values(list(cpu_seconds.values())),
+            }
+            print(json.dumps(summary), flush=True)
         list(pool.map(client.cancel, sweep_ids))
 
 
@@ -218,6 +256,8 @@ def main() -> None:
     run.add_argument("--per-host", type=int, default=3, help="configurations for each host")
     run.add_argument("--first-host", type=int, default=0, help="skip this many hosts' share")
     run.add_argument("--shots", type=int, default=409_600)
+    run.add_argument("--batch-size", type=int)
+    run.add_argument("--rounds", type=int, default=54)
     run.add_argument("--output", type=Path, required=True)
     run.set_defaults(function=run_sweep)
     backlog = commands.add_parser("backlog", help="watch the cluster under many users' sweeps")
