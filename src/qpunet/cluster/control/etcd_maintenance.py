@@ -10,7 +10,6 @@ from qpunet.cluster.control import protocol
 from qpunet.cluster.control.etcd_member import get_client_url, get_peer_url
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.protocol import (
-    HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     TRANSFER_TIMEOUT_S,
@@ -22,7 +21,6 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.etcd_client import EtcdUnavailableError
 from qpunet.ledger.model import Member
 
-_TRIM_INTERVAL_S = 0.5
 _REPLACEMENT_DELAY_S = 10.0
 _PROMOTION_TIMEOUT_S = 10.0
 _DEFRAGMENTATION_INTERVAL_S = 60.0
@@ -72,7 +70,7 @@ class EtcdMaintenance:
         """Delete durable records from etcd. While idle, this is what notices a lost etcd."""
         trimmed_index = 0
         while True:
-            await asyncio.sleep(_TRIM_INTERVAL_S)
+            await asyncio.sleep(2 * self._leader.upkeep_interval_s)
             durable_index = self._replica.state.position.index
             if durable_index > trimmed_index:
                 await self._leader.log.trim(durable_index)
@@ -91,7 +89,7 @@ class EtcdMaintenance:
     async def monitor_quorum(self) -> None:
         """Give up on etcd as soon as the hosts' reports show that it has no quorum."""
         while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(self._leader.upkeep_interval_s)
             reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
             stopped_urls = {get_peer_url(r.member) for r in reports if not self._runs_member(r)}
             if self._voter_urls and 2 * len(self._voter_urls - stopped_urls) <= len(
@@ -102,7 +100,7 @@ class EtcdMaintenance:
     async def reconcile_members(self) -> None:
         """Make etcd's membership follow the hosts'."""
         while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(self._leader.upkeep_interval_s)
             try:
                 while self._leader.is_established and await self._make_one_change():
                     pass

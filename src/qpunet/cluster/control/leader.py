@@ -106,6 +106,11 @@ class Leader:
         return max(0, len(self.links) - _UNPACED_HOST_COUNT) * _PACING_PER_HOST_S
 
     @property
+    def upkeep_interval_s(self) -> float:
+        """The pause in a periodic duty that visits every host, and that no commit waits for."""
+        return HEARTBEAT_INTERVAL_S + 10 * self.pacing_s
+
+    @property
     def uses_relays(self) -> bool:
         """Whether the cluster is large enough for a second hop to save time."""
         return len(self.links) > _UNPACED_HOST_COUNT
