@@ -25,6 +25,25 @@ def test_auto_does_not_match_a_color_code_whose_faults_split():
     assert auto == bposd < matching / 1.5
 
 
+def test_auto_does_not_match_the_five_qubit_code_whose_y_errors_split():
+    checks = "MPP X0*Z1*Z2*X3 X1*Z2*Z3*X4 X2*Z3*Z4*X0 X3*Z4*Z0*X1 Z0*Z1*Z2*Z3*Z4\n"
+    detectors = "".join(f"DETECTOR rec[-{i}] rec[-{i + 5}]\n" for i in range(2, 6))
+    text = f"{checks}DEPOLARIZE1(0.005) 0 1 2 3 4\n{checks}{detectors}"
+    text += "OBSERVABLE_INCLUDE(0) rec[-1] rec[-6]"
+    shots = sample_shots(text, 20_000)
+    auto, matching = (tally_shots(text, name, shots).errors for name in ("auto", "matching"))
+    assert auto < matching / 5
+    assert not is_matchable(parse_circuit(text.replace("DEPOLARIZE1(0.005)", "I")))
+
+
+@pytest.mark.parametrize("generator", ["rotated_memory_x", "unrotated_memory_z"])
+@pytest.mark.parametrize("distance", [2, 3, 5])
+def test_surface_code_with_one_noisy_layer_keeps_matching(generator, distance):
+    text = generate_memory(f"surface_code:{generator}", distance, noise=0.001)
+    assert is_matchable(parse_circuit(text))
+    assert is_matchable(parse_circuit(text.replace("DEPOLARIZE2(0.001)", "DEPOLARIZE2(0.03)", 1)))
+
+
 def test_harmless_hyperedge_keeps_matching():
     """The correlated error equals two distant flips, which a code of distance 7 corrects."""
     text = generate_memory("repetition_code:memory", 7).replace("TICK", "E(0.001) X2 X8", 1)

@@ -1,8 +1,9 @@
 """Judges whether matching suits a circuit whose hyperedges all split into edges.
 
 The hyperedges of a small color code or product code split by coincidence, and the matcher then
-mispredicts single faults. Only the input circuit is judged, so that the cuts of one circuit are
-compared under one decoder, whichever hyperedges their shared pairs add.
+mispredicts single faults. So do the Y errors of a small non-CSS code, whose X and Z parts are edges
+of one graph. Only the input circuit is judged, so that the cuts of one circuit are compared under
+one decoder, whichever hyperedges their shared pairs add.
 """
 
 import dataclasses
@@ -21,7 +22,16 @@ from qpunet.decoding.set_table import SetTable
 MAX_FAILURE_RATIO = 1.25
 """How much more often than the best decoder the matcher may fail on a single fault."""
 
+_SPLIT_FAILURE_TOLERANCE = 0.01
+"""The share of all faults that the matcher may mispredict although it corrects their parts."""
+
+_MAX_SMALL_OPERATION_COUNT = 10_000
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
+
+
+def is_small(circuit: Circuit) -> bool:
+    """Return whether `is_matchable` tests `circuit` even if it has no hyperedge."""
+    return len(circuit.operations) <= _MAX_SMALL_OPERATION_COUNT
 
 
 def is_matchable(circuit: Circuit) -> bool:
@@ -30,33 +40,39 @@ def is_matchable(circuit: Circuit) -> bool:
     A circuit without Pauli channels gets its errors from the network, and is judged with trial
     noise instead.
     """
+    tests_whole_faults = is_small(circuit)
     if not _has_pauli_noise(circuit):
         circuit = _add_trial_noise(circuit)
-    faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=True))
-    if not faults.has_hyperedges():
+    parts, _ = remove_likely_faults(build_error_model(circuit, should_decompose=True))
+    if not (parts.has_hyperedges() or tests_whole_faults):
         return True
     try:
-        graph = build_matching_graph(split_hyperedges(faults))
+        graph = build_matching_graph(split_hyperedges(parts))
     except HyperedgeError:
         return False
-    return _compare_single_faults(faults, graph)
-
-
-def _compare_single_faults(faults: ErrorModel, graph: dict[str, Array]) -> bool:
-    """Return whether the matcher on `graph` stays within `MAX_FAILURE_RATIO` on `faults`."""
-    node_detectors = graph["node_detectors"]
-    if not len(node_detectors):
+    if not len(graph["node_detectors"]):
         return True
+    edges = [graph[key] for key in ("edge_nodes", "edge_weights", "edge_observables")]
+    matcher = Matcher(build_matching_tables(len(graph["node_detectors"]), *edges))
+    part_failures = _sum_mispredicted_faults(parts, matcher, graph["node_detectors"])
+    if parts.has_hyperedges() and part_failures > MAX_FAILURE_RATIO * _sum_ambiguous_faults(parts):
+        return False
+    if not tests_whole_faults:
+        return True
+    faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
+    failures = _sum_mispredicted_faults(faults, matcher, graph["node_detectors"])
+    tolerance = _SPLIT_FAILURE_TOLERANCE * float(faults.probabilities.sum())
+    return failures <= MAX_FAILURE_RATIO * part_failures + tolerance
+
+
+def _sum_mispredicted_faults(faults: ErrorModel, matcher: Matcher, node_detectors: Array) -> float:
+    """Return the probability of the faults that `matcher` mispredicts when they occur alone."""
     matrix = build_check_matrix(faults)
     detectors = matrix["node_detectors"][matrix["column_nodes"]]
-    is_node = np.isin(detectors, node_detectors)
     syndromes = SetTable(matrix["column_offsets"], np.searchsorted(node_detectors, detectors))
-    syndromes = syndromes.keep_elements(is_node)
-    edges = [graph[key] for key in ("edge_nodes", "edge_weights", "edge_observables")]
-    predictions, _ = Matcher(build_matching_tables(len(node_detectors), *edges)).decode(*syndromes)
+    predictions, _ = matcher.decode(*syndromes.keep_elements(np.isin(detectors, node_detectors)))
     is_mispredicted = (predictions != matrix["column_observables"]).any(axis=1)
-    failure_probability = matrix["column_probabilities"][is_mispredicted].sum()
-    return bool(failure_probability <= MAX_FAILURE_RATIO * _sum_ambiguous_faults(faults))
+    return float(matrix["column_probabilities"][is_mispredicted].sum())
 
 
 def _sum_ambiguous_faults(faults: ErrorModel) -> float:
@@ -82,13 +98,18 @@ def _has_pauli_noise(circuit: Circuit) -> bool:
 
 
 def _add_trial_noise(circuit: Circuit) -> Circuit:
-    """Depolarize each qubit after its resets and before its measurements."""
+    """Depolarize each qubit after its resets, and before each measurement or product on it."""
     operations = circuit.operations
-    indices = np.flatnonzero(np.isin(operations["kind"], (model.RESET, model.MEASURE)))
+    is_group_start = operations["flags"] & model.CONTINUES == 0
+    starts = np.flatnonzero(is_group_start)[np.cumsum(is_group_start) - 1]
+    is_reset = operations["kind"] == model.RESET
+    indices = np.flatnonzero(
+        is_reset | np.isin(starts, starts[operations["kind"] == model.MEASURE])
+    )
     noise = np.zeros(len(indices), model.OPERATION)
     noise["kind"], noise["argument"] = model.NOISE1, len(circuit.channels1)
     noise["a"], noise["b"] = operations["a"][indices], -1
-    positions = indices + (operations["kind"][indices] == model.RESET)
+    positions = starts[indices] + is_reset[indices]
     return dataclasses.replace(
         circuit,
         operations=np.insert(operations, positions, noise),

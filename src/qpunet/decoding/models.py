@@ -21,7 +21,7 @@ from qpunet.decoding.decoders import compile_correlated_matching
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
-from qpunet.decoding.matchability import is_matchable
+from qpunet.decoding.matchability import is_matchable, is_small
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
@@ -104,7 +104,12 @@ def _build_native_arrays(
         return decoder_name, _build_bposd_arrays(circuit)
     is_auto = decoder_name == "auto"
     model = build_error_model(circuit, should_decompose=True)
-    if not (is_auto and input_circuit and model.has_hyperedges()) or is_matchable(input_circuit):
+    if (
+        not is_auto
+        or input_circuit is None
+        or not (is_small(input_circuit) or model.has_hyperedges())
+        or is_matchable(input_circuit)
+    ):
         try:
             edges, flips = remove_likely_faults(split_hyperedges(model))
             arrays = {"target_flips": flips, **build_matching_graph(edges)}
