@@ -3,6 +3,7 @@ from pathlib import Path
 
 import cirq
 import numpy as np
+import pandas as pd
 import pytest
 import qiskit
 import stim
@@ -73,3 +74,21 @@ def test_docstring_example():
 def test_huge_range_or_array_is_refused_before_it_is_expanded(seeds):
     with pytest.raises(InvalidInputError, match="exceeds the limit of 8,000,000 entries"):
         Sweep(circuit=stim.Circuit("H 0"), network={"qpu_count": 1}, sweep={"seed": seeds})
+
+
+def test_a_pandas_series_is_a_list():
+    sweep = Sweep(circuit=BELL, network=NETWORK, sweep={"seed": pd.Series([4, 7])})
+    assert [configuration.seed for configuration in sweep.configurations] == [4, 7]
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ("study.toml", "use Sweep.from_file"),
+        ({"circuit": "H 0\nM 0"}, "pass Stim text as a stim.Circuit"),
+        ({"circuit": BELL, "plan.partition": {0: 0, 1: 1}}, "a list of QPU indices"),
+    ],
+)
+def test_a_likely_mistake_gets_its_remedy(settings, message):
+    with pytest.raises(InvalidInputError, match=message):
+        Sweep(settings, network=NETWORK)

@@ -210,3 +210,20 @@ def test_unsupported_cirq_operation_is_refused_by_name_and_moment(gate, message)
 def test_gates_on_whole_registers_count_before_they_are_expanded(header, statement):
     with pytest.raises(InvalidInputError, match="or more imported operations"):
         convert_qasm(header + statement * 100_000)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "qubit[3] q; bit[3] c; h q; cx q[0], q[2]; reset q[1]; c[2] = measure q[0]; c = measure q;",
+        "qubit b; qubit[2] a; bit c; CX a[1], b; sx b; c = measure b; if (c == true) x a[0];",
+        "gate g(t) _a, _b { rz(t) _a; cy _b, _a; } qubit[2] q; g(-pi/2) q[1], q[0]; id q[0];",
+        "qubit q; u2(0, pi) q; u3(pi/2, pi, 0) q; U(pi, 0, pi) q; p(3*pi/2) q; ry(pi*0.5) q;",
+        "qubit[2] q; cp(pi) q[0], q[1]; crz(pi) q[0], q[1]; cu(pi, 0, pi, pi/2) q[1], q[0];",
+        "qubit q; rx(pi * (1/2)) q; s q;",
+        "qubit[2] q; bit[2] c; measure q[1] -> c[0]; if (c[0]) { z q[0]; } inv @ s q[1];",
+    ],
+)
+def test_version_3_is_read_as_qiskits_reference_parser_reads_it(body):
+    text = f'OPENQASM 3.0;\ninclude "stdgates.inc";\n{body}'
+    assert convert_qasm(text) == convert_circuit_object(qiskit.qasm3.loads(text))

@@ -19,10 +19,6 @@ from qpunet.spec.units import format_time
 _MAX_ROW_COUNT = 16
 
 
-def _list_values(values: Mapping[str, Any]) -> str:
-    return ", ".join(f"{key.replace('_', ' ')} {format_figure(key, values[key])}" for key in values)
-
-
 def _describe_budget(parameters: Mapping[str, Any]) -> str:
     limits = describe_parameters(parameters, [k for k in parameters if k.startswith("budget.")])
     return f"met ({limits})" if limits else "no limits"
@@ -31,9 +27,10 @@ def _describe_budget(parameters: Mapping[str, Any]) -> str:
 def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
     plan, predicted = result["plan"], result["plan"]["predicted"]
     ebits, faults = format_number(result["ebits_per_shot"]), sum_expected_faults(result) or 0
+    styles, sources = (format_figure(k, plan[k]) for k in ("pairs_by_style", "expected_faults"))
     yield "Budget", _describe_budget(result["parameters"])
     yield "Placement", f"{plan['qubit_count']:,} qubits on {plan['used_qpu_count']:,} QPUs"
-    yield "Ebits per shot", f"{ebits} (pairs by style: {_list_values(plan['pairs_by_style'])})"
+    yield "Ebits per shot", f"{ebits} (pairs by style: {styles})"
     yield "Remote gates", f"{plan['remote_gate_count']:,}"
     yield "Correction bits", f"{plan['correction_bits_per_shot']:,}"
     duration, bound = predicted["mean_duration_s"], predicted["duration_lower_bound_s"]
@@ -42,7 +39,7 @@ def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
     if predicted["mean_pair_fidelity"] is not None:
         mean, lowest = predicted["mean_pair_fidelity"], predicted["min_pair_fidelity"]
         yield "Pair fidelity", f"{mean:.4f} on average, {lowest:.4f} at the lowest"
-    yield "Expected faults", f"{format_number(faults)} ({_list_values(plan['expected_faults'])})"
+    yield "Expected faults", f"{format_number(faults)} ({sources})"
     if distance := plan.get("circuit_distance"):
         before, after = (distance[key] or "undefined" for key in ("before", "after"))
         yield "Circuit distance", f"{before} before the cut, {after} after it (graph-like faults)"

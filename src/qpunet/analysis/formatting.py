@@ -34,6 +34,8 @@ def format_figure(key: str, value: Any) -> str:
     """Format a figure of the results. The suffix of `key` says whether it is a time."""
     if value is None:
         return MISSING
+    if isinstance(value, Mapping):
+        return ", ".join(f"{k.replace('_', ' ')} {format_figure(k, v)}" for k, v in value.items())
     if isinstance(value, bool) or not isinstance(value, int | float):
         return make_printable(str(value))
     return format_time(value) if key.endswith(_TIME_SUFFIXES) else format_number(value)

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self
 
 from qpunet.analysis.comparison import compare_configurations, sum_expected_faults
 from qpunet.analysis.output_files import write_output_file
+from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -91,6 +92,8 @@ class Results(Mapping[str, Any]):
 
         if level == "configurations":
             rows = [_flatten_result(result) for result in self.configurations]
+        elif level not in ("qpus", "links"):
+            raise InvalidInputError(f"level = {level!r}: expected configurations, qpus or links")
         else:
             rows = [
                 {"index": result["index"], "committed_shots": result["committed_shots"], **entry}

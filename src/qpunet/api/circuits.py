@@ -32,7 +32,7 @@ def load_circuit(source: object, noise: float | None) -> bytes:
             text = add_standard_noise(text, noise).encode()
         validate_circuit_text(text)
     except InvalidInputError as error:
-        location = source if isinstance(source, Path) else f"circuit = {format_value(source)}"
+        location = source if isinstance(source, Path) else "circuit"
         raise InvalidInputError(f"{location}: {error}") from None
     return text
 

@@ -29,7 +29,7 @@ def _convert_to_plain_values(value: Any) -> Any:
     """Return `value` with the types that TOML has. Circuit objects stay as they are."""
     if isinstance(value, range | np.ndarray):
         _check_entry_count(value)
-    if isinstance(value, np.ndarray | np.generic):
+    if hasattr(value, "tolist"):  # NumPy and pandas
         return value.tolist()
     if isinstance(value, Mapping):
         return {key: _convert_to_plain_values(item) for key, item in value.items()}
@@ -62,6 +62,11 @@ class Sweep:
     submission: Submission
 
     def __init__(self, settings: Mapping[str, Any] | None = None, /, **keys: Any) -> None:
+        if not isinstance(settings, Mapping | None):
+            raise InvalidInputError(
+                f"settings = {format_value(settings)}: expected a dictionary; "
+                "use Sweep.from_file for a sweep file, or the keyword circuit for a circuit"
+            )
         self._expand(_convert_to_plain_values({**(settings or {}), **keys}), None)
 
     @classmethod

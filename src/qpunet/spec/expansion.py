@@ -132,6 +132,11 @@ class _ConfigurationBuilder:
         if isinstance(partition, str) and partition.lower().endswith(PARTITION_SUFFIXES):
             entries = self._read_partition(self._resolve_path(partition))
             tables["plan"] |= {"partition": entries, "partition_name": partition}
+        elif isinstance(partition, Mapping):
+            raise InvalidInputError(
+                f"plan.partition = {format_value(partition)}: expected a strategy, a file name "
+                "or a list of QPU indices by qubit index"
+            )
         self._count_list_entries([*settings.values(), tables["plan"].get("partition")])
         return Configuration.model_validate(tables)
 
@@ -152,7 +157,8 @@ class _ConfigurationBuilder:
     def _resolve_path(self, path: str) -> Path:
         if CONTROL_CHARACTER.search(path):
             raise InvalidInputError(
-                f"the path {format_value(path)} has a control character; write / for a backslash"
+                f"the path {format_value(path)} has a control character; write / for a backslash, "
+                "and pass Stim text as a stim.Circuit"
             )
         return self._base_directory / os.path.expanduser(path)
 

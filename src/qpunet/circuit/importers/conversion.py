@@ -11,6 +11,7 @@ from qpunet.circuit.importers.qasm_size import check_program_size
 from qpunet.circuit.text import format_arguments, normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import decode_lines
+from qpunet.spec.validation import format_value
 
 _INSTRUCTION_HEADER = re.compile(r"(\w+(?:\[[^\]]*\])?)(?:\([^)]*\))?")
 
@@ -48,8 +49,8 @@ def convert_circuit_object(circuit: object) -> str:
 
         return convert_cirq_circuit(circuit)
     raise InvalidInputError(
-        f"circuit has type {type(circuit).__name__}, expected a path, a stim.Circuit, "
-        "a qiskit.QuantumCircuit or a cirq.Circuit"
+        f"found {format_value(circuit)} of type {type(circuit).__name__}, expected a path, "
+        "a stim.Circuit, a qiskit.QuantumCircuit or a cirq.Circuit"
     )
 
 
@@ -62,9 +63,11 @@ def convert_qasm(text: str | bytes) -> str:
     text = normalize_circuit_text(text)
     code = check_program_size(text)
     try:
-        from qpunet.circuit.importers.qiskit_circuits import convert_qasm_text
+        from qpunet.circuit.importers.qasm_programs import parse_program
+        from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
 
-        return convert_qasm_text(decode_lines(text), code)
+        circuit = parse_program(decode_lines(text), code)
+        return convert_qiskit_circuit(circuit, are_names_unique=True)
     except ImportError as error:
         raise InvalidInputError(
             f"reading OpenQASM needs the extra qpunet[qiskit], which is not installed: {error}"

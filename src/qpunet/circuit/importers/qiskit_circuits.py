@@ -1,10 +1,8 @@
-"""Qiskit circuits and OpenQASM text to Stim text. Needs the `qiskit` extra."""
+"""Qiskit circuits to Stim text. Needs the `qiskit` extra."""
 
-import re
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from qiskit import qasm2, qasm3
 from qiskit.circuit import ClassicalRegister, Clbit, Gate
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import Clifford, Operator
@@ -18,8 +16,6 @@ from qpunet.circuit.importers.builder import (
     convert_unitary,
     locate_errors,
 )
-from qpunet.circuit.importers.qasm_size import list_defined_gates
-from qpunet.errors import InvalidInputError
 
 _STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
 _WITHOUT_EFFECT = ("barrier", "delay", "global_phase")
@@ -185,43 +181,3 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
         ):
             converter.add_operation(operation, qubits, bits, scope)
     return converter.builder.build_text()
-
-
-def convert_qasm_text(text: str, code: bytes) -> str:
-    """Return the Stim text of an OpenQASM 2 or 3 program. It can include only standard gates.
-
-    Args:
-        code: `text` without its comments.
-
-    Raises:
-        InvalidInputError: `text` is malformed, too large or not Clifford.
-    """
-    is_version_2 = re.match(rb"\s*OPENQASM\s+2", code) or b'"qelib1.inc"' in code
-    try:
-        if is_version_2:
-            circuit = qasm2.loads(
-                text, include_path=(), custom_instructions=_select_legacy_gates(code)
-            )
-        else:
-            circuit = qasm3.loads(text)
-    except (ImportError, MemoryError):
-        raise
-    except Exception as error:  # The two parsers and their dependencies share no exception class.
-        raise InvalidInputError(
-            f"invalid OpenQASM {2 if is_version_2 else 3}: {_describe_parser_error(error)}"
-        ) from error
-    return convert_qiskit_circuit(circuit, are_names_unique=True)
-
-
-def _select_legacy_gates(code: bytes) -> list[Any]:
-    """Return the gates that Qiskit's exporter assumes, except those that `code` defines itself."""
-    defined_names = set(list_defined_gates(code))
-    return [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
-
-
-def _describe_parser_error(error: BaseException) -> str:
-    """The OpenQASM 3 parser raises an empty error, whose cause holds the unexpected token."""
-    causes = error.__cause__.args if error.__cause__ else ()
-    if token := getattr(causes[0], "offendingToken", None) if causes else None:
-        return f"line {token.line}: unexpected {token.text!r}"
-    return str(error).strip("'\"")
