@@ -65,6 +65,7 @@ class ResultCache:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
+        self._state = host.state
         self._entries = cachetools.LRUCache[tuple[ConfigurationKey, bool], tuple[int, bytes]](
             _CACHE_BYTES, getsizeof=lambda entry: len(entry[1]) + _ENTRY_OVERHEAD_BYTES
         )
@@ -91,7 +92,10 @@ class ResultCache:
         return encoded
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
-        active_statuses = self._host.state.active_statuses
+        if self._state is not self._host.state:  # A revision may now stand for other counts.
+            self._state = self._host.state
+            self._entries.clear()
+        active_statuses = self._state.active_statuses
         self._ended_keys.extend(key for key in keys or () if key not in active_statuses)
         if self._ended_keys and self._prefetch_task is None:
             self._prefetch_task = asyncio.create_task(self._prefetch_results())

@@ -14,6 +14,18 @@ Result = TypeVar("Result")
 _logger = logging.getLogger(__name__)
 
 
+async def run_first(*coroutines: Coroutine[Any, Any, Result]) -> Result:
+    """Return or raise as the first of `coroutines` to end does, and cancel the others."""
+    tasks = list(map(asyncio.create_task, coroutines))
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+    finally:
+        for task in tasks:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # Marks it as retrieved.
+
+
 class Notifier:
     """A condition variable that needs no lock, so that synchronous code can notify."""
 

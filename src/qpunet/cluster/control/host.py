@@ -9,7 +9,8 @@ from pathlib import Path
 
 import msgspec
 
-from qpunet.cluster.control import protocol
+from qpunet.cluster.control import peer_confirmation, protocol
+from qpunet.cluster.control.concurrency import run_first
 from qpunet.cluster.control.election import Election
 from qpunet.cluster.control.identity import (
     HostIdentity,
@@ -30,7 +31,7 @@ from qpunet.cluster.control.protocol import (
     AppendResponse,
     MemberChange,
 )
-from qpunet.cluster.control.rpc import Method, Request, Response
+from qpunet.cluster.control.rpc import Method, PeerStoppedError, Request, Response
 from qpunet.cluster.control.storage import StorageSettings
 from qpunet.errors import QpunetError
 from qpunet.ledger.entries import CommitBatch, Entry, Outcome
@@ -79,7 +80,7 @@ class LedgerHost:
         self.register(protocol.CONFIRM_POSITION, self._serve_confirm_position)
         self.register(protocol.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
         self.register(protocol.CHANGE_MEMBER, self.change_member)
-        self.register(protocol.SYNCHRONIZE, lambda _: self.synchronize())
+        self.register(protocol.SYNCHRONIZE, lambda _: self._confirm_with_leader())
         self.register(protocol.RECOVER, lambda _: self.recover())
 
     async def start(self) -> None:
@@ -208,6 +209,10 @@ class LedgerHost:
             if not call.done():
                 raise UnavailableError(f"host {self.name} lost leader {leader.name}")
             return call.result()
+        except PeerStoppedError:
+            if participant.leader == leader:
+                participant.follow(None)  # The election need not wait for the leader's timeout.
+            raise
         finally:
             if not call.cancel() and not call.cancelled():
                 call.exception()  # Marks it as retrieved if this task was cancelled.
@@ -234,15 +239,20 @@ class LedgerHost:
             lambda: self.state.position >= position and not replica.is_damaged
         )
 
-    async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
-        """Wait until `state` holds everything that any host showed or acknowledged before now."""
-
+    async def _confirm_with_leader(self, timeout: float = 5) -> Position:
         async def attempt() -> Position:
             position = await self.call_leader(protocol.CONFIRM_POSITION, None, timeout)
             await self._wait_for_position(position)
             return self.state.position
 
-        position = await self._retry(attempt, timeout)
+        return await self._retry(attempt, timeout)
+
+    async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
+        """Wait until `state` holds everything that any host showed or acknowledged before now."""
+        confirmations = [self._confirm_with_leader(timeout)]
+        if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
+            confirmations.append(peer_confirmation.confirm_with_peers(self._participant))
+        position = await run_first(*confirmations)
         lost_ranges = self._participant.replica.metadata.lost_ranges
         if minimum and (minimum > position or any(a < minimum < b for a, b in lost_ranges)):
             raise UnavailableError(
@@ -307,9 +317,9 @@ class LedgerHost:
     async def recover(self) -> Position:
         """Resume service from a bare majority of intact hosts, if the cluster is waiting."""
         with suppress(UnavailableError):
-            return await self.synchronize(timeout=LEADER_TIMEOUT_S)
+            return await self._confirm_with_leader(LEADER_TIMEOUT_S)
         await self._election.force_recovery()
-        return await self.synchronize(timeout=_RECOVERY_TIMEOUT_S)
+        return await self._confirm_with_leader(_RECOVERY_TIMEOUT_S)
 
     def _get_own_term(self) -> Leader:
         if self._election.leader is None:

@@ -34,6 +34,10 @@ _MAX_SILENCE_S = 2.0
 _logger = logging.getLogger(__name__)
 
 
+class PeerStoppedError(UnavailableError):
+    """The peer's machine refused the connection, so no host listens on its port."""
+
+
 @dataclass(frozen=True)
 class Method(Generic[Request, Response]):
     """A remote method: its unique name, and the msgspec types of its request and response.
@@ -144,7 +148,7 @@ class RpcEndpoint:
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
-        self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | str]] = {}
+        self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | OSError]] = {}
         self._server: asyncio.Server | None = None
         self._tasks = TaskSet()
 
@@ -219,7 +223,7 @@ class RpcEndpoint:
             _logger.exception("method %s failed", method_name)
             raise UnavailableError(f"method {method_name} failed: {error!r}") from error
 
-    async def _connect(self, peer: Member) -> _Connection | str:
+    async def _connect(self, peer: Member) -> _Connection | OSError:
         """Return a new connection, or the reason why there is none."""
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S):
@@ -231,7 +235,7 @@ class RpcEndpoint:
                     local_addr=(self._identity.address, 0),
                 )
         except OSError as error:
-            return repr(error)
+            return error
         _write_frame(writer, 0, _PROTOCOL, None)
         connection = _Connection(reader, writer, self.sent_bytes)
         self._tasks.start(connection.receive_responses())
@@ -247,8 +251,10 @@ class RpcEndpoint:
         if task is None or task.done():
             task = self._connections[key] = self._tasks.start(self._connect(peer))
         connection = await asyncio.shield(task)
-        if isinstance(connection, str):
-            raise UnavailableError(f"cannot connect to host {peer.name}: {connection}")
+        if isinstance(connection, OSError):
+            is_refused = isinstance(connection, ConnectionRefusedError)
+            message = f"cannot connect to host {peer.name}: {connection!r}"
+            raise (PeerStoppedError if is_refused else UnavailableError)(message)
         return connection
 
     async def call(
