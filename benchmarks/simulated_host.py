@@ -20,6 +20,7 @@ from qpunet.cluster.control.rpc import Method
 from qpunet.cluster.dispatcher import Dispatcher
 from qpunet.cluster.executor import Executor
 from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME, Manifest
+from qpunet.cluster.workers import CpuAccount
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.spec.batches import BatchResult
 from tests.support import ledger_host_main
@@ -72,12 +73,15 @@ class SimulatedMachine:
         return replace(perturb_result(self._simulation.result), costs=costs)
 
     @contextlib.asynccontextmanager
-    async def search_plan(self, _: ConfigurationKey) -> AsyncIterator[tuple[Plan, bytes, float]]:
+    async def search_plan(
+        self, _: ConfigurationKey, account: CpuAccount
+    ) -> AsyncIterator[tuple[Plan, bytes]]:
         await asyncio.sleep(random.uniform(0.5, 1.5) * COMPILE_SECONDS)
-        yield replace(self._simulation.plan, decoder_digest=None), b"", COMPILE_SECONDS
+        account.seconds += COMPILE_SECONDS
+        yield replace(self._simulation.plan, decoder_digest=None), b""
 
-    async def open_programs(self, *_: object) -> tuple[SimpleNamespace, float]:
-        return self._directory, 0.0
+    async def open_programs(self, *_: object) -> SimpleNamespace:
+        return self._directory
 
 
 async def serve_simulation(host: LedgerHost) -> None:

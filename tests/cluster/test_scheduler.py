@@ -100,6 +100,8 @@ class Simulation:
         for host, lease in leases:
             seconds = STEP_S * min(1, self.core_count / len(leases))
             self.cpu_seconds[self.jobs[lease.key].user] += seconds
+            if not lease.batches:
+                host.usage.append(Usage(lease.key, self.jobs[lease.key].user, seconds))
             host.remaining_seconds[lease] -= seconds
             if host.remaining_seconds[lease] < 1e-9:
                 del host.remaining_seconds[lease]
@@ -108,7 +110,10 @@ class Simulation:
     def _finish_lease(self, host, lease):
         job, queue = self.jobs[lease.key], self.scheduler.queue
         shot_count = len(lease.batches) * BATCH_SIZE
-        host.usage.append(Usage(lease.key, job.user, self._get_cost(lease), shot_count))
+        if lease.batches:
+            host.usage.append(Usage(lease.key, job.user, self._get_cost(lease), shot_count))
+        else:
+            host.usage.append(Usage(lease.key, job.user, 0, 0, job.compile_seconds))
         job.committed.update(lease.batches)
         if (work := queue.works.get(lease.key)) is None:
             return

@@ -136,3 +136,18 @@ def test_a_configuration_over_the_memory_limit_fails_alone(tmp_path):
     assert [result["state"] for result in results] == ["failed", "failed", "completed"]
     assert results[0]["reason"] == "cannot compile: it needs more than the memory limit of 500 MiB"
     assert "memory limit of 500 MiB" in results[1]["reason"]
+
+
+def test_a_compilation_is_charged_while_it_runs(shared_cluster):
+    def get_cpu_seconds():
+        users = client.get_cluster_status()["users"]
+        return next(user["cpu_seconds"] for user in users if user["user"] == name)
+
+    name, client = shared_cluster.add_user()
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 31, "rounds": 54}
+    sweep_id = client.submit(create_sweep(circuit=circuit, network={"qpu_count": 64}, plan={}))
+    wait_until(get_cpu_seconds)
+    state = client.get_progress(sweep_id)["state"]
+    client.cancel(sweep_id)
+    assert state == "queued"
+    assert get_cpu_seconds() > 0

@@ -26,6 +26,7 @@ from qpunet.nodes.messages import NodeAddress, TlsFiles
 
 _Response = TypeVar("_Response")
 _BYTES_PER_COMPILE_SLOT = 1536 << 20
+_SLOTS_PER_URGENT_TASK = 3
 _EVICTION_INTERVAL_S = 5.0
 _PEER_TIMEOUT_S = 1.0
 
@@ -77,17 +78,22 @@ class Agent:
         self._are_nodes_ready = False
         directory.cache_directory.mkdir(exist_ok=True)
         self._cache = ProgramCache(directory.cache_directory)
-        self.workers = WorkerPool(directory.cache_directory, memory_limit_bytes)
+        machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
+        slot_count = math.ceil(max(machine_slot_count, 1) / host_count)
+        self.workers = WorkerPool(
+            directory.cache_directory,
+            memory_limit_bytes,
+            math.ceil(slot_count / _SLOTS_PER_URGENT_TASK),
+        )
         self.programs = ProgramBuilder(self.host, self.workers, self._cache)
         self._dispatcher = Dispatcher(self.host)
-        machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
         self.executor = Executor(
             self.host,
             self._nodes,
             self.workers,
             self.programs,
             settings.machine_id,
-            compile_slot_count=math.ceil(max(machine_slot_count, 1) / host_count),
+            compile_slot_count=slot_count,
         )
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)

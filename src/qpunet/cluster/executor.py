@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -19,6 +19,7 @@ from qpunet.cluster.program_cache import ProgramDirectory
 from qpunet.cluster.programs import ProgramBuilder, get_program_name
 from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.cluster.workers import (
+    CpuAccount,
     TaskFailedError,
     WorkerPool,
     WorkerUnavailableError,
@@ -50,6 +51,19 @@ class _Prepared:
     program_digest: str
 
 
+@dataclass(eq=False)
+class _Compilation:
+    key: ConfigurationKey
+    user: str
+    account: CpuAccount
+    reported_seconds: float = 0.0
+
+    def take_usage(self, is_finished: bool) -> Usage:
+        seconds = self.account.seconds - self.reported_seconds
+        self.reported_seconds = self.account.seconds
+        return Usage(self.key, self.user, seconds, 0, self.account.seconds if is_finished else 0.0)
+
+
 class Executor:
     """Runs each lease as one task. Ending a configuration in the ledger cancels its tasks."""
 
@@ -72,6 +86,7 @@ class Executor:
         self._running: set[Lease] = set()
         """The batch leases that still use nodes. The others only wait for their commits."""
         self._prepared: dict[ConfigurationKey, _Prepared] = {}
+        self._compilations: set[_Compilation] = set()
         self._usage: list[Usage] = []
         self._report_due = asyncio.Event()
         self._faulted_at = self._nodes_usable_at = -math.inf
@@ -88,11 +103,13 @@ class Executor:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._report_due.clear()
+                report = self._build_report()
                 try:
-                    grant = await self._host.call_leader(REPORT, self._build_report())
+                    grant = await self._host.call_leader(REPORT, report)
                 except UnavailableError:
                     await asyncio.sleep(_RETRY_DELAY_S)
                     continue
+                del self._usage[: len(report.usage)]
                 for lease in set(grant.leases) - self._tasks.keys():
                     self._start_lease(lease, grant.position, tasks)
                 await asyncio.sleep(0)  # A call to this host itself never yields.
@@ -141,7 +158,8 @@ class Executor:
             for key, prepared in self._prepared.items()
         }
         batch_load = round(sum(1 / targets.get(lease.key, 1) for lease in self._running), 6)
-        usage, self._usage = self._usage, []
+        parts = (compilation.take_usage(is_finished=False) for compilation in self._compilations)
+        self._usage += (usage for usage in parts if usage.cpu_seconds)
         return HostReport(
             self._host.name,
             self._machine,
@@ -151,7 +169,7 @@ class Executor:
             self._count_free_compile_slots() if is_accepting else None,
             frozenset(self._tasks),
             targets if is_in_service else {},
-            tuple(usage),
+            tuple(self._usage),
         )
 
     def _count_free_compile_slots(self) -> int | None:
@@ -195,13 +213,29 @@ class Executor:
             _logger.warning("returning a lease", exc_info=not is_expected, extra=fields)
             self._faulted_at = time.monotonic()
 
+    @contextlib.contextmanager
+    def _charge_compilation(self, key: ConfigurationKey) -> Iterator[CpuAccount]:
+        """Report the CPU time of the yielded account as it grows, however the block ends."""
+        sweep = self._host.state.sweeps[key.sweep_id]
+        account = CpuAccount(is_urgent=not sweep.committed_shots)
+        compilation = _Compilation(key, sweep.owner, account)
+        self._compilations.add(compilation)
+        is_finished = False
+        try:
+            yield account
+            is_finished = True
+        finally:
+            self._compilations.remove(compilation)
+            if account.seconds:
+                self._usage.append(compilation.take_usage(is_finished))
+
     async def _compile(self, key: ConfigurationKey) -> None:
-        if self._host.state.get_plan(key):
-            await self._prepare(key)
-            return
-        async with self._builder.search_plan(key) as (plan, decoder_model, cpu_seconds):
-            self._record_usage(key, cpu_seconds)
-            await self._append(CommitPlan(key, plan), [decoder_model])
+        async with contextlib.AsyncExitStack() as cached_programs:
+            if not self._host.state.get_plan(key):
+                with self._charge_compilation(key) as account:
+                    search = self._builder.search_plan(key, account)
+                    plan, decoder_model = await cached_programs.enter_async_context(search)
+                await self._append(CommitPlan(key, plan), [decoder_model])
             await self._prepare(key)
 
     async def _prepare(self, key: ConfigurationKey) -> _Prepared:
@@ -210,9 +244,8 @@ class Executor:
             return self._prepared[key]
         plan = self._host.state.get_plan(key)
         assert plan is not None
-        directory, cpu_seconds = await self._builder.open_programs(key, plan)
-        if cpu_seconds:
-            self._record_usage(key, cpu_seconds)
+        with self._charge_compilation(key) as account:
+            directory = await self._builder.open_programs(key, plan, account)
         if key in self._prepared:
             directory.close()
             return self._prepared[key]
@@ -233,7 +266,8 @@ class Executor:
     async def _run_batches(self, lease: Lease) -> None:
         """Run the batches in sequence. Their commits overlap with the following batches."""
         key = lease.key
-        status, owner = self._host.state.active_statuses[key], self._get_owner(key)
+        state = self._host.state
+        status, owner = state.active_statuses[key], state.sweeps[key.sweep_id].owner
         prepared = await self._prepare(key)
         commits: list[asyncio.Task[None]] = []
         cpu_ns = shot_count = 0
@@ -258,13 +292,7 @@ class Executor:
             for commit in commits:
                 commit.cancel()
             if shot_count:
-                self._record_usage(key, cpu_ns / 1e9, shot_count)
-
-    def _get_owner(self, key: ConfigurationKey) -> str:
-        return self._host.state.sweeps[key.sweep_id].owner
-
-    def _record_usage(self, key: ConfigurationKey, cpu_seconds: float, shot_count: int = 0) -> None:
-        self._usage.append(Usage(key, self._get_owner(key), cpu_seconds, shot_count))
+                self._usage.append(Usage(key, owner, cpu_ns / 1e9, shot_count))
 
     async def _append(
         self, entry: CommitPlan | CommitBatch | EndConfiguration, blobs: Sequence[bytes] = ()

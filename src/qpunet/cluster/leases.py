@@ -22,12 +22,18 @@ class Lease(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Usage(msgspec.Struct, frozen=True, array_like=True):
-    """The CPU time of a finished lease. `shot_count` is 0 for a compilation."""
+    """CPU time that was not reported before: of batches, or of a part of a compilation.
+
+    Attributes:
+        shot_count: 0 for a compilation.
+        compile_seconds: the whole compilation's CPU time, in its last part.
+    """
 
     key: ConfigurationKey
     user: str
     cpu_seconds: float
     shot_count: int = 0
+    compile_seconds: float = 0.0
 
 
 class HostReport(msgspec.Struct, frozen=True):
@@ -42,7 +48,7 @@ class HostReport(msgspec.Struct, frozen=True):
         leases: every lease that is running or waits for its commit.
         prepared: for each unfinished configuration whose programs the host has, the number of its
             batches that add up to a `batch_load` of 1.
-        usage: of the leases that finished since the last report.
+        usage: since the last report that was answered.
     """
 
     host: str

@@ -14,7 +14,7 @@ from qpunet.cluster.worker_tasks import (
     Samples,
     SampleTask,
 )
-from qpunet.cluster.workers import TaskFailedError, WorkerPool
+from qpunet.cluster.workers import CpuAccount, TaskFailedError, WorkerPool
 from qpunet.ledger.model import ConfigurationKey, Plan
 
 
@@ -32,29 +32,31 @@ class ProgramBuilder:
         self._cache = cache
 
     @contextlib.asynccontextmanager
-    async def search_plan(self, key: ConfigurationKey) -> AsyncIterator[tuple[Plan, bytes, float]]:
-        """Yield a new plan, its decoder model and their CPU seconds, while the cache holds them."""
+    async def search_plan(
+        self, key: ConfigurationKey, account: CpuAccount
+    ) -> AsyncIterator[tuple[Plan, bytes]]:
+        """Yield a new plan and its decoder model, while the cache holds them."""
         with self._cache.create_directory() as directory:
-            plan, cpu_seconds = await self._compile(key, directory)
+            plan = await self._compile(key, directory, account)
             model = await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
             self._cache.publish_directory(directory, get_program_name(plan))
-            yield plan, model, cpu_seconds
+            yield plan, model
 
     async def open_programs(
-        self, key: ConfigurationKey, plan: Plan
-    ) -> tuple[ProgramDirectory, float]:
-        """Return the programs of a committed plan, and the CPU seconds of rebuilding them."""
+        self, key: ConfigurationKey, plan: Plan, account: CpuAccount
+    ) -> ProgramDirectory:
+        """Return the programs of a committed plan, which are rebuilt unless they are cached."""
         if directory := self._cache.open_directory(get_program_name(plan)):
-            return directory, 0.0
+            return directory
         assert plan.decoder_digest is not None
         model = await self._host.get_blob(plan.decoder_digest)
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
             await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
-            cpu_seconds = await self._rebuild(key, plan, directory)
+            await self._rebuild(key, plan, directory, account)
             self._cache.publish_directory(directory, get_program_name(plan))
             cleanup.pop_all()
-        return directory, cpu_seconds
+        return directory
 
     async def replay_batch(
         self, key: ConfigurationKey, batch_index: int, kind: SampleKind
@@ -69,24 +71,23 @@ class ProgramBuilder:
         cached = self._cache.open_directory(name)
         with cached or self._cache.create_directory() as directory:
             if cached is None:
-                await self._rebuild(key, plan, directory, needs_reference_sample)
+                await self._rebuild(key, plan, directory, CpuAccount(), needs_reference_sample)
                 self._cache.publish_directory(directory, name)
             shot_count = status.get_shot_count(batch_index)
             task = SampleTask(
                 str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
             )
-            return (await self._workers.run(task, Samples))[0]
+            return await self._workers.run(task, Samples)
 
     async def _rebuild(
         self,
         key: ConfigurationKey,
         plan: Plan,
         directory: ProgramDirectory,
+        account: CpuAccount,
         needs_reference_sample: bool = False,
-    ) -> float:
-        rebuilt, cpu_seconds = await self._compile(
-            key, directory, plan.recipe, needs_reference_sample
-        )
+    ) -> None:
+        rebuilt = await self._compile(key, directory, account, plan.recipe, needs_reference_sample)
         if rebuilt.engine_version != plan.engine_version:
             raise TaskFailedError(
                 f"the plan needs engine version {plan.engine_version}, but {self._host.name} "
@@ -97,15 +98,15 @@ class ProgramBuilder:
                 f"{self._host.name} rebuilt programs with digest {rebuilt.program_digest}, but "
                 f"the committed plan has {plan.program_digest}"
             )
-        return cpu_seconds
 
     async def _compile(
         self,
         key: ConfigurationKey,
         directory: ProgramDirectory,
+        account: CpuAccount,
         recipe: bytes | None = None,
         needs_reference_sample: bool = False,
-    ) -> tuple[Plan, float]:
+    ) -> Plan:
         spec = self._host.state.get_spec(key)
         task = CompileTask(
             spec.configuration_json,
@@ -115,5 +116,4 @@ class ProgramBuilder:
             recipe,
             needs_reference_sample,
         )
-        compilation, cpu_seconds = await self._workers.run(task, Compilation)
-        return compilation.plan, cpu_seconds
+        return (await self._workers.run(task, Compilation, account)).plan

@@ -16,6 +16,7 @@ from qpunet.cluster.leases import (
     HostReport,
     Lease,
     SchedulerStatus,
+    Usage,
 )
 from qpunet.cluster.work_queue import SweepQueue, UserQueue, Work, WorkQueue
 from qpunet.ledger.model import ConfigurationKey
@@ -50,7 +51,7 @@ class _Host:
     report: HostReport
     reported_at: float = 0.0
     leases: dict[Lease, tuple[Work, float]] = field(default_factory=dict)
-    """Each lease's configuration, and the estimated CPU time that was charged for it."""
+    """Each lease's configuration, and the estimate of its unreported CPU time, which is charged."""
     prepared: dict[ConfigurationKey, Work] = field(default_factory=dict)
     batch_load: float = 0.0
     free_compile_slots: int | None = None
@@ -159,8 +160,7 @@ class Scheduler:
             work = host.prepared.pop(key)
             work.update_machines(work.holders, host.machine, -1)
         for usage in report.usage:
-            self._cpu_seconds[usage.user] = self._cpu_seconds.get(usage.user, 0) + usage.cpu_seconds
-            self.queue.record_usage(usage, self._get_max_credit())
+            self._record_usage(host, usage)
         for lease in report.leases - host.leases.keys():
             if work := works.get(lease.key):
                 self._add_lease(host, work, lease)
@@ -168,6 +168,15 @@ class Scheduler:
             work, estimate = host.leases.pop(lease)
             work.remove_lease(lease, host.machine)
             self.queue.charge(work.sweep, -estimate, self._get_max_credit())
+
+    def _record_usage(self, host: _Host, usage: Usage) -> None:
+        self._cpu_seconds[usage.user] = self._cpu_seconds.get(usage.user, 0) + usage.cpu_seconds
+        if not usage.shot_count and (lease := Lease(usage.key)) in host.leases:
+            work, estimate = host.leases[lease]
+            refund = min(estimate, usage.cpu_seconds)
+            host.leases[lease] = work, estimate - refund
+            self.queue.charge(work.sweep, -refund, self._get_max_credit())
+        self.queue.record_usage(usage, self._get_max_credit())
 
     def _get_max_credit(self) -> float:
         return _MAX_CREDIT_WALL_SECONDS * self._core_count
@@ -341,8 +350,10 @@ def _is_express_compilation(sweep: SweepQueue) -> bool:
 
 def _get_max_load(work: Work) -> float:
     """A new sweep with nothing running overloads a host for a cheap batch, or its first one."""
-    if any(other.leased for other in work.sweep.active.values()):
-        return 1.0
     if max(work.batch_seconds, work.sweep.cpu_seconds) < _EXPRESS_SECONDS:
-        return _MAX_EXPRESS_LOAD
-    return _MAX_FIRST_BATCH_LOAD if work.sweep.shot_seconds is None else 1.0
+        max_load = _MAX_EXPRESS_LOAD
+    elif work.sweep.shot_seconds is None:
+        max_load = _MAX_FIRST_BATCH_LOAD
+    else:
+        return 1.0
+    return 1.0 if any(other.leased for other in work.sweep.active.values()) else max_load

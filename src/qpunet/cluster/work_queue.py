@@ -204,7 +204,7 @@ class WorkQueue:
             sweep.user.shares.charge(sweep.sweep_id, cpu_seconds, max_credit)
 
     def record_usage(self, usage: Usage, max_credit: float) -> None:
-        """Charge a finished lease, and refine the estimates of its configuration and sweep.
+        """Charge `usage`, and refine the estimates of its configuration and sweep.
 
         A compilation that began among fewer users is charged in proportion. Otherwise filling an
         idle cluster with compilations would exclude a user for minutes once others arrive.
@@ -217,10 +217,12 @@ class WorkQueue:
         if (sweep := self.sweeps.get(usage.key.sweep_id)) is None:
             return
         sweep.user.shares.charge(sweep.sweep_id, usage.cpu_seconds, max_credit)
-        sweep.cpu_seconds += usage.cpu_seconds
+        if usage.compile_seconds:
+            sweep.cpu_seconds += usage.compile_seconds
+            sweep.compile_seconds = _smooth(sweep.compile_seconds, usage.compile_seconds)
         if not usage.shot_count:
-            sweep.compile_seconds = _smooth(sweep.compile_seconds, usage.cpu_seconds)
             return
+        sweep.cpu_seconds += usage.cpu_seconds
         seconds = usage.cpu_seconds / usage.shot_count
         sweep.shot_seconds = _smooth(sweep.shot_seconds, seconds)
         if work := self.works.get(usage.key):

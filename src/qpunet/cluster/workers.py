@@ -25,7 +25,7 @@ _Result = TypeVar("_Result", bound=Result)
 
 _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4
-_SHORT_TASK_SECONDS = 0.5
+_SHORT_TASK_SECONDS = 1.0
 _LONG_TASK_NICENESS = 3
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
@@ -42,11 +42,30 @@ class TaskFailedError(QpunetError):
     """The task fails on any host. The message is the reason."""
 
 
+@dataclass
+class CpuAccount:
+    """The CPU time of some tasks, which grows while they run and stays if they are cancelled.
+
+    Attributes:
+        is_urgent: a user waits for a first result, so a long task may keep its priority.
+    """
+
+    is_urgent: bool = False
+    seconds: float = 0.0
+
+
 @dataclass(eq=False)
 class _Worker:
     exit_code: asyncio.Future[int]
+    account: CpuAccount = field(default_factory=CpuAccount)
+    cpu_seconds: float = 0.0
+    keeps_priority: bool | None = None
     pid: int | None = None
     paused_check_count: int = 0
+
+    def update_cpu_time(self, cpu_seconds: float) -> None:
+        self.account.seconds += cpu_seconds - self.cpu_seconds
+        self.cpu_seconds = cpu_seconds
 
     def kill(self, error: Exception | None = None) -> None:
         if error and not self.exit_code.done():
@@ -71,9 +90,16 @@ class _ForkServer:
 
 
 class WorkerPool:
-    """Supervises the fork server of `worker_main` and the workers that it forks."""
+    """Supervises the fork server of `worker_main` and the workers that it forks.
 
-    def __init__(self, cache_directory: Path, memory_limit_bytes: int) -> None:
+    Args:
+        max_urgent_count: how many long tasks may run at the agent's priority.
+    """
+
+    def __init__(
+        self, cache_directory: Path, memory_limit_bytes: int, max_urgent_count: int
+    ) -> None:
+        self._max_urgent_count = max_urgent_count
         self._cache_directory = cache_directory
         self._memory_limit_bytes = memory_limit_bytes
         self._server: _ForkServer | None = None
@@ -107,15 +133,17 @@ class WorkerPool:
             _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
             await asyncio.sleep(_CHECK_INTERVAL_S)
 
-    async def run(self, task: Task, result_type: type[_Result]) -> tuple[_Result, float]:
-        """Return the result of `task` and its CPU seconds. Cancellation kills the worker.
+    async def run(
+        self, task: Task, result_type: type[_Result], account: CpuAccount | None = None
+    ) -> _Result:
+        """Return the result of `task`, and charge `account`. Cancellation kills the worker.
 
         Raises:
             RefusalError: the task's input is invalid or cannot run as specified.
             TaskFailedError: it raised, kept crashing or exceeded the memory limit.
             WorkerUnavailableError: it may succeed later or on another host.
         """
-        match await self._run_until_reply(task):
+        match await self._run_until_reply(task, account or CpuAccount()):
             case Reply(Failure("refusal", message)):
                 raise RefusalError(message)
             case Reply(Failure("host", message)):
@@ -124,17 +152,20 @@ class WorkerPool:
                 raise TaskFailedError(message)
             case reply:
                 assert isinstance(reply.result, result_type)
-                return reply.result, reply.cpu_seconds
+                return reply.result
 
-    async def _run_until_reply(self, task: Task) -> Reply:
+    async def _run_until_reply(self, task: Task, account: CpuAccount) -> Reply:
         crash_count = 0
         for _ in range(_MAX_KILL_COUNT):
             with open(create_memory_file("task"), "r+b") as file:
                 file.write(msgspec.msgpack.encode(task))
                 file.seek(0)
-                if (exit_code := await self._run_worker(file)) == 0:
+                worker = _Worker(asyncio.get_running_loop().create_future(), account)
+                if (exit_code := await self._run_worker(worker, file)) == 0:
                     content = os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0)
-                    return msgspec.msgpack.decode(content, type=Reply)
+                    reply = msgspec.msgpack.decode(content, type=Reply)
+                    worker.update_cpu_time(reply.cpu_seconds)
+                    return reply
             _logger.warning("a worker died", extra={"exit_code": exit_code})
             crash_count += exit_code != -signal.SIGKILL
             if crash_count == _MAX_CRASH_COUNT:
@@ -142,14 +173,13 @@ class WorkerPool:
         cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
         raise TaskFailedError(f"its worker process died repeatedly ({cause})")
 
-    async def _run_worker(self, task_file: IO[bytes]) -> int:
+    async def _run_worker(self, worker: _Worker, task_file: IO[bytes]) -> int:
         if (server := self._server) is None:
             raise WorkerUnavailableError("the compiler process is starting")
         try:
             socket.send_fds(server.control, [b"."], [task_file.fileno()])
         except OSError as error:
             raise WorkerUnavailableError(f"cannot reach the compiler process: {error}") from error
-        worker = _Worker(asyncio.get_running_loop().create_future())
         server.starting.append(worker)
         try:
             return await worker.exit_code
@@ -163,7 +193,7 @@ class WorkerPool:
         control.setblocking(False)
         if not await loop.sock_recv(control, 64):
             return False
-        self._server = server = _ForkServer(control, _Worker(loop.create_future(), server_pid))
+        self._server = server = _ForkServer(control, _Worker(loop.create_future(), pid=server_pid))
         monitor = asyncio.create_task(self._monitor(server))
         try:
             with contextlib.suppress(ConnectionError):
@@ -185,18 +215,22 @@ class WorkerPool:
                     server.process.kill_if_paused()
                     for worker in workers:
                         worker.kill_if_paused()
-                        self._enforce_limits(worker)
+                        self._enforce_limits(worker, workers)
             if (
                 len(workers) > 1
                 and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
             ):
                 workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
 
-    def _enforce_limits(self, worker: _Worker) -> None:
+    def _enforce_limits(self, worker: _Worker, workers: list[_Worker]) -> None:
         """A long task loses priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(worker.pid)
-        if process.cpu_times().user > _SHORT_TASK_SECONDS:
-            process.nice(os.nice(0) + _LONG_TASK_NICENESS)
+        worker.update_cpu_time(sum(process.cpu_times()[:2]))
+        if worker.keeps_priority is None and worker.cpu_seconds > _SHORT_TASK_SECONDS:
+            has_room = sum(bool(w.keeps_priority) for w in workers) < self._max_urgent_count
+            worker.keeps_priority = worker.account.is_urgent and has_room
+            if not worker.keeps_priority:
+                process.nice(os.nice(0) + _LONG_TASK_NICENESS)
         if process.memory_info().rss > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
             worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))

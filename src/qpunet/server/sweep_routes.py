@@ -59,7 +59,7 @@ async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
     if len(task.body) <= _MAX_INLINE_BODY_BYTES:
         return await asyncio.to_thread(parse_submission, task)
     try:
-        return (await agent.workers.run(task, ParsedSubmission))[0]
+        return await agent.workers.run(task, ParsedSubmission)
     except RefusalError as error:
         raise InvalidInputError(str(error)) from error
 
