@@ -26,10 +26,11 @@ def test_auto_does_not_match_a_color_code_whose_faults_split():
 
 
 def test_auto_does_not_match_the_five_qubit_code_whose_y_errors_split():
-    checks = "MPP X0*Z1*Z2*X3 X1*Z2*Z3*X4 X2*Z3*Z4*X0 X3*Z4*Z0*X1 Z0*Z1*Z2*Z3*Z4\n"
-    detectors = "".join(f"DETECTOR rec[-{i}] rec[-{i + 5}]\n" for i in range(2, 6))
-    text = f"{checks}DEPOLARIZE1(0.005) 0 1 2 3 4\n{checks}{detectors}"
-    text += "OBSERVABLE_INCLUDE(0) rec[-1] rec[-6]"
+    checks = "MPP X0*Z1*Z2*X3 X1*Z2*Z3*X4 X2*Z3*Z4*X0 X3*Z4*Z0*X1\n"
+    checked = checks + "".join(f"DETECTOR rec[-{i}] rec[-{i + 4}]\n" for i in range(1, 5))
+    logical = "MPP Z0*Z1*Z2*Z3*Z4\nOBSERVABLE_INCLUDE(0) rec[-1]\n"
+    noisy_round = f"DEPOLARIZE1(0.005) 0 1 2 3 4\n{checked}"
+    text = logical + checks + 3 * noisy_round + checked + logical
     shots = sample_shots(text, 20_000)
     auto, matching = (tally_shots(text, name, shots).errors for name in ("auto", "matching"))
     assert auto < matching / 5
