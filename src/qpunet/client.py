@@ -7,6 +7,7 @@ import itertools
 import time
 import uuid
 from collections.abc import Iterator, Mapping
+from operator import itemgetter
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
@@ -100,11 +101,9 @@ class Client:
         Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
         """
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        body = sweep.submission.model_copy(update={"idempotency_key": key}).model_dump_json()
+        body = sweep.submission.model_copy(update={"idempotency_key": key}).encode_json()
         work_time = len(body) / _SUBMISSION_BYTES_PER_SECOND
-        reply = self._connection.request(
-            "POST", "/v1/sweeps", json=body.encode(), work_time=work_time
-        )
+        reply = self._connection.request("POST", "/v1/sweeps", json=body, work_time=work_time)
         return str(reply.json()["sweep_id"])
 
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
@@ -112,7 +111,7 @@ class Client:
 
         An earlier sweep that was cancelled or has failed is submitted again.
         """
-        content = hashlib.sha256(f"{scope!r}{sweep.submission.model_dump_json()}".encode())
+        content = hashlib.sha256(repr(scope).encode() + sweep.submission.encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
         return next(
@@ -138,14 +137,18 @@ class Client:
         """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
         yield (progress := self.get_progress(sweep_id))
         while progress["state"] not in FINAL_STATES:
-            revision = progress["revision"]
+            revision, uncommitted_shots = progress["revision"], progress.get("uncommitted_shots")
             progress = self._connection.request(
                 "GET",
                 f"{_get_sweep_path(sweep_id)}/progress",
                 params={"revision": revision, "wait": _LONG_POLL_S},
                 work_time=_LONG_POLL_S,
             ).json()
-            if progress["revision"] != revision or progress["state"] in FINAL_STATES:
+            is_unchanged = (
+                progress["revision"] == revision
+                and progress.get("uncommitted_shots") == uncommitted_shots
+            )
+            if not is_unchanged or progress["state"] in FINAL_STATES:
                 yield progress
             if progress["state"] not in FINAL_STATES:
                 time.sleep(_MIN_POLL_INTERVAL_S)
@@ -156,7 +159,7 @@ class Client:
 
     def stream_results(self, sweep_id: str, *, is_detailed: bool = False) -> Iterator[Results]:
         """Yield partial results as batches commit. The last value is final."""
-        for _ in self.watch_progress(sweep_id):
+        for _ in itertools.groupby(self.watch_progress(sweep_id), itemgetter("revision")):
             yield (results := self.get_results(sweep_id, is_detailed=is_detailed))
             if results.state in FINAL_STATES:
                 return

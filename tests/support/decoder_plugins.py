@@ -1,4 +1,4 @@
-"""Decoder plug-ins that misbehave, and their installation for child processes."""
+"""Decoder plug-ins, most of which misbehave, and their installation for child processes."""
 
 import os
 import signal
@@ -8,6 +8,7 @@ import numpy as np
 import sinter
 
 _ENTRY_POINTS = {
+    "locating": "LocatingDecoder",
     "aborting": "AbortingDecoder",
     "killed": "KilledDecoder",
     "raising": "RaisingDecoder",
@@ -27,7 +28,9 @@ def install_plugins(directory, monkeypatch):
     (metadata / "entry_points.txt").write_text("\n".join(["[qpunet.decoders]", *lines]))
     monkeypatch.syspath_prepend(directory)
     repository = __file__.rsplit(os.sep, 3)[0]
-    monkeypatch.setenv("PYTHONPATH", os.pathsep.join([str(directory), repository]))
+    monkeypatch.setenv(
+        "PYTHONPATH", os.pathsep.join([str(directory), repository]), prepend=os.pathsep
+    )
 
 
 class _NoFlipDecoder(sinter.Decoder, sinter.CompiledDecoder):
@@ -37,6 +40,14 @@ class _NoFlipDecoder(sinter.Decoder, sinter.CompiledDecoder):
     def decode_shots_bit_packed(self, *, bit_packed_detection_event_data):
         self.process_shots(len(bit_packed_detection_event_data))
         return np.zeros((len(bit_packed_detection_event_data), 1), np.uint8)
+
+
+class LocatingDecoder(sinter.Decoder):
+    """PyMatching, for a model in which every detector has coordinates."""
+
+    def compile_decoder_for_dem(self, *, dem):
+        assert all(dem.get_detector_coordinates().values())
+        return sinter.BUILT_IN_DECODERS["pymatching"].compile_decoder_for_dem(dem=dem)
 
 
 class AbortingDecoder(_NoFlipDecoder):

@@ -58,7 +58,10 @@ def _open_bar(is_enabled: bool) -> Iterator[_ProgressBar]:
 
 def _describe_progress(progress: Mapping[str, Any]) -> str:
     counts = (f"{count} {state}" for state, count in progress["state_counts"].items() if count)
-    text = f"{progress['committed_shots']:,} shots committed; {', '.join(counts)}"
+    text = f"{progress['committed_shots']:,} shots committed"
+    if decoded_count := progress.get("uncommitted_shots"):
+        text += f", {decoded_count:,} more decoded"
+    text += f"; {', '.join(counts)}"
     if progress["state"] == "queued":
         text += f" ({progress['configurations'][0]['reason']})"
     return make_printable(text)
@@ -77,7 +80,7 @@ def display_progress(*, is_enabled: bool) -> Iterator[Callable[[Mapping[str, Any
     """Yield a function that shows a value of `Client.get_progress`."""
     with _open_bar(is_enabled) as bar:
         yield lambda progress: bar.update(
-            _count_settled_shots(progress),
+            _count_settled_shots(progress) + progress.get("uncommitted_shots", 0),
             progress["requested_shots"],
             _describe_progress(progress),
         )

@@ -14,8 +14,8 @@ from qpunet.analysis.comparison import compare_configurations
 from qpunet.spec.results import remove_details
 
 PLOTLY_ASSET = "plotly.min.js"
-VIEW_SCRIPTS = (PLOTLY_ASSET, "elements.js", "charts.js", "plan_charts.js", "sweep_view.js")
-"""The scripts that draw a sweep, in dependency order."""
+VIEW_SCRIPTS = ("elements.js", "charts.js", "plan_charts.js", "sweep_view.js")
+"""The scripts that draw a sweep with Plotly, in dependency order."""
 
 
 @functools.cache
@@ -49,7 +49,7 @@ def _compress_result(result: Mapping[str, Any]) -> str:
 def build_report(results: Mapping[str, Any]) -> str:
     """Return the report of a results document."""
     details = {result["index"]: _compress_result(result) for result in results["configurations"]}
-    scripts = (*VIEW_SCRIPTS, "report.js")
+    scripts = (PLOTLY_ASSET, *VIEW_SCRIPTS, "report.js")
     return Template(read_asset("report.html")).substitute(
         title=html.escape(results["name"]),
         style=read_asset("style.css"),

@@ -170,7 +170,13 @@ class Executor:
             frozenset(self._tasks),
             targets if is_in_service else {},
             tuple(self._usage),
+            self._count_decoded_shots(),
         )
+
+    def _count_decoded_shots(self) -> dict[ConfigurationKey, int]:
+        keys = {lease.key for lease in self._running} & self._prepared.keys()
+        counts = {key: self._nodes.count_decoded_shots(self._prepared[key].program) for key in keys}
+        return {key: count for key, count in counts.items() if count}
 
     def _count_free_compile_slots(self) -> int | None:
         if not self._workers.is_ready:

@@ -59,6 +59,10 @@ class Batch:
         self._kills: dict[int, str] = {}
         self._fruitless_attempt_count = 0
 
+    @property
+    def decoded_shot_count(self) -> int:
+        return self._tally.shot_count
+
     def create_header(self) -> TaskHeader:
         """Return the header of a new attempt."""
         self._attempt_count += 1

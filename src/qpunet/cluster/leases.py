@@ -49,6 +49,7 @@ class HostReport(msgspec.Struct, frozen=True):
         prepared: for each unfinished configuration whose programs the host has, the number of its
             batches that add up to a `batch_load` of 1.
         usage: since the last report that was answered.
+        uncommitted_shots: decoded in running batches. They show a slow decoder's progress.
     """
 
     host: str
@@ -60,6 +61,7 @@ class HostReport(msgspec.Struct, frozen=True):
     leases: frozenset[Lease] = frozenset()
     prepared: dict[ConfigurationKey, int] = {}
     usage: tuple[Usage, ...] = ()
+    uncommitted_shots: dict[ConfigurationKey, int] = {}
 
 
 class SchedulerStatus(msgspec.Struct, frozen=True):
@@ -68,3 +70,4 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     cpu_seconds: dict[str, float] = {}
     leased_batch_counts: dict[str, int] = {}
     compiling: frozenset[ConfigurationKey] = frozenset()
+    uncommitted_shots: dict[ConfigurationKey, int] = {}

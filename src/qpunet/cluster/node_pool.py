@@ -168,6 +168,11 @@ class NodePool:
         finally:
             del self._batches[batch.token]
 
+    def count_decoded_shots(self, program: BatchProgram) -> int:
+        """Return how many shots of the running batches of `program` are already decoded."""
+        batches = self._batches.values()
+        return sum(batch.decoded_shot_count for batch in batches if batch.program is program)
+
     async def _run_attempt(self, batch: Batch, model: CostModel) -> BatchResult | None:
         qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
         key = batch.program.key

@@ -127,13 +127,20 @@ class Scheduler:
     def get_status(self) -> SchedulerStatus:
         """Return the users' CPU time under this leader, and what is leased."""
         batch_counts: Counter[str] = Counter()
+        uncommitted_shots: Counter[ConfigurationKey] = Counter()
         compiling = set()
         for host in self._hosts.values():
+            uncommitted_shots.update(host.report.uncommitted_shots)
             for lease, (work, _) in host.leases.items():
                 batch_counts[work.sweep.user.name] += len(lease.batches)
                 if not lease.batches:
                     compiling.add(lease.key)
-        return SchedulerStatus(dict(self._cpu_seconds), dict(batch_counts), frozenset(compiling))
+        return SchedulerStatus(
+            dict(self._cpu_seconds),
+            dict(batch_counts),
+            frozenset(compiling),
+            dict(uncommitted_shots),
+        )
 
     def _add_host(self, report: HostReport) -> _Host:
         self._hosts[report.host] = host = _Host(report)

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 from fastapi import APIRouter, Response
 
-from qpunet.analysis.report import VIEW_SCRIPTS, build_overview, read_asset
+from qpunet.analysis.report import PLOTLY_ASSET, VIEW_SCRIPTS, build_overview, read_asset
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.context import ViewsDependency, require_user
 from qpunet.server.sweep_routes import SweepDependency
@@ -61,3 +61,9 @@ def get_style_sheet() -> Response:
 def get_script() -> Response:
     """Return the page's scripts as one."""
     return _build_response("text/javascript", *VIEW_SCRIPTS, "dashboard.js")
+
+
+@router.get(f"/dashboard/{PLOTLY_ASSET}", include_in_schema=False)
+def get_plotly() -> Response:
+    """Return the plotting library."""
+    return _build_response("text/javascript", PLOTLY_ASSET)

@@ -55,9 +55,14 @@ class ConfigurationProgress(BaseModel):
 
 
 class SweepProgress(SweepSummary):
-    """A sweep's state with that of its configurations. `revision` changes with any of them."""
+    """A sweep's state with that of its configurations. `revision` changes with any of them.
+
+    `uncommitted_shots` estimates the decoded shots of unfinished batches. It is part of no result
+    and of no revision, and it falls when a batch commits or its host fails.
+    """
 
     revision: str
+    uncommitted_shots: int
     configurations: list[ConfigurationProgress]
 
 

@@ -22,6 +22,7 @@ from qpunet.spec.states import get_sweep_state
 
 _SCHEDULER_STATUS_AGE_S = 0.25
 _SCHEDULER_STATUS_WAIT_S = 0.025
+_UNCOMMITTED_SHOTS_AGE_S = 2.0
 _MIN_POLL_S = 0.05
 """A long poll on a running sweep lasts at least this long, however often batches commit."""
 
@@ -56,9 +57,9 @@ class SweepViews:
         self._status_task: asyncio.Task[SchedulerStatus] | None = None
         host.subscribe(self._notify_watchers)
 
-    async def _refresh_scheduler_status(self) -> None:
+    async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
         """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
-        if time.monotonic() > self._scheduler_status_time + _SCHEDULER_STATUS_AGE_S:
+        if time.monotonic() > self._scheduler_status_time + max_age_s:
             self._scheduler_status_time = time.monotonic()
             fetch = self.fetch_scheduler_status(_SCHEDULER_STATUS_AGE_S)
             self._status_task = asyncio.create_task(fetch)
@@ -107,6 +108,8 @@ class SweepViews:
 
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
+        if "running" in self._host.state.sweeps[sweep_id].state_counts:
+            await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
         sweep, rows, explanations = await self._read_sweep(sweep_id)
         configurations = [
             {
@@ -119,8 +122,19 @@ class SweepViews:
             }
             for index, (status, error_count) in enumerate(rows)
         ]
-        progress = {"revision": str(sweep.revision), "configurations": configurations}
-        return summarize_sweep(sweep) | progress
+        decoded_shots = self._scheduler_status.uncommitted_shots
+        return summarize_sweep(sweep) | {
+            "revision": str(sweep.revision),
+            "configurations": configurations,
+            "uncommitted_shots": sum(
+                min(
+                    decoded_shots.get(status.key, 0),
+                    status.requested_shots - status.committed_shots,
+                )
+                for status, _ in rows
+                if status.state == "running"
+            ),
+        }
 
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""

@@ -28,7 +28,7 @@ function escapeLabel(text) {
 
 function buildAxis(title, options = {}) {
   const style = { automargin: true, gridcolor: "#e8ebf0", zeroline: false, exponentformat: "power" };
-  return { title: { text: escapeLabel(title) }, ...style, ...options };
+  return { title: { text: escapeLabel(title), standoff: 10 }, ...style, ...options };
 }
 
 class Chart {

@@ -43,6 +43,7 @@ function drawQueue(sweeps) {
   const createBar = (sweep) => createElement("progress", { value: sweep.committed_shots / sweep.requested_shots });
   const columns = [
     { title: "Sweep", getCell: createLink, isText: true },
+    { title: "ID", getCell: (sweep) => sweep.sweep_id, isText: true },
     { title: "User", getCell: (sweep) => sweep.user, isText: true },
     { title: "Submitted", getCell: (sweep) => new Date(sweep.submitted_at * 1000).toLocaleString() },
     { title: "State", getCell: (sweep) => sweep.state },
@@ -90,7 +91,16 @@ async function refreshCluster() {
   drawQueue((await fetchDocument("v1/sweeps?limit=200")).sweeps);
 }
 
+/** Plotly takes seconds to load, and only a sweep's page needs it. */
+function loadPlotly() {
+  return new Promise((onload, reject) => {
+    const onerror = () => reject(new Error("cannot load plotly.min.js"));
+    document.head.append(createElement("script", { src: "dashboard/plotly.min.js", onload, onerror }));
+  });
+}
+
 async function refreshSweep(sweepId) {
+  if (!window.Plotly) await loadPlotly();
   const path = `v1/sweeps/${encodeURIComponent(sweepId)}`;
   if (shownSweep?.sweepId !== sweepId) {
     getElement("sweep").querySelectorAll(".plot").forEach((plot) => Plotly.purge(plot));
@@ -98,7 +108,8 @@ async function refreshSweep(sweepId) {
     shownSweep = { sweepId, view, revision: null };
   }
   const sweep = shownSweep;
-  const { revision } = await fetchDocument(`${path}/progress`);
+  const { revision, uncommitted_shots: decodedShots } = await fetchDocument(`${path}/progress`);
+  sweep.view.showUncommittedShots(decodedShots);
   if (revision === sweep.revision) return;
   await sweep.view.show(await fetchDocument(`${path}/comparison`));
   sweep.revision = revision;

@@ -111,10 +111,11 @@ class SweepView {
     this.loadDetails = loadDetails;
     this.selectedIndex = null;
     this.heading = createElement("h1");
-    this.status = createElement("p", { className: "muted" });
+    this.status = createElement("span");
+    this.uncommittedShots = createElement("span");
     this.verdict = createElement("p", { id: "verdict" });
     this.ranking = createElement("div", { id: "ranking", className: "scroll" });
-    this.group = createElement("select", { id: "group", onchange: () => this.selectConfiguration(null) });
+    this.group = createElement("select", { id: "group", onchange: () => this.drawGroup(null) });
     this.metric = createElement("select", { id: "metric", onchange: () => this.drawCharts() });
     this.key = createElement("select", { id: "key", ariaLabel: "Swept key", onchange: () => this.drawCharts() });
     const onSelect = (index) => this.selectConfiguration(index);
@@ -127,7 +128,7 @@ class SweepView {
     this.detail = new DetailView();
     container.replaceChildren(
       this.heading,
-      this.status,
+      createElement("p", { className: "muted" }, this.status, this.uncommittedShots),
       createElement(
         "div",
         { className: "controls" },
@@ -158,7 +159,11 @@ class SweepView {
       ? `Sweep ${results.sweep_id}: ${results.state}. ${shots} shots committed. Configurations: ${states.join(", ")}.`
       : "Plans only: every figure is a prediction.";
     this.updateControls(rows);
-    return this.selectConfiguration(this.selectedIndex);
+    return this.drawGroup(this.selectedIndex);
+  }
+
+  showUncommittedShots(count) {
+    this.uncommittedShots.textContent = count ? ` ${formatNumber(count)} more shots are decoded in unfinished batches.` : "";
   }
 
   updateControls(rows) {
@@ -184,13 +189,17 @@ class SweepView {
     return [...new Set(indices)].map((index) => this.rows.get(index));
   }
 
+  drawGroup(selectedIndex) {
+    this.drawCharts();
+    return this.selectConfiguration(selectedIndex);
+  }
+
   /** With null, shows the details of the best configuration. */
   async selectConfiguration(index) {
     this.selectedIndex = index;
     const [{ ranking, unranked }] = this.getGroups();
     const shownIndex = (this.shownIndex = index ?? ranking[0] ?? unranked[0]);
     this.drawRanking();
-    this.drawCharts();
     const result = await this.loadDetails(shownIndex);
     if (shownIndex === this.shownIndex) this.detail.show(result, this.rows.get(shownIndex).label);
   }
