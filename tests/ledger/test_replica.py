@@ -1,13 +1,14 @@
 import asyncio
 import random
+import resource
 import sqlite3
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, contextmanager
 
 import pytest
 
 from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.errors import QpunetError
-from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
+from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
@@ -146,3 +147,64 @@ async def test_a_write_to_a_deleted_file_is_not_confirmed(directory):
         with pytest.raises(CorruptReplicaError):
             await append_sweeps(replica, "a")
         assert await replica.needs_reopening()
+
+
+@pytest.mark.parametrize("offset", [18, 60], ids=["write_version", "user_version"])
+@run_async
+async def test_a_corrupt_header_gives_an_empty_replica(directory, offset):
+    with (directory / DATABASE_NAME).open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\x55")
+    async with open_replica(directory) as replica:
+        assert not replica.metadata.is_intact
+        await replica.promise_epoch(1)
+
+
+@run_async
+async def test_a_write_that_another_program_blocks_fails_as_unwritable_and_changes_nothing(
+    directory,
+):
+    async with open_replica(directory) as replica:
+        founding = replica.head
+        await append_sweeps(replica, "a")
+        head = replica.head
+        with closing(sqlite3.connect(directory / DATABASE_NAME)) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            with pytest.raises(StorageFullError, match="locked"):
+                await replica.store_records([create_record(founding, "x", epoch=2)], 2)
+        assert (replica.head, replica.is_damaged) == (head, False)
+        await append_sweeps(replica, "b")
+
+
+@run_async
+async def test_a_deleted_file_gives_no_snapshot(directory, tmp_path):
+    async with open_replica(directory) as replica:
+        (directory / DATABASE_NAME).unlink()
+        with pytest.raises(UnavailableError):
+            await replica.write_snapshot(tmp_path / "snapshot")
+        assert not (directory / DATABASE_NAME).exists()
+
+
+@contextmanager
+def limit_file_size(size):
+    """Make every write beyond offset `size` fail, as on a full copy-on-write file system."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@run_async
+async def test_a_snapshot_that_cannot_take_the_promise_is_not_installed(directory, tmp_path):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, map(str, range(300)))
+        replica.apply_through(301)
+        await replica.write_snapshot(tmp_path / "snapshot")
+    async with open_replica(tmp_path / "other") as replica:
+        await replica.promise_epoch(7)
+        # The write-ahead log fits, so only the checkpoint at closing fails, and SQLite hides that.
+        with limit_file_size(1 << 16), pytest.raises(StorageFullError):
+            await replica.install_snapshot(tmp_path / "snapshot", 7)
+        assert (replica.promised_epoch, replica.metadata.is_intact) == (7, False)

@@ -62,7 +62,7 @@ class LedgerCluster:
         self.settings = settings
         self.identities = create_local_hosts(directory, host_count)
         self.processes = {}
-        self.rpc = RpcEndpoint(self.identities[0])
+        self._endpoints = {}
 
     async def __aenter__(self):
         self.start(*range(len(self.identities)))
@@ -75,7 +75,12 @@ class LedgerCluster:
 
     async def __aexit__(self, *_):
         self.kill(*self.processes)
-        await self.rpc.close()
+        await self.close_endpoints()
+
+    async def close_endpoints(self):
+        """Make later calls load the hosts' certificates again."""
+        while self._endpoints:
+            await self._endpoints.popitem()[1].close()
 
     def add_hosts(self, count):
         first_index = len(self.identities)
@@ -135,7 +140,11 @@ class LedgerCluster:
         shutil.copytree(self.directory / f"saved-identity-{index}", identity_directory)
 
     async def call(self, index, method, request=None, timeout=TIMEOUT_S):
-        return await self.rpc.call(self.identities[index].member, method, request, timeout)
+        """Call a host with its own certificate, because another host's may be revoked."""
+        identity = self.identities[index]
+        if identity not in self._endpoints:
+            self._endpoints[identity] = RpcEndpoint(identity)
+        return await self._endpoints[identity].call(identity.member, method, request, timeout)
 
     async def get_status(self, index):
         return await self.call(index, methods.GET_STATUS, timeout=5)

@@ -26,6 +26,7 @@ class View(msgspec.Struct):
     position: Position
     committed_shots: dict[str, int]
     members: dict[str, Member]
+    certificate_count: int
 
 
 GET_STATUS = Method("test.get_status", NoneType, HostStatus)
@@ -47,7 +48,7 @@ async def run_host(data_directory, name, settings, services):
     async def read(arguments):
         position = await host.synchronize(*arguments)
         shots = {sweep.name: sweep.committed_shots for sweep in host.state.list_sweeps()}
-        return View(position, shots, host.state.members)
+        return View(position, shots, host.state.members, len(host.state.certificates.rows))
 
     host.register(GET_STATUS, get_status)
     host.register(APPEND, lambda arguments: host.append(*arguments))

@@ -165,4 +165,5 @@ class Agent:
 
     def _get_tls_files(self) -> TlsFiles:
         files = self.identity.credentials
-        return TlsFiles(str(files.ca_path), str(files.certificate_path), str(files.key_path))
+        paths = (files.ca_path, files.certificate_path, files.key_path, files.revoked_serials_path)
+        return TlsFiles(*map(str, paths))

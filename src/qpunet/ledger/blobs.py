@@ -12,7 +12,7 @@ from pathlib import Path
 import xxhash
 import zstandard
 
-from qpunet.ledger.files import create_private_directory, write_durably
+from qpunet.ledger.files import create_private_directory, sync_path, write_durably
 
 BLOB_DIRECTORY_NAME = "blobs"
 _SCRUB_INTERVAL_S = 3600.0
@@ -42,6 +42,7 @@ class BlobStore:
         create_private_directory(directory)
         for path in directory.glob("*.partial"):
             path.unlink()
+        sync_path(directory)  # A killed process may have renamed a blob without syncing that.
         self._use_times = {path.stem: time.monotonic() for path in directory.glob("*.zst")}
 
     def __contains__(self, digest: str) -> bool:

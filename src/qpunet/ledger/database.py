@@ -1,8 +1,9 @@
 """A replica's SQLite file: the log's tail, a checkpoint of the state, and metadata."""
 
+import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import reduce
 from itertools import chain, pairwise
 from operator import xor
@@ -21,6 +22,17 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
 
 FORMAT_VERSION = 1
+_PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
+"""The header has no checksum, so any other value is taken for corruption."""
+_UNWRITABLE_CODES = (
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_PERM,
+)
 
 _SCHEMA = f"""
 PRAGMA auto_vacuum = FULL;
@@ -71,6 +83,11 @@ def list_database_files(path: Path) -> list[Path]:
     return [path, *(path.with_name(path.name + suffix) for suffix in ("-wal", "-shm"))]
 
 
+def _connect(path: Path) -> sqlite3.Connection:
+    """Open an existing file. SQLite would create a missing one, and delete its write-ahead log."""
+    return sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False)
+
+
 class Database:
     """An open, verified replica file.
 
@@ -85,17 +102,14 @@ class Database:
         self._report_corruption = report_corruption
         path.touch(mode=0o600)
         self._inode = path.stat().st_ino
-        self._writer = sqlite3.connect(path, check_same_thread=False)
-        self._reader = sqlite3.connect(path, check_same_thread=False)
-        try:
-            with self._translate_errors():
-                self._prepare()
-                stored = self.read_row(_METADATA_TABLE, "")
-                self.metadata = msgspec.json.decode(stored or b"{}", type=Metadata)
-                self._verify()
-        except BaseException:
-            self.close()
-            raise
+        with ExitStack() as cleanup, self._translate_errors():
+            self._writer = cleanup.enter_context(closing(_connect(path)))
+            self._reader = cleanup.enter_context(closing(_connect(path)))
+            self._prepare()
+            stored = self.read_row(_METADATA_TABLE, "")
+            self.metadata = msgspec.json.decode(stored or b"{}", type=Metadata)
+            self._verify()
+            cleanup.pop_all()
 
     def close(self) -> None:
         """Close both connections."""
@@ -111,10 +125,17 @@ class Database:
         (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
             self._writer.executescript(_SCHEMA)
-            sync_path(self.path.parent)
+        elif version not in _PLAUSIBLE_FORMAT_VERSIONS:
+            raise CorruptReplicaError(f"the header has format {version}")
         elif version != FORMAT_VERSION:
             raise QpunetError(f"{self.path} has format {version}, expected {FORMAT_VERSION}")
         self._writer.executescript(_WRITER_SETTINGS)
+        # SQLite finds out only at a write that a header forbids writing.
+        self._writer.executescript("DELETE FROM log WHERE record_index < 0")
+        # A process that was killed within a commit leaves it readable, but perhaps not synced.
+        if (log_path := list_database_files(self.path)[1]).exists():
+            sync_path(log_path)
+        sync_path(self.path.parent)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -123,11 +144,12 @@ class Database:
         except sqlite3.ProgrammingError as error:
             raise UnavailableError(f"{self.path} is not open: {error}") from error
         except (sqlite3.DatabaseError, CorruptReplicaError, UnicodeDecodeError) as error:
-            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN):
+            code = getattr(error, "sqlite_errorcode", 0)
+            has_bad_header = code == sqlite3.SQLITE_READONLY and all(
+                os.access(path, os.W_OK) for path in list_database_files(self.path) if path.exists()
+            )
+            if code & 0xFF in _UNWRITABLE_CODES and not has_bad_header:
                 raise StorageFullError(f"cannot write {self.path}: {error}") from error
-            if code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PERM):
-                raise QpunetError(f"cannot use {self.path}: {error}") from error
             self._report_corruption()
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
 
@@ -243,8 +265,15 @@ class Database:
             self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
         self.metadata = metadata
 
+    def empty_write_ahead_log(self) -> None:
+        """Make the main file complete by itself. `close` does so too, but reports no failure."""
+        with self._translate_errors():
+            is_blocked, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        if is_blocked:
+            raise StorageFullError(f"cannot write {self.path}: another connection is reading it")
+
     def write_snapshot(self, target: Path) -> None:
         """Write a consistent copy to `target`. Reads and writes may continue meanwhile."""
         target.touch(mode=0o600)
-        with self._translate_errors(), closing(sqlite3.connect(self.path)) as connection:
+        with self._translate_errors(), closing(_connect(self.path)) as connection:
             connection.execute("VACUUM INTO ?", (str(target),))

@@ -122,6 +122,13 @@ class SetMembers(_Entry, frozen=True):
     members: dict[str, Member]
 
 
+class RegisterCertificate(_Entry, frozen=True):
+    """Names a host's certificate by its hexadecimal `serial`, so that its removal revokes it."""
+
+    host_name: str
+    serial: str
+
+
 Entry = (
     SubmitSweep
     | CancelSweep
@@ -131,6 +138,7 @@ Entry = (
     | AddUser
     | RevokeUser
     | SetMembers
+    | RegisterCertificate
 )
 
 

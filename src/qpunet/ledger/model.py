@@ -50,6 +50,13 @@ class Member(msgspec.Struct, frozen=True):
     is_draining: bool = False
 
 
+class Certificate(msgspec.Struct, frozen=True):
+    """A host's certificate. It is revoked for good once the host is removed."""
+
+    host_name: str
+    is_revoked: bool = False
+
+
 class User(msgspec.Struct, frozen=True):
     """An account. `token_hash` is `hash_token` of its token."""
 

@@ -281,6 +281,7 @@ class Replica:
                     raise UnavailableError(f"the snapshot is older than {self.state.position}")
                 is_intact = self.metadata.is_intact
                 database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)
+                database.empty_write_ahead_log()
 
         async def write() -> None:
             self._require_epoch(epoch)

@@ -3,6 +3,7 @@
 from typing import Any
 
 from qpunet.ledger.model import (
+    Certificate,
     ConfigurationKey,
     ConfigurationSpec,
     ConfigurationStatus,
@@ -43,6 +44,7 @@ class LedgerState:
         self.sweeps = SweepTable(source)
         self.users = ResidentTable("users", User, source)
         self.hosts = ResidentTable("hosts", Member, source)
+        self.certificates = ResidentTable("certificates", Certificate, source)
         self.blob_references = ResidentTable("blob_references", int, source)
         self.specs = Table("specs", ConfigurationSpec, source)
         self.statuses = Table("statuses", ConfigurationStatus, source)

@@ -15,11 +15,13 @@ from qpunet.ledger.entries import (
     EndConfiguration,
     Entry,
     Outcome,
+    RegisterCertificate,
     RevokeUser,
     SetMembers,
     SubmitSweep,
 )
 from qpunet.ledger.model import (
+    Certificate,
     ConfigurationKey,
     ConfigurationState,
     ConfigurationStatus,
@@ -64,6 +66,8 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return _revoke_user(state, entry)
             case SetMembers():
                 return _set_members(state, entry)
+            case RegisterCertificate():
+                return _register_certificate(state, entry)
             case _:
                 assert_never(entry)
     except _RejectionError as error:
@@ -329,4 +333,15 @@ def _revoke_user(state: LedgerState, entry: RevokeUser) -> Outcome:
 def _set_members(state: LedgerState, entry: SetMembers) -> Outcome:
     for name in state.members.keys() | entry.members.keys():
         state.hosts[name] = entry.members.get(name)
+    for serial, certificate in list(state.certificates.rows.items()):
+        if certificate.host_name not in entry.members and not certificate.is_revoked:
+            state.certificates[serial] = replace(certificate, is_revoked=True)
+    return _APPLIED
+
+
+def _register_certificate(state: LedgerState, entry: RegisterCertificate) -> Outcome:
+    if state.certificates.get(entry.serial):
+        return _DUPLICATE
+    is_revoked = entry.host_name not in state.members
+    state.certificates[entry.serial] = Certificate(entry.host_name, is_revoked)
     return _APPLIED

@@ -161,6 +161,11 @@ class TlsConnection(Connection):
 
     _has_buffered_input = True
 
+    def __init__(self, stream: socket.socket, is_revoked: Callable[[str], bool]) -> None:
+        super().__init__(stream)
+        self._is_revoked = is_revoked
+        self._is_verified = False
+
     def _send(self) -> int:
         header, payload = self._get_unsent_part()
         data = header + payload[: _TLS_RECORD_SIZE - len(header)] if header else payload  # type: ignore[operator]
@@ -172,6 +177,12 @@ class TlsConnection(Connection):
 
     def _receive(self, target: memoryview) -> int:
         try:
-            return super()._receive(target)
+            size = super()._receive(target)
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
             raise BlockingIOError from error
+        if not self._is_verified:
+            serial = self.socket.getpeercert()["serialNumber"]  # type: ignore[attr-defined]
+            if self._is_revoked(serial):
+                raise ConnectionError(f"the peer's certificate {serial} is revoked")
+            self._is_verified = True
+        return size

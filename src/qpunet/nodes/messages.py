@@ -36,6 +36,8 @@ class TlsFiles(msgspec.Struct, frozen=True):
     ca: str
     certificate: str
     key: str
+    revoked_serials: str | None = None
+    """A file with the serial number of a refused certificate on each line. It may be absent."""
 
 
 class NodeAddress(msgspec.Struct, frozen=True, array_like=True):

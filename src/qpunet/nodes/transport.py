@@ -10,6 +10,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
@@ -32,6 +33,12 @@ class TlsEndpoint:
         self.listen_host = listen_host
         self.server_context = create_tls_context(files, is_server=True)
         self.client_context = create_tls_context(files, is_server=False)
+        self._revoked_path = Path(files.revoked_serials) if files.revoked_serials else None
+
+    def is_revoked(self, serial: str) -> bool:
+        """Return whether the certificate `serial` belongs to a host that has been removed."""
+        path = self._revoked_path
+        return path is not None and path.exists() and serial in path.read_text("ascii").split()
 
 
 def _resolve_address(host: str, port: int) -> tuple[socket.AddressFamily, tuple[object, ...]]:
@@ -164,7 +171,7 @@ class Transport:
                     self._add_connection(Connection(stream))
                 else:
                     tls_stream = _wrap_socket(stream, self._tls.server_context, is_server=True)
-                    self._add_connection(TlsConnection(tls_stream))
+                    self._add_connection(TlsConnection(tls_stream, self._tls.is_revoked))
         except (BlockingIOError, ConnectionError, ssl.SSLError):
             pass
 
@@ -183,7 +190,7 @@ class Transport:
         family, address = _resolve_address(*node.tcp_address)
         stream = _wrap_socket(socket.socket(family), self._tls.client_context, is_server=False)
         stream.connect_ex(address)
-        return self._add_connection(TlsConnection(stream))
+        return self._add_connection(TlsConnection(stream, self._tls.is_revoked))
 
     def _read(self, connection: Connection) -> None:
         try:

@@ -2,11 +2,14 @@
 
 import asyncio
 import signal
+from types import SimpleNamespace
 
 import pytest
 
+from qpunet.cluster.control import protocol
 from qpunet.cluster.control.administration import change_member
 from qpunet.cluster.control.backup import restore_backup
+from qpunet.cluster.control.rpc import RpcEndpoint
 from qpunet.ledger.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
@@ -78,6 +81,20 @@ async def test_one_member_stops_a_fork_for_good_and_forms_no_majority_with_it(tm
             assert "the ledger is unavailable" in str(result)
         cluster.start(1)
         assert [await cluster.count_batches(index) for index in range(3)] == [2, 2, 2]
+
+
+@run_async
+async def test_fork_serves_no_request_of_a_member_that_takes_it_for_the_leader(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await save_founder_and_grow(cluster)
+        position = (await cluster.read(1)).position
+        cluster.kill(0, 1, 2)
+        await start_fork(cluster, key)
+        fence = SimpleNamespace(get_epoch=lambda: position.epoch)
+        member_rpc = RpcEndpoint(cluster.identities[1], fence)
+        with pytest.raises(UnavailableError, match="lead"):
+            await member_rpc.call(cluster.identities[0].member, protocol.CONFIRM_POSITION, None, 30)
+        await member_rpc.close()
 
 
 @run_async

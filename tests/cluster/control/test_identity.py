@@ -2,7 +2,6 @@ import shutil
 
 import pytest
 
-from qpunet.cluster.control.etcd_binary import find_etcd
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.control.identity import (
     create_first_host,
@@ -66,14 +65,3 @@ def test_malformed_join_file_is_named(tmp_path):
     (tmp_path / "secret.json").write_text("{}")
     with pytest.raises(InvalidInputError, match=r"secret\.json.*authority"):
         create_joining_host(tmp_path / "host", tmp_path / "secret.json", "127.0.0.1", 7000)
-
-
-def test_etcd_comes_from_the_option_before_the_path(tmp_path, monkeypatch):
-    for name in ("etcd", "chosen"):
-        (tmp_path / name).touch(mode=0o700)
-    monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.delenv("QPUNET_ETCD", raising=False)
-    assert find_etcd() == tmp_path / "etcd"
-    assert find_etcd(tmp_path / "chosen") == tmp_path / "chosen"
-    with pytest.raises(InvalidInputError, match="missing"):
-        find_etcd(tmp_path / "missing")

@@ -1,7 +1,8 @@
 """The operator's requests. They use a host's certificate, so they work without a quorum."""
 
+import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from qpunet.cluster.control import protocol
@@ -22,17 +23,24 @@ async def _connect(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Mem
     identities = list_identities(data_directory)
     if not identities:
         raise InvalidInputError(f"{data_directory} holds no host")
-    rpc = RpcEndpoint(identities[0])
-    try:
-        members = [identity.member for identity in identities]
-        reports = await rpc.call_all(members, protocol.REPORT, None, _POLL_TIMEOUT_S)
+    endpoints = {identity.name: RpcEndpoint(identity) for identity in identities}
+    async with AsyncExitStack() as stack:
+        for rpc in endpoints.values():
+            stack.push_async_callback(rpc.close)
+        # Each host is called with its own certificate, which it accepts even if that is revoked.
+        polls = (
+            endpoints[identity.name].call_all(
+                [identity.member], protocol.REPORT, None, _POLL_TIMEOUT_S
+            )
+            for identity in identities
+        )
+        reports = [report for poll in await asyncio.gather(*polls) for report in poll.values()]
         if not reports:
             raise QpunetError(
                 f"no host of {data_directory} is running; start it with `qpunet cluster up`"
             )
-        yield rpc, protocol.find_highest_report(reports.values()).member
-    finally:
-        await rpc.close()
+        host = protocol.find_highest_report(reports).member
+        yield endpoints[host.name], host
 
 
 async def recover_cluster(data_directory: Path) -> Position:

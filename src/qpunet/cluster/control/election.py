@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from qpunet.cluster.control import protocol
+from qpunet.cluster.control.enrollment import Enrollment
 from qpunet.cluster.control.epochs import EpochCoordinator
 from qpunet.cluster.control.etcd_maintenance import (
     EtcdMaintenance,
@@ -50,23 +51,18 @@ _logger = logging.getLogger(__name__)
 class Election:
     """Stands for election whenever this host has no leader, and leads when it wins.
 
-    Args:
-        durable_index: an index that was durable before this host started.
-
     Attributes:
         leader: the term that this host leads.
         membership: the membership changes of that term.
         obstacle: why the last attempt made no leader.
-        join_refusal: why the cluster refuses this host as a member.
     """
 
-    def __init__(self, participant: Participant, durable_index: int) -> None:
+    def __init__(self, participant: Participant, enrollment: Enrollment) -> None:
         self.leader: Leader | None = None
         self.membership: Membership | None = None
         self.obstacle = "no leader has been elected yet"
-        self.join_refusal: str | None = None
         self._participant = participant
-        self._durable_index = durable_index
+        self._enrollment = enrollment
         self._replica = participant.replica
         self._rpc = participant.rpc
         self._name = participant.member.name
@@ -139,13 +135,17 @@ class Election:
 
     def _require_vacancy(self, poll: Poll) -> None:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
+        if self._rpc.is_refused:
+            raise UnavailableError(
+                "this host is not a voting member of the cluster: its certificate is revoked"
+            )
         if not self._replica.metadata.is_intact:
             reason = "the replica is empty, and no leader has called this host yet"
-            raise UnavailableError(self.join_refusal or reason)
-        if (index := poll.best.head.position.index) < self._durable_index:
+            raise UnavailableError(self._enrollment.join_refusal or reason)
+        if (index := poll.best.head.position.index) < self._enrollment.durable_index:
             raise UnavailableError(
                 f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
-                f"members changed at index {self._durable_index}"
+                f"members changed at index {self._enrollment.durable_index}"
             )
         promised_epoch = max(report.promised_epoch for report in poll.reports.values())
         if is_obsolete_sole_voter(poll.members, poll.best.head.position.epoch, promised_epoch):

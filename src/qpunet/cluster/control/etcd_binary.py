@@ -2,9 +2,12 @@
 
 import asyncio
 import fcntl
+import functools
 import logging
 import os
+import re
 import shutil
+import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,8 +16,32 @@ from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.paths import get_cache_directory
 
 _PACKAGE_SPEC = "etcd >=3.4.16,<3.5"
+_MIN_VERSION = (3, 4, 16)
+_UNSUPPORTED_VERSION = (3, 8)
+"""It is announced to drop `--max-snapshots`. Version 3.3 lacks several of the flags in use."""
+_VERSION_TIMEOUT_S = 60
+
+ETCD_ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
+"""The environment is not inherited: ETCD_* and proxy variables alter etcd."""
 
 _logger = logging.getLogger(__name__)
+
+
+@functools.cache
+def read_etcd_version(program: Path) -> tuple[int, ...]:
+    """Return the version of `program`, or raise `InvalidInputError` unless it is supported."""
+    try:
+        output = subprocess.check_output(
+            [program, "--version"], env=ETCD_ENVIRONMENT, timeout=_VERSION_TIMEOUT_S
+        ).decode(errors="replace")
+    except (OSError, subprocess.SubprocessError) as error:
+        raise InvalidInputError(f"cannot run etcd at {program}: {error}") from error
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    version = tuple(map(int, match.groups())) if match else ()
+    if not _MIN_VERSION <= version < _UNSUPPORTED_VERSION:
+        first_line = output.partition("\n")[0]
+        raise InvalidInputError(f"{program} reports {first_line!r}, expected 3.4.16 to 3.7")
+    return version
 
 
 def find_etcd(option: Path | None = None) -> Path:
@@ -23,9 +50,14 @@ def find_etcd(option: Path | None = None) -> Path:
         found = shutil.which(requested)
         if found is None:
             raise InvalidInputError(f"etcd path {str(requested)!r} is not an executable file")
-        return Path(found).absolute()
+        read_etcd_version(program := Path(found).absolute())
+        return program
     if found := shutil.which("etcd"):
-        return Path(found).absolute()
+        try:
+            read_etcd_version(program := Path(found).absolute())
+            return program
+        except InvalidInputError as error:
+            _logger.warning("Ignoring the etcd on PATH: %s", error)
     target = get_cache_directory() / "bin" / "etcd"
     if not target.exists():
         target.parent.mkdir(parents=True, exist_ok=True)

@@ -17,8 +17,10 @@ from pathlib import Path
 
 from yarl import URL
 
+from qpunet.cluster.control.etcd_binary import ETCD_ENVIRONMENT, read_etcd_version
 from qpunet.cluster.control.identity import HostIdentity
 from qpunet.cluster.control.protocol import EtcdReport, StartEtcdRequest
+from qpunet.errors import InvalidInputError
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Member
@@ -60,7 +62,7 @@ class EtcdMember:
         """Return what other hosts need to know."""
         return EtcdReport(self._epoch if self.pid else None, self._start_token)
 
-    def _build_command(self, request: StartEtcdRequest) -> list[str]:
+    def _build_command(self, request: StartEtcdRequest, version: tuple[int, ...]) -> list[str]:
         member, credentials = self._identity.member, self._identity.credentials
         options: dict[str, object] = {
             "name": member.name,
@@ -86,11 +88,17 @@ class EtcdMember:
             "logger": "zap",
             "log-level": "error",
         }
+        # The check requires a peer's source address to be in its certificate, but etcd does not
+        # bind that address, and a machine may have several. The certificate authority still counts.
+        stability = "" if version >= (3, 6) else "experimental-"
+        options[f"{stability}peer-skip-client-san-verification"] = "true"
         for prefix in ("", "peer-"):
             options[f"{prefix}client-cert-auth"] = "true"
             options[f"{prefix}trusted-ca-file"] = credentials.ca_path
             options[f"{prefix}cert-file"] = credentials.certificate_path
             options[f"{prefix}key-file"] = credentials.key_path
+        if credentials.crl_path.exists():  # etcd reads it for each connection, and needs it.
+            options["client-crl-file"] = options["peer-crl-file"] = credentials.crl_path
         return [str(self._program), *(f"--{name}={value}" for name, value in options.items())]
 
     async def start(self, request: StartEtcdRequest) -> None:
@@ -101,19 +109,19 @@ class EtcdMember:
             self._start_token = secrets.token_hex(8)
             await self._kill()
             try:
+                version = await asyncio.to_thread(read_etcd_version, self._program)
                 create_private_directory(self._directory)
                 with self._directory.with_suffix(".log").open("wb") as log_file:
                     self._process = subprocess.Popen(
-                        self._build_command(request),
-                        # The environment is not inherited: ETCD_* and proxy variables alter etcd.
-                        env={"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"},
+                        self._build_command(request, version),
+                        env=ETCD_ENVIRONMENT,
                         stdin=subprocess.DEVNULL,
                         stdout=log_file,
                         stderr=log_file,
                         start_new_session=True,
                         preexec_fn=partial(exit_with_parent, os.getpid()),
                     )
-            except OSError as error:
+            except (OSError, InvalidInputError) as error:
                 raise UnavailableError(f"cannot start {self._program}: {error}") from error
             self._epoch = request.epoch
             _logger.info("started etcd for epoch %d with pid %s", request.epoch, self.pid)

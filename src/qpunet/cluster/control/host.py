@@ -1,8 +1,6 @@
 """The ledger as an agent uses it."""
 
 import asyncio
-import logging
-import random
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -12,28 +10,20 @@ import msgspec
 from qpunet.cluster.control import peer_confirmation, protocol
 from qpunet.cluster.control.concurrency import run_first
 from qpunet.cluster.control.election import Election
-from qpunet.cluster.control.identity import (
-    HostIdentity,
-    KnownMembership,
-    lock_identity,
-    read_known_membership,
-    update_seeds,
-    write_known_membership,
-)
+from qpunet.cluster.control.enrollment import Enrollment
+from qpunet.cluster.control.identity import HostIdentity, lock_identity
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.participant import Participant, Subscriber
 from qpunet.cluster.control.protocol import (
-    HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
-    TRANSFER_TIMEOUT_S,
     AppendRequest,
     AppendResponse,
     MemberChange,
 )
+from qpunet.cluster.control.revocation import Revocations
 from qpunet.cluster.control.rpc import Method, PeerStoppedError, Request, Response
 from qpunet.cluster.control.storage import StorageSettings
-from qpunet.errors import QpunetError
 from qpunet.ledger.entries import CommitBatch, Entry, Outcome
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.files import create_private_directory
@@ -44,8 +34,6 @@ MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
-
-_logger = logging.getLogger(__name__)
 
 
 class HostStatus(msgspec.Struct, frozen=True):
@@ -67,12 +55,12 @@ class LedgerHost:
         self, identity: HostIdentity, etcd_path: Path, settings: StorageSettings | None = None
     ) -> None:
         self.name = identity.name
-        self._identity = identity
         self._lock_file = lock_identity(identity, is_blocking=False)
         create_private_directory(identity.ledger_directory)
         self._participant = Participant(identity, etcd_path, settings or StorageSettings())
-        self._membership = read_known_membership(identity)
-        self._election = Election(self._participant, self._membership.index)
+        self._enrollment = Enrollment(self._participant, identity)
+        self._election = Election(self._participant, self._enrollment)
+        self._revocations = Revocations(self._participant, identity)
         self._changed = self._participant.changed
         self.register(protocol.APPEND, self._serve_append)
         self.register(protocol.APPEND_BATCH, self._serve_append)
@@ -89,12 +77,14 @@ class LedgerHost:
         await participant.open()
         await participant.rpc.listen()
         for loop in (
+            self._revocations.store_serials,
+            lambda: self._revocations.register_certificate(self.append),
             participant.maintain,
             participant.blobs.scrub,
             self._election.run,
-            self._join,
-            self._record_seeds,
-            self._record_membership,
+            self._enrollment.join_cluster,
+            self._enrollment.record_seeds,
+            self._enrollment.record_membership,
         ):
             participant.tasks.start(loop())
 
@@ -339,47 +329,3 @@ class LedgerHost:
         if self._election.membership is None:
             raise UnavailableError(f"host {self.name} does not lead")
         return await self._election.membership.change_member(change)
-
-    async def _join(self) -> None:
-        """Ask the seeds for membership, until a leader has filled this host's empty replica."""
-        if self.name in self._membership.names:
-            return  # The leader calls a member, and a seed might be a fork that would admit it.
-        participant = self._participant
-        seeds = [seed for seed in self._identity.seeds if seed.name != self.name]
-        change = MemberChange("join", participant.member)
-        while seeds and not participant.replica.metadata.is_intact:
-            if participant.leader is None:
-                with suppress(UnavailableError):
-                    seed = random.choice(seeds)
-                    outcome = await participant.rpc.call(
-                        seed, protocol.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
-                    )
-                    self._election.join_refusal = outcome.reason
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-
-    async def _record_membership(self) -> None:
-        """Store each change of the members, so that a later start recognises an older disk."""
-        while True:
-            await self._changed.wait_until(
-                lambda: (
-                    self.state.position.index > self._membership.index
-                    and self.state.members.keys() != self._membership.names
-                )
-            )
-            membership = KnownMembership(self.state.position.index, frozenset(self.state.members))
-            try:
-                await asyncio.to_thread(write_known_membership, self._identity, membership)
-                self._membership = membership
-            except OSError as error:
-                _logger.warning("cannot store the membership: %s", error)
-                await asyncio.sleep(LEADER_TIMEOUT_S)
-
-    async def _record_seeds(self) -> None:
-        """Keep the join file's list of hosts current."""
-        known_names = {seed.name for seed in self._identity.seeds}
-        while True:
-            await asyncio.sleep(LEADER_TIMEOUT_S)
-            if members := [m for name, m in self.state.members.items() if name not in known_names]:
-                known_names.update(member.name for member in members)
-                with suppress(QpunetError, OSError):  # The operator may have removed the file.
-                    await asyncio.to_thread(update_seeds, self._identity, members)

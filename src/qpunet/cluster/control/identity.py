@@ -2,7 +2,7 @@
 
 DATA_DIRECTORY/
   join.json            the CA with its key, and hosts to contact: the secret needed to join
-  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
   <name>/              the host's state, which it can rebuild from the other hosts
   <name>.fork-<position>/   a backup of what the host ran alone, after this directory's rollback
 """
@@ -103,7 +103,7 @@ class HostIdentity:
     @property
     def credentials(self) -> Credentials:
         """The TLS files."""
-        names = ("ca.pem", "certificate.pem", "key.pem")
+        names = ("ca.pem", "certificate.pem", "key.pem", "revoked.txt", "revoked.crl")
         return Credentials(*(self.identity_directory / name for name in names))
 
     def get_fork_directory(self, position: Position) -> Path:

@@ -62,14 +62,13 @@ class Participant:
         self.tasks = TaskSet()
         self.changed = Notifier()
         self.subscribers: list[Subscriber] = []
-        self.rpc = RpcEndpoint(identity)
+        self.rpc = RpcEndpoint(identity, ForkGuard(self, identity))
         self.replica = Replica(identity.ledger_directory)
         self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
-        self.fork_guard = ForkGuard(self, identity)
         self._checkpoint_time = time.monotonic()
         self._start_incarnation()
         self.rpc.register(protocol.REPORT, self._serve_report)
@@ -250,7 +249,6 @@ class Participant:
         return self.replica.members
 
     async def _serve_sync(self, request: SyncRequest) -> Report:
-        await self.fork_guard.fence_fork(request.term.epoch)
         if self.accepts_term(request.term) and not self.replica.is_damaged:
             self._highest_term = request.term
             self.follow(request.leader)
@@ -278,7 +276,6 @@ class Participant:
             await self.admit_at(request.admission[1])
 
     async def _serve_promise(self, request: PromiseRequest) -> Report:
-        await self.fork_guard.fence_fork(request.epoch)
         if request != self._promise:
             if request.epoch <= self.promised_epoch:
                 raise UnavailableError(f"epoch {request.epoch} is already taken")

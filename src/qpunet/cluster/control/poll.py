@@ -85,5 +85,4 @@ async def poll_hosts(participant: Participant) -> Poll:
         asked_names.update(poll.members)
         reports = await participant.rpc.call_all(peers, protocol.REPORT, None, POLL_TIMEOUT_S)
         poll = await create_poll(participant, poll.reports | reports)
-    await participant.fork_guard.notify_forks(poll.reports.values())
     return poll

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
 
@@ -27,6 +27,7 @@ Request = TypeVar("Request")
 Response = TypeVar("Response")
 
 _PROTOCOL = "qpunet/2"
+_REVOKED_LABEL = "RevokedCertificate"
 _MAX_FRAME_BYTES = 256 << 20
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_SILENCE_S = 2.0
@@ -68,19 +69,35 @@ class Reply(msgspec.Struct, array_like=True):
         return msgspec.msgpack.decode(self.body, type=response_type)
 
 
+class EpochFence(Protocol):
+    """Lets every request tell its receiver of the caller's epoch."""
+
+    def get_epoch(self) -> int:
+        """Return the epoch to send with a request."""
+
+    async def observe_epoch(self, epoch: int) -> None:
+        """Return once a request that came with `epoch` may be served."""
+
+
 class _Frame(msgspec.Struct, array_like=True):
-    """`label` is the method's name in a request, and the error's class name or "" in a response."""
+    """`label` is the method's name in a request, and the error's class name or "" in a response.
+
+    `epoch` is the caller's, in a request.
+    """
 
     call_id: int
     label: str
     body: msgspec.Raw
+    epoch: int = 0
 
 
-def _write_frame(writer: asyncio.StreamWriter, call_id: int, label: str, body: object) -> int:
+def _write_frame(
+    writer: asyncio.StreamWriter, call_id: int, label: str, body: object, epoch: int = 0
+) -> int:
     """Return the number of bytes written."""
     if writer.is_closing():
         return 0
-    data = msgspec.msgpack.encode((call_id, label, body))
+    data = msgspec.msgpack.encode((call_id, label, body, epoch))
     writer.write(len(data).to_bytes(4, "big") + data)
     return 4 + len(data)
 
@@ -119,11 +136,13 @@ class _Connection:
                 if not future.done():
                     future.set_result(None)
 
-    async def call(self, method_name: str, request: object) -> _Frame | None:
+    async def call(self, method_name: str, request: object, epoch: int) -> _Frame | None:
         if self.writer.is_closing():
             return None
         call_id = next(self._call_ids)
-        self._sent_bytes[method_name] += _write_frame(self.writer, call_id, method_name, request)
+        self._sent_bytes[method_name] += _write_frame(
+            self.writer, call_id, method_name, request, epoch
+        )
         silence_start = self._silence_start = self._silence_start or time.monotonic()
         self._responses[call_id] = asyncio.get_running_loop().create_future()
         try:
@@ -141,10 +160,15 @@ class RpcEndpoint:
 
     Attributes:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
+        is_revoked: says whether to refuse the calls of the certificate with a serial number.
+        is_refused: a peer has refused this endpoint's certificate as revoked.
     """
 
-    def __init__(self, identity: HostIdentity) -> None:
+    def __init__(self, identity: HostIdentity, fence: EpochFence | None = None) -> None:
+        self._fence = fence
         self.sent_bytes: Counter[str] = Counter()
+        self.is_revoked: Callable[[str], bool] = lambda _: False
+        self.is_refused = False
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
@@ -191,21 +215,28 @@ class RpcEndpoint:
                 writer.get_extra_info("socket").setsockopt(
                     socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1
                 )
+            serial = writer.get_extra_info("peercert")["serialNumber"]
             greeting = await _read_frame(reader)
             while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
-                self._tasks.start(self._serve_frame(frame, writer))
+                if self.is_revoked(serial):
+                    message = f"host {self._identity.name} refuses revoked certificate {serial}"
+                    _write_frame(writer, frame.call_id, _REVOKED_LABEL, message)
+                else:
+                    self._tasks.start(self._serve_frame(frame, writer))
         finally:
             writer.transport.abort()
 
     async def _serve_frame(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
-        reply = await self.serve_call(frame.label, frame.body)
+        reply = await self.serve_call(frame.label, frame.body, frame.epoch)
         byte_count = _write_frame(writer, frame.call_id, reply.error_name, reply.body)
         if not reply.error_name:
             self.sent_bytes[frame.label] += byte_count
 
-    async def serve_call(self, method_name: str, body: msgspec.Raw) -> Reply:
-        """Run the handler of `method_name` on the encoded request `body`."""
+    async def serve_call(self, method_name: str, body: msgspec.Raw, epoch: int = 0) -> Reply:
+        """Run the handler of `method_name` on the encoded request `body` of a caller in `epoch`."""
         try:
+            if self._fence:
+                await self._fence.observe_epoch(epoch)
             error_name, response = "", await self._invoke(method_name, body)
         except UnavailableError as error:
             error_name, response = type(error).__name__, str(error)
@@ -266,12 +297,16 @@ class RpcEndpoint:
                 if self._server and peer.name == self._identity.name:
                     response: Response = await self._invoke(method.name, request)
                     return response
-                frame = await (await self._get_connection(peer)).call(method.name, request)
+                connection = await self._get_connection(peer)
+                frame = await connection.call(
+                    method.name, request, self._fence.get_epoch() if self._fence else 0
+                )
         except TimeoutError:
             message = f"host {peer.name} did not answer {method.name} within {timeout:.3g} s"
             raise UnavailableError(message) from None
         if frame is None:
             raise UnavailableError(f"the connection to host {peer.name} closed")
+        self.is_refused |= frame.label == _REVOKED_LABEL
         return Reply(frame.label, frame.body).decode(method.response_type)
 
     async def call_all(

@@ -1,6 +1,7 @@
 """The cluster's certificate authority, and mutual TLS between hosts and to etcd."""
 
 import ssl
+from collections.abc import Set
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from ipaddress import ip_address
@@ -11,6 +12,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from qpunet.ledger.files import write_durably
 
 # Validity is unbounded in practice, so that a wrong clock cannot disconnect a host.
 _VALID_FROM = datetime(1970, 1, 2, tzinfo=UTC)
@@ -24,13 +27,47 @@ class KeyPair(msgspec.Struct, frozen=True):
     key: str
 
 
+def _load_key(text: bytes) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(text, password=None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
 @dataclass(frozen=True)
 class Credentials:
-    """The PEM files with which a host proves its identity and verifies other hosts."""
+    """The files with which a host proves its identity and verifies other hosts.
+
+    Attributes:
+        revoked_serials_path: one serial number a line, as `ssl.SSLSocket.getpeercert` gives it.
+        crl_path: the same list in the form that etcd reads.
+    """
 
     ca_path: Path
     certificate_path: Path
     key_path: Path
+    revoked_serials_path: Path
+    crl_path: Path
+
+    def read_serial(self) -> str:
+        """Return the serial number of this host's certificate, in whole hexadecimal bytes."""
+        serial = x509.load_pem_x509_certificate(self.certificate_path.read_bytes()).serial_number
+        return serial.to_bytes((serial.bit_length() + 7) // 8).hex().upper()
+
+    def read_revoked_serials(self) -> frozenset[str]:
+        """Return what `write_revoked_serials` last stored."""
+        path = self.revoked_serials_path
+        return frozenset(path.read_text("ascii").split() if path.exists() else ())
+
+    def write_revoked_serials(self, serials: Set[str]) -> None:
+        """Store `serials`. etcd checks no signature of its list, so the host's own key signs it."""
+        issuer = x509.load_pem_x509_certificate(self.certificate_path.read_bytes()).subject
+        revoked = [x509.RevokedCertificateBuilder(int(s, 16), _VALID_FROM).build() for s in serials]
+        builder = x509.CertificateRevocationListBuilder(
+            issuer, _VALID_FROM, _VALID_UNTIL, revoked_certificates=revoked
+        )
+        crl = builder.sign(_load_key(self.key_path.read_bytes()), hashes.SHA256())
+        write_durably(self.crl_path, crl.public_bytes(serialization.Encoding.DER))
+        write_durably(self.revoked_serials_path, "\n".join(sorted(serials)).encode())
 
     def create_context(self, *, is_server: bool) -> ssl.SSLContext:
         """Return a context that accepts only peers with a certificate from the cluster's CA."""
@@ -55,9 +92,7 @@ def _create_key_pair(
     issuer, issuer_key = subject, key
     if authority:
         issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
-        loaded_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
-        assert isinstance(loaded_key, ec.EllipticCurvePrivateKey)
-        issuer_key = loaded_key
+        issuer_key = _load_key(authority.key.encode())
     is_authority = authority is None
     key_usage = x509.KeyUsage(
         digital_signature=True,
