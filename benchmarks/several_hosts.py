@@ -43,10 +43,16 @@ POLL_INTERVAL_S = 1.0
 OUTCOME_FIELDS = ("state", "committed_shots", "errors", "detection_events", "outcome_digest")
 
 
+def create_sweep_name() -> str:
+    """Return a new name. `faults observe` may run alongside, and identifies sweeps by name."""
+    return f"benchmark-{uuid.uuid4().hex[:8]}"
+
+
 def create_uniform_sweep(indices: range, options: argparse.Namespace) -> Sweep:
     cases = [{"seed": index, "circuit.noise": 0.001 + index * 1e-9} for index in indices]
     generator = "surface_code:rotated_memory_x"
     return Sweep(
+        name=create_sweep_name(),
         circuit={"generator": generator, "distance": 31, "rounds": options.rounds},
         shots=options.shots,
         batch_size=options.batch_size,
@@ -191,7 +197,7 @@ def submit_as_new_user(administrator: Client, path: Path, index: int) -> str:
     user = {"name": f"user-{uuid.uuid4().hex[:8]}"}
     token = administrator.request("POST", "/v1/users", json=user).json()["token"]
     with Client(replace(administrator.settings, token=token)) as client:
-        return client.submit(Sweep(settings))
+        return client.submit(Sweep(settings | {"name": create_sweep_name()}))
 
 
 def read_cpu_seconds(client: Client) -> dict[str, float]:
