@@ -13,7 +13,6 @@ from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.ledger.state import LedgerState
-from qpunet.spec.configuration import Configuration
 from qpunet.spec.results import CommittedTotals, Document, build_configuration_result
 
 _CACHE_BYTES = 64 << 20
@@ -46,7 +45,7 @@ def _encode_result(
     }
     result = build_configuration_result(
         status.key.configuration_index,
-        Configuration.model_validate_json(state.get_spec(status.key).configuration_json),
+        msgspec.json.decode(state.get_spec(status.key).configuration_json),
         status.state,
         decoder=summary.pop("decoder", None),
         plan=summary,

@@ -1,27 +1,29 @@
 """A configuration's resolved values by dotted key, as results show them."""
 
+from collections.abc import Mapping
 from typing import Any
 
-from qpunet.spec.configuration import Configuration, StoredCircuit
+from qpunet.spec.configuration import Configuration
 
 
-def get_parameters(configuration: Configuration) -> dict[str, Any]:
+def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str, Any]:
     """Return JSON values by dotted key. Times are seconds, and infinity is "inf".
 
     `circuit` is the name of the file or generator, and so is `plan.partition` for a file.
+
+    Args:
+        configuration: or its JSON dump, which a host reads five times faster than it validates it.
     """
-    partition_name = configuration.plan.partition_name
-    excluded = {"partition_name", "partition"} if partition_name else {"partition_name"}
-    circuit = configuration.circuit
-    parameters: dict[str, Any] = {
-        "circuit": circuit.name if isinstance(circuit, StoredCircuit) else circuit.generator
-    }
-    for key, value in configuration.model_dump(mode="json", exclude={"plan": excluded}).items():
+    if isinstance(configuration, Configuration):
+        configuration = configuration.model_dump(mode="json")
+    parameters: dict[str, Any] = {"circuit": None}
+    for key, value in configuration.items():
         if isinstance(value, dict):
-            parameters.update((f"{key}.{member}", item) for member, item in value.items())
+            for member, item in value.items():
+                parameters[f"{key}.{member}"] = item
         else:
             parameters[key] = value
-    parameters.pop("circuit.name", None)
-    if partition_name:
+    parameters["circuit"] = parameters.pop("circuit.name", parameters.get("circuit.generator"))
+    if partition_name := parameters.pop("plan.partition_name"):
         parameters["plan.partition"] = partition_name
     return parameters

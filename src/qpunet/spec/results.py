@@ -155,7 +155,7 @@ def _build_links(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Docum
 
 def build_configuration_result(
     index: int,
-    configuration: Configuration,
+    configuration: Configuration | Mapping[str, Any],
     state: str,
     reason: str | None = None,
     *,
@@ -167,22 +167,25 @@ def build_configuration_result(
     """Return one entry of the results' `configurations`.
 
     Args:
+        configuration: as for `get_parameters`.
         plan: the compiler's summary, once there is one.
         decoder: the decoder that `configuration.decoder` resolved to, once that is known.
         is_detailed: whether to include the parts that grow with the network and the circuit.
     """
     plan, totals = plan or {}, totals or CommittedTotals()
     observable_count = plan.get("observable_count", 0)
+    parameters = get_parameters(configuration)
+    round_count = parameters.get("circuit.rounds", parameters["rounds"])
     result = {
         "index": index,
-        "parameters": get_parameters(configuration),
+        "parameters": parameters,
         "state": state,
         "reason": reason,
-        "requested_shots": configuration.shots,
+        "requested_shots": parameters["shots"],
         "committed_shots": totals.tally.shot_count,
         "committed_batches": totals.batch_count,
-        "decoder": decoder or configuration.decoder,
-        **_build_accuracy(totals.tally, observable_count, configuration.round_count),
+        "decoder": decoder or parameters["decoder"],
+        **_build_accuracy(totals.tally, observable_count, round_count),
         **_build_communication(totals, plan),
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
