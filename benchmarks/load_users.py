@@ -4,8 +4,10 @@ Arrivals are Poisson and wait for no earlier reply, and a latency counts from th
 outage shows in every request that it delays.
 """
 
+import gc
 import itertools
 import random
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -167,6 +169,9 @@ def run_users(
     users = [User(account, traffic, observations) for account in accounts]
     arrivals = [arrival for user in users for arrival in user.iterate_arrivals()]
     owners = [user for user in users if user.account.has_backlog]
+    # A thread that builds a sweep must not delay the requests of the process's other users.
+    sys.setswitchinterval(0.0002)
+    gc.freeze()
     with ThreadPoolExecutor(_MAX_OPEN_REQUEST_COUNT) as pool:
         futures = [pool.submit(user.watch_backlog) for user in owners]
         for time_s, action in sorted(arrivals, key=lambda arrival: arrival[0]):
