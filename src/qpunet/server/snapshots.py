@@ -14,6 +14,8 @@ from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
 _Item = TypeVar("_Item")
 _MAX_BLOCKING_S = 0.005
 _CACHED_ROW_COUNT = 2 * MAX_CONFIGURATION_COUNT
+_turn_lock = asyncio.Lock()
+"""Lets one long iteration resume per pass of the event loop. A hundred would delay heartbeats."""
 
 
 async def iterate_cooperatively(items: Iterable[_Item]) -> AsyncIterator[_Item]:
@@ -22,7 +24,8 @@ async def iterate_cooperatively(items: Iterable[_Item]) -> AsyncIterator[_Item]:
     for item in items:
         yield item
         if time.monotonic() > deadline:
-            await asyncio.sleep(0)
+            async with _turn_lock:
+                await asyncio.sleep(0)
             deadline = time.monotonic() + _MAX_BLOCKING_S
 
 
