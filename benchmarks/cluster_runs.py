@@ -1,12 +1,13 @@
 """Times a sweep on a cluster through the public client."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from resource_monitor import ResourceMonitor, ResourceUsage
 
 from qpunet import Client, Sweep
+from qpunet.cluster.client_file import ClientSettings
 
 ROLES = ("link", "qpu", "decoder")
 PLANES = ("link", "correction", "record")
@@ -59,3 +60,9 @@ def run_on_cluster(client: Client, sweep: Sweep) -> ClusterRun:
                 f"configuration {result['index']} is {result['state']}: {result['reason']}"
             )
     return ClusterRun(results, total_s, commit_times_s[0], monitor.peak_memory_bytes, usage)
+
+
+def add_user(administrator: Client, name: str) -> ClientSettings:
+    """Add the user `name`, and return the settings of that user's clients."""
+    token = administrator.request("POST", "/v1/users", json={"name": name}).json()["token"]
+    return replace(administrator.settings, token=token)

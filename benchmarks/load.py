@@ -17,13 +17,13 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 sys.path.append(str(Path(__file__).parents[1]))  # For the package `faults`.
 
+from cluster_runs import add_user
 from load_check import check_calls, read_final_state
 from load_monitor import ClusterMonitor, Usage
 from load_users import Account, Observations, Traffic, run_users, sleep_until
@@ -42,20 +42,17 @@ _POLL_INTERVAL_S = 1.0
 _SHOWN_VIOLATION_COUNT = 5
 
 
-def add_account(client: Client, name: str, weight: float, has_backlog: bool) -> Account:
-    token = client.request("POST", "/v1/users", json={"name": name}).json()["token"]
-    return Account(name, replace(client.settings, token=token), weight, has_backlog)
-
-
 def add_account_groups(client: Client, user_count: int, rate: float) -> list[list[Account]]:
     """Return the accounts of each client process. The first group is the guests."""
     weights = 1 / np.arange(1, user_count + 1)
     users = [
-        add_account(client, f"user-{index}", rate * weight / weights.sum(), True)
+        Account(
+            f"user-{index}", add_user(client, f"user-{index}"), rate * weight / weights.sum(), True
+        )
         for index, weight in enumerate(weights)
     ]
     guests = [
-        add_account(client, f"guest-{index}", rate / _GUEST_COUNT, False)
+        Account(f"guest-{index}", add_user(client, f"guest-{index}"), rate / _GUEST_COUNT, False)
         for index in range(_GUEST_COUNT)
     ]
     group_count = math.ceil(user_count / _USERS_PER_PROCESS)

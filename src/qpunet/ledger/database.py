@@ -3,7 +3,7 @@
 import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import reduce
 from itertools import chain, pairwise
 from operator import xor
@@ -52,6 +52,7 @@ PRAGMA synchronous = FULL;
 PRAGMA journal_size_limit = 4194304;
 """
 _METADATA_TABLE = "metadata"
+_READ_AHEAD_BYTES = 4 << 20
 
 
 class Metadata(msgspec.Struct, frozen=True):
@@ -88,6 +89,17 @@ def _connect(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False)
 
 
+def _read_ahead(path: Path) -> None:
+    """Load `path` into the page cache in order, since SQLite would read scattered 4 KiB pages.
+
+    Call it before connecting: closing the file releases this process's POSIX locks on it.
+    """
+    buffer = bytearray(_READ_AHEAD_BYTES)
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        while file.readinto(buffer):
+            pass
+
+
 class Database:
     """An open, verified replica file.
 
@@ -101,6 +113,7 @@ class Database:
         self.path = path
         self._report_corruption = report_corruption
         path.touch(mode=0o600)
+        _read_ahead(path)
         self._inode = path.stat().st_ino
         with ExitStack() as cleanup, self._translate_errors():
             self._writer = cleanup.enter_context(closing(_connect(path)))
