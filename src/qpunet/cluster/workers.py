@@ -26,7 +26,7 @@ _Result = TypeVar("_Result", bound=Result)
 _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4
 _SHORT_TASK_SECONDS = 1.0
-_LONG_TASK_NICENESS = 3
+_BACKGROUND_NICENESS = 3
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
 """SIGKILL usually comes from outside and says little about the task."""
@@ -47,10 +47,10 @@ class CpuAccount:
     """The CPU time of some tasks, which grows while they run and stays if they are cancelled.
 
     Attributes:
-        is_urgent: a user waits for a first result, so a long task may keep its priority.
+        is_urgent: whether a user waits for the tasks. Others run at the nodes' priority.
     """
 
-    is_urgent: bool = False
+    is_urgent: bool = True
     seconds: float = 0.0
 
 
@@ -66,6 +66,11 @@ class _Worker:
     def update_cpu_time(self, cpu_seconds: float) -> None:
         self.account.seconds += cpu_seconds - self.cpu_seconds
         self.cpu_seconds = cpu_seconds
+
+    def lower_priority(self) -> None:
+        self.keeps_priority = False
+        with contextlib.suppress(psutil.Error):
+            psutil.Process(self.pid).nice(os.nice(0) + _BACKGROUND_NICENESS)
 
     def kill(self, error: Exception | None = None) -> None:
         if error and not self.exit_code.done():
@@ -223,14 +228,14 @@ class WorkerPool:
                 workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
 
     def _enforce_limits(self, worker: _Worker, workers: list[_Worker]) -> None:
-        """A long task loses priority, so that agents and short tasks get a core at once."""
+        """Most long tasks lose priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(worker.pid)
         worker.update_cpu_time(sum(process.cpu_times()[:2]))
         if worker.keeps_priority is None and worker.cpu_seconds > _SHORT_TASK_SECONDS:
-            has_room = sum(bool(w.keeps_priority) for w in workers) < self._max_urgent_count
-            worker.keeps_priority = worker.account.is_urgent and has_room
-            if not worker.keeps_priority:
-                process.nice(os.nice(0) + _LONG_TASK_NICENESS)
+            if sum(bool(other.keeps_priority) for other in workers) < self._max_urgent_count:
+                worker.keeps_priority = True
+            else:
+                worker.lower_priority()
         if process.memory_info().rss > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
             worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
@@ -242,6 +247,8 @@ def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
         worker.pid = pid
         if worker.exit_code.cancelled():
             worker.kill()
+        elif not worker.account.is_urgent:
+            worker.lower_priority()
     elif not (future := server.running.pop(pid).exit_code).done():
         future.set_result(exit_code)
 
