@@ -29,6 +29,7 @@ from qpunet.errors import RefusalError
 from qpunet.ledger.entries import CommitBatch, CommitPlan, EndConfiguration
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Position
+from qpunet.ledger.state import LedgerState
 
 _logger = logging.getLogger(__name__)
 
@@ -87,6 +88,7 @@ class Executor:
         """The batch leases that still use nodes. The others only wait for their commits."""
         self._prepared: dict[ConfigurationKey, _Prepared] = {}
         self._compilations: set[_Compilation] = set()
+        self._state: LedgerState | None = None
         self._usage: list[Usage] = []
         self._report_due = asyncio.Event()
         self._faulted_at = self._nodes_usable_at = -math.inf
@@ -125,6 +127,13 @@ class Executor:
         state, own_keys = self._host.state, {*self._prepared, *(lease.key for lease in self._tasks)}
         if keys is None:
             self._report_due.set()
+        if state is not self._state:
+            # The replica was replaced, perhaps a fork's, whose results must not reach the cluster.
+            self._state = state
+            for task in self._tasks.values():
+                task.cancel()
+            while self._prepared:
+                self._prepared.popitem()[1].directory.close()
         changed = own_keys if keys is None else own_keys & keys
         ended = {
             key for key in changed if key not in state.active_statuses and state.get_status(key)

@@ -9,9 +9,25 @@ import os
 import shutil
 import tempfile
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
+
+from qpunet.ledger.model import Plan
 
 _RETAINED_DIRECTORY_COUNT = 16
+
+
+class DirectoryNames(NamedTuple):
+    """The directories that hold a plan's programs, by what else they hold."""
+
+    with_decoder: str
+    plain: str
+    with_reference_sample: str
+
+
+def list_directory_names(plan: Plan) -> DirectoryNames:
+    """Return names that identify the contents of the directories of `plan`."""
+    digest = plan.program_digest
+    return DirectoryNames(f"{digest}-{plan.decoder_digest}", digest, f"{digest}-replay")
 
 
 class ProgramDirectory:

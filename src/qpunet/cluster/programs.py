@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator
 
 from qpunet.cluster.control.host import LedgerHost
-from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory
+from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory, list_directory_names
+from qpunet.cluster.program_transfer import ProgramTransfer
 from qpunet.cluster.worker_tasks import (
     MODEL_FILE_NAME,
     Compilation,
@@ -20,7 +21,7 @@ from qpunet.ledger.model import ConfigurationKey, Plan
 
 def get_program_name(plan: Plan) -> str:
     """Return a name for the contents of the directory from which nodes run `plan`."""
-    return f"{plan.program_digest}-{plan.decoder_digest}"
+    return list_directory_names(plan).with_decoder
 
 
 class ProgramBuilder:
@@ -30,6 +31,7 @@ class ProgramBuilder:
         self._host = host
         self._workers = workers
         self._cache = cache
+        self._transfer = ProgramTransfer(host, cache, self._rebuild_for_peer)
 
     @contextlib.asynccontextmanager
     async def search_plan(
@@ -67,7 +69,8 @@ class ProgramBuilder:
         digest = state.get_batch_digest(key, batch_index)
         assert plan and status and digest
         needs_reference_sample = kind == "measurements"
-        name = f"{plan.program_digest}-replay" if needs_reference_sample else plan.program_digest
+        names = list_directory_names(plan)
+        name = names.with_reference_sample if needs_reference_sample else names.plain
         cached = self._cache.open_directory(name)
         with cached or self._cache.create_directory() as directory:
             if cached is None:
@@ -78,6 +81,13 @@ class ProgramBuilder:
                 str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
             )
             return await self._workers.run(task, Samples)
+
+    async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
+        with self._cache.create_directory() as directory:
+            rebuilt = await self._compile(key, directory, CpuAccount(), plan.recipe)
+            if rebuilt.program_digest != plan.program_digest:
+                raise TaskFailedError(f"the rebuilt programs have digest {rebuilt.program_digest}")
+            self._cache.publish_directory(directory, list_directory_names(plan).plain)
 
     async def _rebuild(
         self,
@@ -93,10 +103,14 @@ class ProgramBuilder:
                 f"the plan needs engine version {plan.engine_version}, but {self._host.name} "
                 f"has version {rebuilt.engine_version}"
             )
-        if rebuilt.program_digest != plan.program_digest:
+        # The decoder and the reference sample do not depend on the programs, and so stay.
+        if (
+            rebuilt.program_digest != plan.program_digest
+            and not await self._transfer.fetch_programs(key, plan, directory.path)
+        ):
             raise TaskFailedError(
                 f"{self._host.name} rebuilt programs with digest {rebuilt.program_digest}, but "
-                f"the committed plan has {plan.program_digest}"
+                f"the committed plan has {plan.program_digest}, and no other host can build those"
             )
 
     async def _compile(

@@ -23,6 +23,7 @@ from qpunet.compiler.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.link_sites import lower_link_program
 from qpunet.compiler.planning.planner import Plan, choose_plan
+from qpunet.compiler.program_files import compute_program_digest, hash_sampling_files
 from qpunet.compiler.recipe import decode_recipe, encode_recipe
 from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
@@ -88,7 +89,7 @@ class CompiledConfiguration:
     @cached_property
     def program_digest(self) -> str:
         """The digest of every program file."""
-        return xxhash.xxh3_128_hexdigest(self._sampling_digest + self._readout_file)
+        return compute_program_digest(self._sampling_digest, self._readout_file)
 
     @property
     def stream_key(self) -> int:
@@ -137,7 +138,7 @@ class CompiledConfiguration:
 
     @cached_property
     def _sampling_digest(self) -> bytes:
-        return b"".join(map(xxhash.xxh3_128_digest, self._sampling_files.values()))
+        return hash_sampling_files(self._sampling_files.values())
 
     @cached_property
     def _readout_file(self) -> bytes:

@@ -70,7 +70,8 @@ async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> N
         raise StorageFullError(f"cannot write {target}: {error}") from error
 
 
-def _read_chunk(path: Path, offset: int) -> Chunk:
+def read_chunk(path: Path, offset: int) -> Chunk:
+    """Return the part of `path` that starts at `offset`. This blocks."""
     try:
         with path.open("rb") as file:
             file.seek(offset)
@@ -116,13 +117,11 @@ class FileTransfer:
     async def _serve_read_chunk(self, request: ChunkRequest) -> Chunk:
         name = request.name
         if request.kind == "blob":
-            return await asyncio.to_thread(_read_chunk, self._blobs.get_path(name), request.offset)
+            return await asyncio.to_thread(read_chunk, self._blobs.get_path(name), request.offset)
         if name not in self._snapshot_read_times:
             return Chunk(None, is_last=True)
         self._snapshot_read_times[name] = time.monotonic()
-        chunk = await asyncio.to_thread(
-            _read_chunk, self._snapshot_directory / name, request.offset
-        )
+        chunk = await asyncio.to_thread(read_chunk, self._snapshot_directory / name, request.offset)
         if chunk.is_last:
             self._delete_snapshot(name)
         return chunk
