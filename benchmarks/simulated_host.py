@@ -61,7 +61,7 @@ class SimulatedMachine:
     def __init__(self, simulation: Simulation, directory: Path) -> None:
         self._simulation = simulation
         self._directory = SimpleNamespace(path=directory, close=lambda: None)
-        (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(Manifest((), ())))
+        (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(Manifest((), (), 0.0)))
 
     def get_target_batch_count(self, _: object) -> int:
         return CORE_COUNT

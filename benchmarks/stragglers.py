@@ -14,6 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from comparison import print_table
 from main_job import NETWORKS, REFERENCE_DISTANCE, build_case
@@ -41,8 +42,7 @@ def compile_program(distance: int, directory: Path) -> BatchProgram:
         directory,
         compiled.stream_key,
         compiled.batch_size,
-        compiled.qpu_record_counts,
-        build_manifest(directory, compiled.qpu_count).qpu_peers,
+        **msgspec.structs.asdict(build_manifest(directory, compiled.qpu_count)),
     )
 
 

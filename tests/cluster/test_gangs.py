@@ -5,9 +5,12 @@ import contextlib
 import os
 import signal
 
+import psutil
 import pytest
 
+from qpunet.cluster import gang_memory
 from qpunet.cluster.control.identity import create_local_hosts
+from qpunet.cluster.gang_program import BatchFailedError
 from qpunet.nodes.messages import TlsFiles
 from tests.support.node_pools import (
     build_program,
@@ -18,6 +21,7 @@ from tests.support.node_pools import (
 )
 
 SHOT_COUNT = 200_001
+MEMORY_LIMIT_BYTES = 128 << 20
 
 
 @pytest.fixture(scope="module")
@@ -69,6 +73,104 @@ def test_a_gang_across_machines_gives_the_same_bits_and_survives_remote_faults(p
     assert [remove_costs(result) for result in results] == [expected] * 3
     # The second attempt shows that the paused node, on the other machine, was in the gang.
     assert [result.costs["attempt_count"] for result in results[:2]] == [1, 2]
+
+
+@contextlib.asynccontextmanager
+async def start_small_machines(directory, memory_limits_bytes):
+    """Yield one pool for each memory limit. Each has enough nodes for a whole gang."""
+    options, pools = create_tls_options(directory / "cluster"), []
+
+    async def list_remote_nodes():
+        return [address for pool in pools for address in pool.list_addresses()]
+
+    async with contextlib.AsyncExitStack() as stack:
+        for index, limit_bytes in enumerate(memory_limits_bytes):
+            pool = start_pool(
+                directory / str(index),
+                host=f"host-{index}",
+                counts=(6, 1, 1),
+                memory_limit_bytes=limit_bytes,
+                list_remote_nodes=list_remote_nodes,
+                **options,
+            )
+            pools.append(await stack.enter_async_context(pool))
+        yield pools
+
+
+def count_oversized_shots(program):
+    """Return the size of a batch that needs two machines with `MEMORY_LIMIT_BYTES`."""
+    return int(1.4 * MEMORY_LIMIT_BYTES / program.estimate_memory_bytes(1000) * 1000)
+
+
+def count_used_qpu_nodes(pool):
+    mappings = (psutil.Process(pid).memory_maps() for pid in list_pids(pool, "qpu"))
+    return sum(any("/qpu-" in entry.path for entry in entries) for entries in mappings)
+
+
+def test_batches_over_the_memory_limit_span_machines_in_turn(program, tmp_path):
+    shot_count = count_oversized_shots(program)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as pools:
+            results = [await pools[0].run_batch(program, 0, shot_count)]
+            assert count_used_qpu_nodes(pools[0]) == 3
+            batches = [asyncio.create_task(p.run_batch(program, 0, shot_count)) for p in pools]
+            while not any(batch.done() for batch in batches):
+                assert not all(pool._attempts for pool in pools)
+                await asyncio.sleep(0.005)
+            return results + await asyncio.gather(*batches)
+
+    expected = compute_expected_result(program, 0, shot_count)
+    assert [remove_costs(result) for result in asyncio.run(run())] == [expected] * 3
+
+
+def test_a_batch_over_the_memory_limit_survives_a_paused_remote_node(program, tmp_path, caplog):
+    shot_count = count_oversized_shots(program)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
+            await local.run_batch(program, 0, shot_count)
+            for pid in list_pids(remote, "qpu")[:4]:  # At least one of them is in the gang.
+                os.kill(pid, signal.SIGSTOP)
+            return await local.run_batch(program, 0, shot_count)
+
+    result = asyncio.run(run())
+    assert "is stalled" in caplog.text
+    assert remove_costs(result) == compute_expected_result(program, 0, shot_count)
+
+
+def test_a_batch_over_the_memory_limit_waits_for_a_machine_that_is_down(
+    program, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(gang_memory, "_MACHINE_TIMEOUT_S", 0.1)
+    shot_count = count_oversized_shots(program)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
+            await local.run_batch(program, 0, shot_count)
+            fork_server_pid = psutil.Process(list_pids(remote, "qpu")[0]).ppid()
+            os.kill(fork_server_pid, signal.SIGSTOP)
+            for pid in list_pids(remote, "qpu"):
+                os.kill(pid, signal.SIGKILL)
+            batch = asyncio.create_task(local.run_batch(program, 0, shot_count))
+            await asyncio.sleep(1)
+            assert not batch.done()
+            os.kill(fork_server_pid, signal.SIGCONT)
+            return await batch
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, shot_count)
+
+
+def test_a_batch_fails_if_the_other_machines_are_too_small(program, tmp_path, monkeypatch):
+    monkeypatch.setattr(gang_memory, "_MACHINE_TIMEOUT_S", 1.0)
+
+    async def run():
+        limits_bytes = [MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES // 4]
+        async with start_small_machines(tmp_path, limits_bytes) as (local, _):
+            await local.run_batch(program, 0, count_oversized_shots(program))
+
+    with pytest.raises(BatchFailedError, match=r"needs 1 more with \d+ MiB each, but 0 answered"):
+        asyncio.run(run())
 
 
 def test_nodes_of_another_cluster_are_not_used(program, tmp_path, caplog):

@@ -43,8 +43,7 @@ def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
         directory,
         compiled.stream_key,
         compiled.batch_size,
-        compiled.qpu_record_counts,
-        build_manifest(directory, compiled.qpu_count).qpu_peers,
+        **msgspec.structs.asdict(build_manifest(directory, compiled.qpu_count)),
     )
 
 

@@ -271,8 +271,7 @@ class Executor:
             directory=directory.path,
             stream_key=plan.stream_key,
             batch_size=plan.batch_size,
-            qpu_record_counts=manifest.qpu_record_counts,
-            qpu_peers=manifest.qpu_peers,
+            **msgspec.structs.asdict(manifest),
         )
         self._prepared[key] = _Prepared(directory, program, plan.program_digest)
         self._report_due.set()

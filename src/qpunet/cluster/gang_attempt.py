@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -18,6 +19,10 @@ from qpunet.spec.batches import LinkStatistics
 
 _IDLE_TIMEOUT_TICKS = 15
 """Ticks in which every node answers and none works on the attempt, after which a frame is lost."""
+
+_QPU_PROBES_PER_TICK = 128
+_MAX_QPU_PROBE_INTERVAL_TICKS = 6
+"""Large gangs are probed less often, but twice within `_IDLE_TIMEOUT_TICKS`."""
 
 _MAX_MOVE_COUNT = 3
 _logger = logging.getLogger(__name__)
@@ -46,7 +51,10 @@ class Attempt:
         self._tallied_shot_count = 0
         self._idle_ticks = 0
         self._link_nodes: list[NodeHandle] = []
-        self._is_waiting_for_qpus = False
+        self._qpu_wait_ticks = 0
+        self._qpu_probe_interval = min(
+            math.ceil(len(gang.nodes) / _QPU_PROBES_PER_TICK), _MAX_QPU_PROBE_INTERVAL_TICKS
+        )
 
     def start(self, link_nodes: Sequence[NodeHandle], decoder_nodes: Sequence[NodeHandle]) -> None:
         header, gang = self._header, self._gang
@@ -78,7 +86,8 @@ class Attempt:
     def check_progress(self) -> None:
         """Run one tick of the timeout that catches lost frames and cut connections."""
         link_nodes = (node for node in self._link_nodes if node in self._assigned_ns)
-        self._is_waiting_for_qpus |= not any(link_nodes) or self._idle_ticks > 1
+        is_waiting_for_qpus = not any(link_nodes) or self._idle_ticks > 1
+        self._qpu_wait_ticks = self._qpu_wait_ticks + 1 if is_waiting_for_qpus else 0
         if any(node.health.silent_ticks for node in self._assigned_ns):
             return
         self._idle_ticks += 1
@@ -92,7 +101,8 @@ class Attempt:
 
     def is_waiting_for(self, node: NodeHandle) -> bool:
         """Return whether to probe `node`. QPU nodes are many, and idle until the links are done."""
-        return self._is_waiting_for_qpus or node.address.role != "qpu"
+        is_due = self._qpu_wait_ticks > 0 and self._qpu_wait_ticks % self._qpu_probe_interval == 0
+        return is_due or node.address.role != "qpu"
 
     def handle_activity(self) -> None:
         self._idle_ticks = 0
@@ -174,7 +184,6 @@ class Attempt:
             model.record_cpu_time(
                 "decoder", self._costs["decoder_cpu_ns"], self._tallied_shot_count
             )
-        model.record_traffic(self._costs, shot_count)
 
     def _fail(self, cause: str) -> None:
         _logger.info("retrying batch %d because %s", self._header.batch_index, cause)

@@ -1,7 +1,6 @@
 """What a configuration's batches cost, and how many of them fill a machine."""
 
 import math
-from collections.abc import Mapping
 
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
@@ -19,9 +18,6 @@ _LONG_STEP_NS = 0.5e9
 _MIN_SLICE_NS = 20e6
 _MIN_SLICE_NS_PER_QPU = 1e6
 """A slice takes one frame per QPU, of about 25 us. This keeps that cost at a few percent."""
-
-_RECORD_COPIES = 3
-"""A batch's records exist in the QPU's frames, in the slices that it sends, and at the decoder."""
 
 _CONTROL_LATENCY_NS = 5e6
 _QPU_WAIT_FACTOR = 3
@@ -43,8 +39,6 @@ class CostModel:
         self.measured_roles: set[Role] = set()
         self.min_slice_ns = max(_MIN_SLICE_NS, _MIN_SLICE_NS_PER_QPU * program.qpu_count)
         self._batch_size = program.batch_size
-        self._record_bytes = _RECORD_COPIES * record_count / 8
-        self._message_bytes = 0.0
 
     @property
     def may_have_long_steps(self) -> bool:
@@ -55,13 +49,6 @@ class CostModel:
         weight = _SMOOTHING if role in self.measured_roles else 1.0
         self.shot_ns[role] += weight * (max(cpu_ns, 1) / shot_count - self.shot_ns[role])
         self.measured_roles.add(role)
-
-    def record_traffic(self, costs: Mapping[str, int], shot_count: int) -> None:
-        self._message_bytes = (costs["link_bytes"] + costs["correction_bytes"]) / shot_count
-
-    def estimate_memory_bytes(self, shot_count: int) -> int:
-        """Return the memory that a batch of `shot_count` shots holds over all of its nodes."""
-        return int((self._record_bytes + self._message_bytes) * shot_count)
 
     def count_filling_qpu_nodes(self, core_count: int) -> int:
         """Return how many QPU nodes keep up with the other roles on `core_count` cores."""

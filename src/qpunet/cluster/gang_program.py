@@ -22,6 +22,7 @@ class BatchProgram:
         key: identifies the content of `directory`. Nodes cache loaded programs by it.
         directory: holds `link.bin`, `qpu-<i>.bin`, `readout.bin` and `decoder.bin`.
         qpu_peers: for each QPU, the QPUs that it exchanges corrections with.
+        qpu_shot_bytes: the memory per shot of all QPUs' link events, frames and ports.
     """
 
     key: str
@@ -30,7 +31,15 @@ class BatchProgram:
     batch_size: int
     qpu_record_counts: tuple[int, ...] = field(compare=False)
     qpu_peers: tuple[tuple[int, ...], ...] = field(compare=False)
+    qpu_shot_bytes: float
 
     @property
     def qpu_count(self) -> int:
         return len(self.qpu_record_counts)
+
+    def count_record_bytes(self, shot_count: int) -> int:
+        return sum(self.qpu_record_counts) * shot_count // 8
+
+    def estimate_memory_bytes(self, shot_count: int) -> int:
+        """Return what a batch holds on its QPU nodes, plus its records on the decoder nodes."""
+        return int(self.qpu_shot_bytes * shot_count) + self.count_record_bytes(shot_count)

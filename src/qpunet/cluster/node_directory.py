@@ -55,7 +55,8 @@ class NodeDirectory:
     """Holds a connection to every node of this machine, and to remote QPU nodes on demand.
 
     Attributes:
-        coordinator_count: how many agents have work on this machine, as of the last report.
+        machine: the value of `NodeAddress.machine` for this machine's nodes.
+        remote_memory_limits: in bytes, of every other machine that has ever answered.
     """
 
     def __init__(
@@ -64,10 +65,10 @@ class NodeDirectory:
         list_remote_nodes: RemoteNodeLister | None,
         handle_crash: Callable[[Crash], None],
     ) -> None:
-        self.coordinator_count = 1
+        self.remote_memory_limits: dict[str, int] = {}
         self._host = options.host
         self._sockets = SocketDirectory(options.socket_directory)
-        self._machine = self._sockets.get_machine_id()
+        self.machine = self._sockets.get_machine_id()
         self._tls_context = None
         if options.tls is not None:
             self._tls_context = create_tls_context(options.tls, is_server=False)
@@ -82,6 +83,14 @@ class NodeDirectory:
         self._remote_refresh: asyncio.Task[None] | None = None
         self._remote_refresh_time_s = 0.0
 
+    @property
+    def can_reach_remote_nodes(self) -> bool:
+        return self._list_remote_nodes is not None and self._tls_context is not None
+
+    def count_local_hosts(self) -> int:
+        """Return the number of this machine's live hosts. Each has a link node."""
+        return len({self._host, *(node.address.host for node in self._local_nodes["link"])})
+
     def list_local_nodes(self) -> list[NodeHandle]:
         return [node for role in ROLES for node in self._local_nodes[role]]
 
@@ -92,6 +101,13 @@ class NodeDirectory:
         """Return this machine's first running nodes of `role`, or slow ones if there are none."""
         nodes = self._local_nodes[role]
         return _select_nodes(nodes, "running", max_count) or _select_nodes(nodes, "slow", max_count)
+
+    def list_machine_qpu_nodes(self, machine: str) -> list[NodeHandle]:
+        """Return the usable QPU nodes of `machine` that are connected."""
+        if machine == self.machine:
+            return self.list_usable_nodes("qpu")
+        nodes = _select_nodes(self._remote_nodes, "running")
+        return [node for node in nodes if node.address.machine == machine]
 
     async def list_remote_qpu_nodes(self) -> list[NodeHandle]:
         """Return the running QPU nodes of other machines. Only the first call waits for them."""
@@ -140,7 +156,7 @@ class NodeDirectory:
             groups[group_key].append(node)
         machine_overload = measure_overload() if watched_groups else 1.0
         for machine, role in watched_groups:
-            nodes, is_local = groups[machine, role], machine == self._machine
+            nodes, is_local = groups[machine, role], machine == self.machine
             previous_states = [node.health.state for node in nodes]
             stragglers.find_slow_nodes(
                 [node.health for node in nodes],
@@ -170,14 +186,14 @@ class NodeDirectory:
     def handle_hello(self, node: NodeHandle, hello: Hello) -> None:
         nodes = self._local_nodes[hello.address.role] if node.is_local else self._remote_nodes
         bisect.insort(nodes, node, key=self._get_sort_key)
+        if not node.is_local:
+            self.remote_memory_limits[hello.address.machine] = hello.memory_limit_bytes
         if hello.crash is not None:
             self._handle_crash(hello.crash)
 
     def handle_task(self, node: NodeHandle) -> None:
-        self._monitored_nodes[node] = time.monotonic_ns()
-
-    def handle_coordinator_count(self, coordinator_count: int) -> None:
-        self.coordinator_count = max(coordinator_count, 1)
+        if node.is_connected:
+            self._monitored_nodes[node] = time.monotonic_ns()
 
     def handle_disconnection(self, node: NodeHandle) -> None:
         self._handles.pop(node.socket_name, None)
@@ -225,7 +241,7 @@ class NodeDirectory:
             *(
                 self._connect_remote(address.socket_name, *address.tcp_address)
                 for address in addresses
-                if address.machine != self._machine
+                if address.machine != self.machine
                 and address.tcp_address is not None
                 and address.socket_name not in self._handles
             )

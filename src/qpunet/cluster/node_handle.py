@@ -32,8 +32,6 @@ class ConnectionListener(Protocol):
 
     def handle_task(self, node: "NodeHandle") -> None: ...
 
-    def handle_coordinator_count(self, coordinator_count: int) -> None: ...
-
     def handle_disconnection(self, node: "NodeHandle") -> None: ...
 
 
@@ -66,6 +64,7 @@ class NodeHandle(asyncio.Protocol):
         self._listener = listener
         self._buffer = bytearray()
         self._foreign_work_end_ns = 0
+        self._reservations: dict[messages.Reserve, asyncio.Future[bool]] = {}
 
     def estimate_backlog_ns(self, now_ns: int) -> float:
         """Return the CPU time of the work that the node holds, for all coordinators."""
@@ -84,6 +83,19 @@ class NodeHandle(asyncio.Protocol):
             send_ns = time.monotonic_ns() if self.is_local else 0
             header = FRAME_HEADER.pack(send_ns, len(payload), 0, *messages.CONTROL_LABEL)
             self._transport.write(header + payload)
+
+    async def request_reservation(self, request: messages.Reserve) -> bool:
+        """Return whether the node grants `request`. The caller must set a timeout."""
+        self._reservations[request] = asyncio.get_running_loop().create_future()
+        try:
+            self.send(request)
+            return await self._reservations[request]
+        except asyncio.CancelledError:
+            self.has_cancelled_task = True  # The next tick probes the node, which may be paused.
+            self._listener.handle_task(self)
+            raise
+        finally:
+            del self._reservations[request]
 
     def fail_attempts(self, cause: str) -> None:
         for attempt in list(self.attempts.values()):
@@ -118,8 +130,6 @@ class NodeHandle(asyncio.Protocol):
         match reply:
             case Report():
                 self._foreign_work_end_ns = time.monotonic_ns() + reply.foreign_backlog_ns
-                if self.address.role == "decoder":
-                    self._listener.handle_coordinator_count(reply.coordinator_count)
                 if attempt := self.attempts.get(reply.attempt_id):
                     attempt.handle_report(self, reply)
             case messages.Status():
@@ -128,6 +138,9 @@ class NodeHandle(asyncio.Protocol):
                 for attempt_id in reply.active_attempts:
                     if attempt := self.attempts.get(attempt_id):
                         attempt.handle_activity()
+            case messages.Reservation():
+                if (future := self._reservations.get(reply.request)) and not future.done():
+                    future.set_result(reply.is_granted)
             case messages.Hello():
                 self.address, self.marker_location = reply.address, reply.marker_location
                 self._listener.handle_hello(self, reply)

@@ -1,6 +1,7 @@
 """An agent's view of the data plane: its own nodes, and batches on the nodes of its machine."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -11,7 +12,8 @@ import msgspec
 from qpunet.cluster.gang_attempt import Attempt
 from qpunet.cluster.gang_batch import Batch, get_batch_token
 from qpunet.cluster.gang_costs import CostModel
-from qpunet.cluster.gang_program import BatchFailedError, BatchProgram
+from qpunet.cluster.gang_memory import MemoryDemand, divide_memory, reserve_memory, spread_gang
+from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.gangs import GangRegistry
 from qpunet.cluster.node_blocking import choose_nodes, resolve_long_steps
 from qpunet.cluster.node_directory import NodeDirectory, RemoteNodeLister
@@ -51,7 +53,8 @@ class NodePool:
 
     Args:
         list_remote_nodes: returns `list_addresses()` of the other hosts. It is called only when
-            `options.qpus_per_node` asks for more QPU nodes than this machine has.
+            `options.qpus_per_node` asks for more QPU nodes than this machine has, or when a batch
+            exceeds its memory limit.
     """
 
     def __init__(
@@ -129,17 +132,17 @@ class NodePool:
     def get_target_batch_count(self, program: BatchProgram) -> int:
         """Return how many batches of `program` this agent needs in flight to fill the machine.
 
-        The agents of a machine that have work share its cores and its memory equally.
+        The leader leases to all agents of a machine, so they share its cores and memory equally.
         """
         model = self._get_cost_model(program)
         gang_size = min(self._get_gang_size(program), self._directory.count_local_nodes("qpu"))
-        batch_bytes = max(model.estimate_memory_bytes(program.batch_size), 1)
+        batch_bytes = max(program.estimate_memory_bytes(program.batch_size), 1)
         machine_count = min(
             model.count_filling_batches(self.core_count, max(gang_size, 1)),
             self._in_flight_bytes // batch_bytes,
         )
         min_count = min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // batch_bytes)
-        return math.ceil(max(machine_count, min_count, 1) / self._directory.coordinator_count)
+        return math.ceil(max(machine_count, min_count, 1) / self._directory.count_local_hosts())
 
     async def run_batch(
         self, program: BatchProgram, batch_index: int, shot_count: int, *, user: str = ""
@@ -153,13 +156,15 @@ class NodePool:
             ProgramUnavailableError: the nodes cannot read `program.directory`.
         """
         model = self._get_cost_model(program)
-        self._check_memory(model.estimate_memory_bytes(shot_count), shot_count)
+        can_span = self._directory.can_reach_remote_nodes
+        demand = divide_memory(program, shot_count, self._memory_limit_bytes, can_span=can_span)
         batch = Batch(program, batch_index, shot_count, user)
         self._batches[batch.token] = batch
         try:
             while True:
-                if result := await self._run_attempt(batch, model):
-                    return result
+                async with self._reserve_memory(batch, demand) as machines:
+                    if result := await self._run_attempt(batch, model, machines):
+                        return result
                 await asyncio.sleep(batch.get_retry_delay())
                 batch.check_failures()
         except BaseException:
@@ -173,12 +178,30 @@ class NodePool:
         batches = self._batches.values()
         return sum(batch.decoded_shot_count for batch in batches if batch.program is program)
 
-    async def _run_attempt(self, batch: Batch, model: CostModel) -> BatchResult | None:
+    def _reserve_memory(
+        self, batch: Batch, demand: MemoryDemand
+    ) -> contextlib.AbstractAsyncContextManager[list[str]]:
+        """Reserve only if the agents' targets, which are at least 1, do not bound the memory."""
+        machine_bytes = demand.local_bytes * self._directory.count_local_hosts()
+        max_bytes = max(self._memory_limit_bytes, self._in_flight_bytes)
+        if demand.remote_count or machine_bytes > max_bytes:
+            return reserve_memory(self._directory, batch.token, demand)
+        return contextlib.nullcontext([self._directory.machine])
+
+    async def _run_attempt(
+        self, batch: Batch, model: CostModel, machines: list[str]
+    ) -> BatchResult | None:
+        """Return None if another attempt is needed. Several `machines` share the QPUs equally."""
         qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
         key = batch.program.key
         link_nodes = choose_nodes(link_nodes, key, is_reserving=False)
         decoder_nodes = choose_nodes(decoder_nodes, key, is_reserving=model.may_have_long_steps)
         gang_size = min(self._get_gang_size(batch.program), len(qpu_nodes))
+        if len(machines) > 1:
+            machine_nodes = list(map(self._directory.list_machine_qpu_nodes, machines))
+            qpu_nodes = spread_gang(machine_nodes, self._get_gang_size(batch.program))
+            if not (gang_size := len(qpu_nodes)):
+                return None
         gang = self._gangs.acquire(batch.program, qpu_nodes, gang_size)
         attempt = Attempt(batch, gang, model)
         self._attempts.add(attempt)
@@ -235,13 +258,6 @@ class NodePool:
                 models.popitem(last=False)
         models.move_to_end(program.key)
         return models[program.key]
-
-    def _check_memory(self, batch_bytes: int, shot_count: int) -> None:
-        if batch_bytes > self._memory_limit_bytes:
-            raise BatchFailedError(
-                f"a batch of {shot_count} shots needs about {batch_bytes >> 20} MiB, over the "
-                f"memory limit of {self._memory_limit_bytes >> 20} MiB; lower batch_size"
-            )
 
     def _list_own_nodes(self) -> list[NodeHandle]:
         nodes = self._directory.list_local_nodes()

@@ -38,6 +38,7 @@ from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import Configuration
 
 _REFERENCE_FILE_NAME = "reference.npy"
+_EVENT_BYTES = 2
 
 
 def run_task(task: Task) -> Result:
@@ -67,11 +68,15 @@ def load_kernels(cache_directory: Path) -> None:
 def build_manifest(directory: Path, qpu_count: int) -> Manifest:
     """Describe the QPU programs in `directory`."""
     record_counts, peers = [], []
+    shot_bytes = _EVENT_BYTES * float(
+        map_arrays(directory / "link.bin")["expected_event_count"].item()
+    )
     for qpu in range(qpu_count):
         program = FrameProgram(map_arrays(directory / f"qpu-{qpu}.bin"))
         record_counts.append(program.record_count)
         peers.append(tuple(program.peers))
-    return Manifest(tuple(record_counts), tuple(peers))
+        shot_bytes += (program.row_count + 2 * program.sizes["packed_sites"]) / 8
+    return Manifest(tuple(record_counts), tuple(peers), shot_bytes)
 
 
 def _compile(task: CompileTask) -> Compilation:

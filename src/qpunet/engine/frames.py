@@ -37,6 +37,7 @@ class FrameProgram:
     Attributes:
         peers: the QPUs that it sends corrections to or receives them from.
         record_count: its measurement results and probes. Protocol results are not records.
+        row_count: the bits per shot that a run allocates, for its workspace and its ports.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
@@ -56,6 +57,7 @@ class FrameProgram:
         self.awaited_counts: list[int] = np.bincount(incoming["phase"], None, phase_count).tolist()
         self.correction_bit_count = int(outgoing["row_count"].sum())
         self.first_record_row = int(incoming["row_count"].sum()) + self.correction_bit_count
+        self.row_count = self.sizes["rows"] + self.first_record_row + self.record_count
 
     def sample_noise(self, batch_key: int, tile: int) -> tuple[Array, Array]:
         """Return the offsets and events of the local noise sites in one tile."""

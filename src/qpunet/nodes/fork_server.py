@@ -22,6 +22,7 @@ from qpunet.logs import configure_logging
 from qpunet.nodes import process
 from qpunet.nodes.messages import Crash
 from qpunet.nodes.node import Node, NodeIdentity
+from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
@@ -122,7 +123,8 @@ class ForkServer:
         process.set_process_name(f"qpunet-{slot.identity.role}")
         os.nice(_NICENESS)
         process.limit_memory(self._settings.memory_limit_bytes)
-        Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker).run()
+        reservations = ReservationTable(self._directory, self._settings.memory_limit_bytes)
+        Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations).run()
 
     def _reap_nodes(self) -> None:
         while self._running:

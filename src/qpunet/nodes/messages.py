@@ -13,6 +13,7 @@ from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
 PROTOCOL_VERSION = 2
 WORD_SHOTS = 64
+RESERVATION_TIMEOUT_S = 10.0
 
 Role = Literal["qpu", "link", "decoder"]
 ROLES: tuple[Role, ...] = ("qpu", "link", "decoder")
@@ -141,6 +142,20 @@ class Probe(_Message, frozen=True):
     spin_ns: int = 0
 
 
+class Reserve(_Message, frozen=True):
+    """Reserves memory on the node's machine for `RESERVATION_TIMEOUT_S`. Size 0 releases it."""
+
+    token: int
+    size_bytes: int
+
+
+class Reservation(_Message, frozen=True):
+    """A node's answer to `request`."""
+
+    request: Reserve
+    is_granted: bool
+
+
 class Crash(msgspec.Struct, frozen=True):
     """How a node ended while it executed `attempt_id`.
 
@@ -157,6 +172,7 @@ class Hello(_Message, frozen=True):
 
     address: NodeAddress
     marker_location: tuple[int, int]
+    memory_limit_bytes: int
     crash: Crash | None
 
 
@@ -212,7 +228,6 @@ class Report(_Message, frozen=True):
     Attributes:
         is_final: whether the task has ended. All of its frames have then left the process.
         foreign_backlog_ns: the estimated CPU time of the work of other coordinators on this node.
-        coordinator_count: how many coordinators have given this node a task recently.
     """
 
     attempt_id: int
@@ -220,12 +235,11 @@ class Report(_Message, frozen=True):
     costs: dict[str, int]
     is_final: bool
     foreign_backlog_ns: int
-    coordinator_count: int
 
 
 TaskRequest = RunLinks | RunQpus | RunDecoder
-Request = Connect | OpenGang | CloseGang | TaskRequest | CancelAttempt | Probe
-Reply = Hello | Status | Report
+Request = Connect | OpenGang | CloseGang | TaskRequest | CancelAttempt | Probe | Reserve
+Reply = Hello | Status | Report | Reservation
 
 encode_message = msgspec.msgpack.Encoder().encode
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

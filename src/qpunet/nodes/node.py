@@ -18,6 +18,7 @@ from qpunet.nodes.link_task import LinkTask
 from qpunet.nodes.messages import Crash, Label, NodeAddress, Role, TaskFailure
 from qpunet.nodes.process import release_free_memory
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
+from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
 from qpunet.nodes.task import FairQueue, ProgramCache, Task
 from qpunet.nodes.task_marker import TaskMarker
@@ -31,7 +32,6 @@ _DRAIN_TIMEOUT_S = 0.1
 
 _CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
-_COORDINATOR_TIMEOUT_S = 1.0
 _ENDED_ATTEMPT_CAPACITY = 4096
 _logger = logging.getLogger(__name__)
 
@@ -77,6 +77,7 @@ class Node:
         tls: TlsEndpoint | None,
         crash: Crash | None,
         marker: TaskMarker,
+        reservations: ReservationTable,
     ) -> None:
         transport = Transport(directory, tls, self._handle_frame, self._handle_close)
         self._transport = transport
@@ -92,6 +93,7 @@ class Node:
         )
         self._crash = crash
         self._marker = marker
+        self._reservations = reservations
         self._clock = BusyClock()
         self._programs = ProgramCache()
         self._queue = FairQueue()
@@ -212,7 +214,6 @@ class Node:
                     dict(task.costs),
                     task.is_finished and not task.results,
                     int(foreign_backlog_ns),
-                    self._count_active_coordinators(_COORDINATOR_TIMEOUT_S),
                 )
                 task.costs.clear()
                 self._reply(coordinator, report)
@@ -220,9 +221,6 @@ class Node:
             if task.is_finished:
                 self._end_attempt(attempt_id)
         self._transport.flush()
-
-    def _count_active_coordinators(self, timeout_s: float) -> int:
-        return sum(coordinator.is_active(timeout_s) for coordinator in self._coordinators.values())
 
     def _reply(self, coordinator: _Coordinator, reply: messages.Reply) -> None:
         payload = memoryview(messages.encode_message(reply))
@@ -257,10 +255,16 @@ class Node:
             raise ConnectionError(f"expected protocol version {messages.PROTOCOL_VERSION}")
         match request:
             case messages.Connect():
-                hello = messages.Hello(self._address, self._marker.location, self._crash)
+                limit_bytes = self._reservations.limit_bytes
+                hello = messages.Hello(
+                    self._address, self._marker.location, limit_bytes, self._crash
+                )
                 self._reply(coordinator, hello)
             case messages.Probe():
                 self._probes.append((coordinator, request))
+            case messages.Reserve():
+                is_granted = self._reservations.reserve(request.token, request.size_bytes)
+                self._reply(coordinator, messages.Reservation(request, is_granted))
             case messages.OpenGang():
                 coordinator.gangs[request.gang_id] = GangMembership(request)
             case messages.CloseGang():
@@ -332,7 +336,8 @@ class Node:
         self._early_frames = {
             key: early for key, early in self._early_frames.items() if early.expiry_s > now_s
         }
-        if self._early_frames or self._count_active_coordinators(_CLEANUP_INTERVAL_S):
+        coordinators = self._coordinators.values()
+        if self._early_frames or any(c.is_active(_CLEANUP_INTERVAL_S) for c in coordinators):
             self._schedule_cleanup()
         else:
             self._programs.evict(unused_since_s=now_s)

@@ -100,8 +100,7 @@ class QpuTask(Task):
 
     def _is_large(self, qpu: int) -> bool:
         program = self._gang.get_program(qpu)
-        row_count = program.sizes["rows"] + program.first_record_row + program.record_count
-        run_bytes = row_count * self.header.shot_count // 8
+        run_bytes = program.row_count * self.header.shot_count // 8
         return run_bytes >= _MIN_ADMISSION_BYTES_PER_PHASE * len(program.phase_stops)
 
     def _deliver_correction(self, qpu: int, peer: int, sequence: int, payload: memoryview) -> None:

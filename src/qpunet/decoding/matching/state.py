@@ -22,6 +22,8 @@ Only *candidate* edges are inspected. Two more invariants make (1) hold for all 
    that is beyond both reaches.
 """
 
+import contextlib
+import mmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -125,6 +127,17 @@ class Syndrome(NamedTuple):
     tables: Tables
 
 
+def _map_pages(size: int) -> Array:
+    """Return `size` bytes of which only the part in use becomes resident.
+
+    `malloc` would hand out resident pages of a node's heap, and the heap would grow by all `size`.
+    """
+    pages = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+        pages.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(pages, np.uint8)
+
+
 def allocate_state(max_vertex_count: int, node_count: int) -> State:
     """Return the memory for shots of up to `max_vertex_count` defects."""
     region_count = 2 * max_vertex_count  # each blossom merges at least three regions
@@ -135,7 +148,7 @@ def allocate_state(max_vertex_count: int, node_count: int) -> State:
         regions=allocate_aligned(region_count * _REGION.itemsize, np.uint8).view(_REGION),
         nesting=np.empty(region_count, _NESTING),
         lists=np.empty(max_vertex_count, _LIST),
-        candidates=allocate_aligned(candidate_count, np.int64),
+        candidates=_map_pages(8 * candidate_count).view(np.int64),
         members=np.empty(region_count, np.int32),
         events=allocate_aligned(4 * max(region_count, INITIAL_SLOT_COUNT), np.int64),
         counters=counters,
