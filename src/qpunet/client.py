@@ -93,7 +93,8 @@ class Client:
         json: object = None,
     ) -> httpx.Response:
         """Send a request of the HTTP API with failover. Raise `QpunetError` unless it succeeds."""
-        return self._connection.request(method, path, params=params, json=json)
+        work_time = len(json) / _SUBMISSION_BYTES_PER_SECOND if isinstance(json, bytes) else 0
+        return self._connection.request(method, path, params=params, json=json, work_time=work_time)
 
     def submit(self, sweep: Sweep, *, idempotency_key: str | None = None) -> str:
         """Return the sweep's ID once it is durable.
@@ -102,8 +103,7 @@ class Client:
         """
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         body = sweep.submission.model_copy(update={"idempotency_key": key}).encode_json()
-        work_time = len(body) / _SUBMISSION_BYTES_PER_SECOND
-        reply = self._connection.request("POST", "/v1/sweeps", json=body, work_time=work_time)
+        reply = self.request("POST", "/v1/sweeps", json=body)
         return str(reply.json()["sweep_id"])
 
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:

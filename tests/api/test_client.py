@@ -121,3 +121,12 @@ print(*(process["pid"] for process in client.get_cluster_status()["processes"]))
     output = subprocess.check_output([sys.executable, script], text=True).splitlines()
     assert output[:-1] == ["started", "completed", "completed"]
     assert {psutil.pid_exists(int(pid)) for pid in output[-1].split()} == {False}
+
+
+def test_a_circuit_of_several_chunks_arrives_whole(shared_cluster, tmp_path):
+    path = tmp_path / "long.stim"
+    path.write_text("X 0 # 😀\n" + f"# {'comment' * 99}\n" * 3000 + "M 0 1", encoding="utf-8")
+    results = shared_cluster.client.run(
+        Sweep(circuit=path, shots=9, network={"qpu_count": 1}, qpu={"t2": "inf"})
+    )
+    assert results.configurations[0]["outcome_counts"] == {"10": 9}

@@ -1,6 +1,8 @@
-"""Progress on stderr: bars on a terminal or in a notebook, and occasional lines in a log."""
+"""Progress on stderr: a bar where Rich can draw one, and otherwise occasional lines."""
 
 import contextlib
+import importlib.util
+import sys
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
@@ -26,8 +28,10 @@ class _ProgressBar:
     """One bar with a line of text beside it."""
 
     def __init__(self, is_enabled: bool) -> None:
-        self._console = Console(stderr=True, quiet=not is_enabled)
-        self._is_animated = is_enabled and (self._console.is_terminal or self._console.is_jupyter)
+        # Rich draws in a notebook only through ipywidgets.
+        force_jupyter = None if importlib.util.find_spec("ipywidgets") else False
+        self._console = Console(stderr=True, quiet=not is_enabled, force_jupyter=force_jupyter)
+        self._is_animated = is_enabled and (sys.stderr.isatty() or self._console.is_jupyter)
         self.display = Progress(
             BarColumn(bar_width=20),
             TaskProgressColumn(),

@@ -26,6 +26,7 @@ so the first is short. A live host answers or declines within the last."""
 
 _FIRST_CONTACT_TIMEOUT_S = 5.0
 _MAX_RETRY_DELAY_S = 1.0
+_BODY_CHUNK_SIZE = 1 << 18
 _INVALID_INPUT_STATUSES = (400, 413, 422)
 _UNAVAILABLE_STATUSES = (502, 503, 504)
 
@@ -70,6 +71,14 @@ def _raise_for_status(response: httpx.Response) -> None:
         raise InvalidInputError(_get_error_message(response))
     if not response.is_success:
         raise QpunetError(_get_error_message(response))
+
+
+def _build_body_options(json: object) -> dict[str, object]:
+    """httpcore copies the unsent rest of a buffer after each write, so a body goes in chunks."""
+    if not isinstance(json, bytes):
+        return {"json": json}
+    starts = range(0, len(json), _BODY_CHUNK_SIZE)
+    return {"content": [memoryview(json)[start : start + _BODY_CHUNK_SIZE] for start in starts]}
 
 
 def _open_session(settings: ClientSettings) -> httpx.Client:
@@ -119,10 +128,7 @@ class Connection:
             json: the body. `bytes` are sent as already encoded JSON.
             work_time: seconds that the request itself may take, beyond the usual timeout.
         """
-        options: dict[str, Any] = {
-            "params": params,
-            "content" if isinstance(json, bytes) else "json": json,
-        }
+        options: dict[str, Any] = {"params": params, **_build_body_options(json)}
         failures: dict[str, str] = {}
         start_time = time.monotonic()
         for pass_index in itertools.count():
@@ -169,6 +175,8 @@ class Connection:
 
     def _send(self, method: str, url: str, options: dict[str, Any]) -> httpx.Response:
         headers = {"Content-Type": "application/json"}
+        if "content" in options:
+            headers["Content-Length"] = str(sum(map(len, options["content"])))
         if self._position:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
         response = self._session.request(method, url, headers=headers, **options)
