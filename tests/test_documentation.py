@@ -67,3 +67,21 @@ def test_every_key_is_documented():
     page = (ROOT / "docs" / "sweep-file.md").read_text()
     names = {key.rpartition(".")[2] for key in CONFIGURATION_KEYS + SWEEP_WIDE_KEYS}
     assert {name for name in names if not re.search(rf"[`\[]{name}[`\]]|\b{name} =", page)} == set()
+
+
+def test_matcher_example():
+    (source,) = list_code_blocks("docs/matcher.md", "python")
+    subprocess.run([sys.executable, "-c", source], check=True)
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_links_lead_to_a_file_and_a_heading():
+    for page in (ROOT / "README.md", *ROOT.glob("docs/*.md")):
+        for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+            target = page.parent / name if name else page
+            assert target.exists(), f"{page.name} links to {name}"
+            assert not anchor or anchor in list_anchors(target), f"{page.name}: {name}#{anchor}"

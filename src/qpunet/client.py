@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 from operator import itemgetter
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
 import httpx
@@ -24,14 +24,13 @@ from qpunet.api.connection import (
 )
 from qpunet.cluster.client_file import ClientSettings, read_client_file
 from qpunet.errors import InvalidInputError
+from qpunet.spec.aliases import Document, SampleKind
 from qpunet.spec.states import FINAL_STATES
 
 if TYPE_CHECKING:
     from qpunet.api.samples import SampleBatch
     from qpunet.api.sweep import Sweep
 
-Document = dict[str, Any]
-SampleKind = Literal["detectors", "observables", "measurements"]
 
 _LONG_POLL_S = 3
 _MIN_POLL_INTERVAL_S = 0.1

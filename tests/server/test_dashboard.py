@@ -3,6 +3,7 @@ from playwright.sync_api import expect
 
 from qpunet import Sweep
 from tests.support.browser import open_page
+from tests.support.cluster import ENDLESS_SHOTS, create_sweep
 from tests.support.commands import run_qpunet
 from tests.support.results import SURFACE_CODE
 
@@ -35,6 +36,20 @@ def test_dashboard_follows_a_running_sweep(shared_cluster, page):
     expect(page.locator("#ranking")).to_contain_text("cancelled")
     expect(page.locator("#ranking")).to_contain_text(f"{result['committed_shots']:,} of")
     expect(page.locator("#detail")).to_contain_text(result["outcome_digest"])
+
+
+def test_queue_shows_a_running_sweep_behind_many_newer_ones(shared_cluster, page):
+    client = shared_cluster.client
+    sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=None))
+    try:
+        for _ in range(101):
+            client.cancel(client.submit(create_sweep()))
+        active = client.request("GET", "/v1/sweeps", params={"active": True}).json()["sweeps"]
+        assert [summary["sweep_id"] for summary in active] == [sweep_id]
+        page.goto(f"{client.settings.endpoints[0]}/#token={client.settings.token}")
+        expect(page.locator("#queue tbody tr").first).to_contain_text(sweep_id)
+    finally:
+        client.cancel(sweep_id)
 
 
 def test_dashboard_needs_a_valid_token(shared_cluster, page):

@@ -10,9 +10,9 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from qpunet.analysis.formatting import describe_parameters, format_parameter
+from qpunet.spec.aliases import Document
 
 Result = Mapping[str, Any]
-Document = dict[str, Any]
 
 _CUT_PREFIXES = ("plan.", "network.")
 _LINK_PREFIXES = ("link.", "budget.")

@@ -10,7 +10,7 @@ from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderR
 from rich.table import Table
 from rich.text import Text
 
-from qpunet.analysis.comparison import Document, Result, compare_configurations
+from qpunet.analysis.comparison import Result, compare_configurations
 from qpunet.analysis.formatting import (
     MISSING,
     format_figure,
@@ -18,6 +18,7 @@ from qpunet.analysis.formatting import (
     make_printable,
     shorten_key,
 )
+from qpunet.spec.aliases import Document
 
 UNLIMITED_WIDTH = 1000
 """The console width for output that no terminal wraps."""

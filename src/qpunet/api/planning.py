@@ -12,8 +12,9 @@ from qpunet.compiler.pipeline import compile_configuration
 from qpunet.decoding.distance import compute_graphlike_distance
 from qpunet.decoding.error_model import propagate_deterministic
 from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
-from qpunet.spec.results import Document, build_configuration_result, build_sweep_results
+from qpunet.spec.results import build_configuration_result, build_sweep_results
 from qpunet.spec.submission import Submission
 
 

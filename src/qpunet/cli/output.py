@@ -19,9 +19,8 @@ if TYPE_CHECKING:
 
 
 class ExitCode(enum.IntEnum):
-    """What the process returns."""
+    """What the process returns, other than 0."""
 
-    SUCCESS = 0
     FAILURE = 1
     INVALID_INPUT = 2
     REFUSED = 3

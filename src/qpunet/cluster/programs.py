@@ -11,12 +11,12 @@ from qpunet.cluster.worker_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
-    SampleKind,
     Samples,
     SampleTask,
 )
 from qpunet.cluster.workers import CpuAccount, TaskFailedError, WorkerPool
 from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.spec.aliases import SampleKind
 
 
 def get_program_name(plan: Plan) -> str:

@@ -6,8 +6,7 @@ import msgspec
 
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import Plan
-
-SampleKind = Literal["detectors", "observables", "measurements"]
+from qpunet.spec.aliases import SampleKind
 
 MODEL_FILE_NAME = "model.bin"
 """The decoder model, from which a worker builds `decoder.bin`."""

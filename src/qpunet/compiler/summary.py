@@ -1,7 +1,5 @@
 """Describes a plan as a JSON document: its cost, its predictions and what limits it."""
 
-from typing import Any
-
 import numpy as np
 
 from qpunet.arrays import Array
@@ -10,9 +8,8 @@ from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
+from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
-
-Document = dict[str, Any]
 
 MAX_LISTED_QUBIT_INDEX_COUNT = 1 << 18
 _TIME_BIN_COUNT = 64

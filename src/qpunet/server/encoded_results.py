@@ -13,7 +13,8 @@ from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.ledger.state import LedgerState
-from qpunet.spec.results import CommittedTotals, Document, build_configuration_result
+from qpunet.spec.aliases import Document
+from qpunet.spec.results import CommittedTotals, build_configuration_result
 
 _CACHE_BYTES = 64 << 20
 _ENTRY_OVERHEAD_BYTES = 2 << 10

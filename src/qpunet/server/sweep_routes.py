@@ -1,13 +1,14 @@
 """Routes that submit, read and cancel sweeps."""
 
 import asyncio
+from collections.abc import Iterable
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 
 from qpunet.cluster.agent import Agent
 from qpunet.cluster.submissions import parse_submission
-from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask, SampleKind
+from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
@@ -16,6 +17,7 @@ from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
 from qpunet.server.views import summarize_sweep
+from qpunet.spec.aliases import SampleKind
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.validation import format_value
 
@@ -93,12 +95,19 @@ async def submit_sweep(
 
 @router.get("", response_model=models.SweepList)
 async def list_sweeps(
-    agent: AgentDependency, user: str = "", limit: Annotated[int, Query(ge=1)] = 1000
+    agent: AgentDependency,
+    user: str = "",
+    limit: Annotated[int, Query(ge=1)] = 1000,
+    active: bool = False,
 ) -> Response:
-    """List the newest `limit` sweeps of `user`, or of everyone."""
-    newest = iterate_cooperatively(agent.host.state.sweeps.iterate_newest(user or None))
+    """List the newest `limit` sweeps of `user`, or of everyone. `active` omits ended ones."""
+    sweeps = agent.host.state.sweeps
+    newest: Iterable[Sweep] = sweeps.iterate_newest(user or None)
+    if active:
+        unfinished = (sweep for sweep in sweeps.active.values() if user in ("", sweep.owner))
+        newest = sorted(unfinished, key=lambda sweep: -sweep.submitted_at)
     summaries = []
-    async for sweep in newest:
+    async for sweep in iterate_cooperatively(newest):
         summaries.append(summarize_sweep(sweep))
         if len(summaries) == limit:
             break

@@ -17,7 +17,8 @@ from qpunet.ledger.model import ConfigurationKey, Sweep
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
-from qpunet.spec.results import Document, build_sweep_results
+from qpunet.spec.aliases import Document
+from qpunet.spec.results import build_sweep_results
 from qpunet.spec.states import get_sweep_state
 
 _SCHEDULER_STATUS_AGE_S = 0.25

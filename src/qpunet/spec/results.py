@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.parameters import get_parameters
@@ -15,7 +16,6 @@ from qpunet.spec.states import get_sweep_state
 
 RESULTS_VERSION = 1
 
-Document = dict[str, Any]
 
 _PLAN_KEYS = (
     "remote_gate_count",

@@ -88,7 +88,9 @@ async function refreshCluster() {
   drawUsers(cluster.users);
   drawHosts(cluster);
   if (!cluster.is_ready) throw new Error(cluster.reason);
-  drawQueue((await fetchDocument("v1/sweeps?limit=200")).sweeps);
+  const active = await fetchDocument("v1/sweeps?active=true");
+  const newest = await fetchDocument("v1/sweeps?limit=100");
+  drawQueue([...new Map([...active.sweeps, ...newest.sweeps].map((sweep) => [sweep.sweep_id, sweep])).values()]);
 }
 
 /** Plotly takes seconds to load, and only a sweep's page needs it. */
