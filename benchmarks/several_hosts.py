@@ -15,6 +15,7 @@ import argparse
 import functools
 import json
 import random
+import secrets
 import ssl
 import threading
 import time
@@ -194,8 +195,9 @@ def submit_as_new_user(administrator: Client, path: Path, index: int) -> str:
     """Submit the sweep of a generated circuit, with noise that no other `index` has."""
     settings = tomllib.loads(path.read_text())
     settings["circuit"]["noise"] += (index + 1) * 1e-9
-    user = {"name": f"user-{uuid.uuid4().hex[:8]}"}
-    token = administrator.request("POST", "/v1/users", json=user).json()["token"]
+    token = secrets.token_urlsafe(32)  # With a given token, the request is safe to retry.
+    user = {"name": f"user-{uuid.uuid4().hex[:8]}", "token": token}
+    administrator.request("POST", "/v1/users", json=user)
     with Client(replace(administrator.settings, token=token)) as client:
         return client.submit(Sweep(settings | {"name": create_sweep_name()}))
 
