@@ -69,5 +69,4 @@ sweeps. When the others resumed, its higher epoch stopped them for good: 380 vio
 | Store the index of the last membership change beside the identity, and stand for no election below it | Chosen: 0 violations, and one small file write for each change. |
 
 It does not help if the identity is rolled back too. Nothing on that machine can then know of the other
-hosts. The real cluster could at least refuse the fork, by confirming its own majority after it sees the
-higher epoch, but the fork's own acknowledged sweeps would still be lost. That is not built.
+hosts: see [forks](forks.md).

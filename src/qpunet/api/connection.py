@@ -181,7 +181,9 @@ class Connection:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
         response = self._session.request(method, url, headers=headers, **options)
         self._has_reached_host = True
-        if position := response.headers.get(POSITION_HEADER):
+        # A host may be declining this client's position, which a retry must then send again.
+        is_declined = response.status_code in _UNAVAILABLE_STATUSES
+        if (position := response.headers.get(POSITION_HEADER)) and not is_declined:
             with self._position_lock:
                 self._position = max(self._position, tuple(map(int, position.split("."))))
         return response

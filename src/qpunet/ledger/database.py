@@ -63,7 +63,7 @@ class Metadata(msgspec.Struct, frozen=True):
         row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
         promised_epoch: this host refuses the leaders of lower epochs.
         is_intact: the replica was complete once, as opposed to empty or still catching up.
-        lost_ranges: the open intervals of positions that restoring a backup has skipped.
+        lost_ranges: open intervals of positions that restores skipped before `epoch_ends` existed.
     """
 
     position: Position = Position()

@@ -36,6 +36,7 @@ class LedgerState:
 
     Attributes:
         active_statuses: the queued and running configurations, in order of submission.
+        epoch_ends: the last index of each earlier epoch that has a record.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
 
@@ -44,6 +45,7 @@ class LedgerState:
         self.sweeps = SweepTable(source)
         self.users = ResidentTable("users", User, source)
         self.hosts = ResidentTable("hosts", Member, source)
+        self.epoch_ends = ResidentTable("epoch_ends", int, source)
         self.certificates = ResidentTable("certificates", Certificate, source)
         self.blob_references = ResidentTable("blob_references", int, source)
         self.specs = Table("specs", ConfigurationSpec, source)
@@ -63,6 +65,15 @@ class LedgerState:
     def members(self) -> dict[str, Member]:
         """The cluster's hosts by name."""
         return self.hosts.rows
+
+    def includes(self, position: Position) -> bool:
+        """Return whether `position` is in this state's history, as opposed to later or a fork's."""
+        if position.epoch >= self.position.epoch:
+            return position <= self.position
+        if (last_index := self.epoch_ends.get(str(position.epoch))) is not None:
+            return position.index <= last_index
+        # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
+        return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
 
     def get_sweep(self, sweep_id: str) -> Sweep | None:
         """Return a sweep, or None if `sweep_id` is unknown."""

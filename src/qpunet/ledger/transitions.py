@@ -43,6 +43,8 @@ class _RejectionError(Exception):
 
 def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
     """Apply the record that follows `state.position`, and return the outcome of each entry."""
+    if record.position.epoch != state.position.epoch:
+        state.epoch_ends[str(state.position.epoch)] = state.position.index
     state.position = record.position
     return [_apply_entry(state, entry) for entry in record.entries]
 

@@ -3,10 +3,12 @@
 import json
 import shutil
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import pytest
 
-from qpunet import Client
+from qpunet import Client, QpunetError
+from qpunet.cluster import launcher
 from qpunet.cluster.client_file import read_client_file
 from tests.support.cluster import (
     SMALL_SIZE,
@@ -39,6 +41,20 @@ def test_restored_cluster_keeps_results_samples_and_accounts(tmp_path):
         with Client(replace(new.settings, token=user.settings.token)) as user:
             assert user.request("GET", path, params={"kind": "detectors"}).content == samples
         assert new.open_session(token=old.settings.token).get("/v1/sweeps").status_code == 401
+
+
+def test_client_that_saw_a_dropped_commit_never_accepts_the_restored_cluster(tmp_path):
+    size = replace(SMALL_SIZE, hosts=1)
+    with RunningCluster(tmp_path / "old", size) as old:
+        token = old.add_user()[1].settings.token
+        run_cluster_command("backup", tmp_path / "old", "--output", tmp_path / "backup")
+        user = Client(replace(old.settings, token=token), retry_timeout=2)
+        user.submit(create_sweep())
+    run_cluster_command("restore", tmp_path / "new", tmp_path / "backup")
+    port = urlsplit(old.settings.endpoints[0]).port
+    launcher.start_local_cluster(tmp_path / "new", size, port=port)
+    with RunningCluster(tmp_path / "new", size), user, pytest.raises(QpunetError, match="lacks"):
+        user.list_sweeps()
 
 
 def test_host_drains_and_leaves_and_a_wiped_cluster_recovers(tmp_path):

@@ -84,6 +84,28 @@ async def test_one_member_stops_a_fork_for_good_and_forms_no_majority_with_it(tm
 
 
 @run_async
+async def test_neither_side_accepts_a_position_from_the_other_sides_history(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await cluster.start_configuration()
+        common_position = (await cluster.read(0)).position
+        cluster.save_machine(0)
+        await cluster.append(0, create_batch(key, 0))
+        position_before_growth = (await cluster.read(0)).position
+        cluster.add_hosts(2)
+        await cluster.wait_until_ready()
+        cluster.kill(0, 1, 2)
+        await start_fork(cluster, key)
+        fork_position = (await cluster.read(0, minimum=common_position)).position
+        with pytest.raises(UnavailableError, match="which this ledger lacks"):
+            await cluster.read(0, minimum=position_before_growth)
+        cluster.start(1, 2)
+        await cluster.wait_until_ready(1)
+        await cluster.read(1, minimum=position_before_growth)
+        with pytest.raises(UnavailableError, match="which this ledger lacks"):
+            await cluster.read(1, minimum=fork_position)
+
+
+@run_async
 async def test_fork_serves_no_request_of_a_member_that_takes_it_for_the_leader(tmp_path):
     async with LedgerCluster(tmp_path, 1) as cluster:
         key = await save_founder_and_grow(cluster)

@@ -95,10 +95,8 @@ async def restore_backup(backup: Path, data_directory: Path) -> Position:
         try:
             with closing(Database(directory / DATABASE_NAME)) as database:
                 position, digests = _read_contents(database)
-                metadata = database.metadata
-                epoch = max(position.epoch, metadata.promised_epoch) + _RESTORED_EPOCH_GAP
-                lost_ranges = (*metadata.lost_ranges, (position, Position(epoch, 0)))
-                database.update_metadata(promised_epoch=epoch, lost_ranges=lost_ranges)
+                epoch = max(position.epoch, database.metadata.promised_epoch) + _RESTORED_EPOCH_GAP
+                database.update_metadata(promised_epoch=epoch)
         except CorruptReplicaError as error:
             raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
         if position.index == 0:

@@ -7,7 +7,7 @@ import secrets
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.etcd_maintenance import get_etcd_size, list_etcd_candidates
 from qpunet.cluster.control.etcd_member import get_peer_url
-from qpunet.cluster.control.generations import get_next_epoch
+from qpunet.cluster.control.generations import choose_next_epoch
 from qpunet.cluster.control.participant import Participant
 from qpunet.cluster.control.poll import Poll, create_poll
 from qpunet.cluster.control.protocol import (
@@ -25,11 +25,11 @@ _logger = logging.getLogger(__name__)
 
 
 class EpochCoordinator:
-    """One attempt to start the epoch after the highest one in `poll`."""
+    """One attempt to start an epoch above the highest one in `poll`."""
 
     def __init__(self, participant: Participant, poll: Poll) -> None:
         highest_epoch = max(report.promised_epoch for report in poll.reports.values())
-        self.epoch = get_next_epoch(poll.members, highest_epoch)
+        self.epoch = choose_next_epoch(poll.members, highest_epoch)
         self._participant = participant
         self._peers = [report.member for report in poll.reports.values()]
         self._request = PromiseRequest(self.epoch, participant.member, secrets.token_hex(8))

@@ -7,12 +7,15 @@ next generation when it gets its second voter, and the fork stays behind. To eve
 the fork is then the leader of an obsolete epoch, which they refuse already.
 """
 
+import secrets
 from collections.abc import Mapping
 
 from qpunet.cluster.control.protocol import list_voters
 from qpunet.ledger.model import Member
 
 EPOCHS_PER_GENERATION = 10**9
+_MAX_SOLE_VOTER_STEP = 1000
+"""A sole voter skips a random number of epochs, so that a fork rarely repeats one of its own."""
 
 
 def get_generation(epoch: int) -> int:
@@ -25,11 +28,12 @@ def matches_generation(members: Mapping[str, Member], epoch: int) -> bool:
     return get_generation(epoch) % 2 == (len(list_voters(members)) > 1)
 
 
-def get_next_epoch(members: Mapping[str, Member], epoch: int) -> int:
-    """Return the lowest epoch above `epoch` in which `members` may lead."""
-    if matches_generation(members, epoch):
-        return epoch + 1
-    return (get_generation(epoch) + 1) * EPOCHS_PER_GENERATION + 1
+def choose_next_epoch(members: Mapping[str, Member], epoch: int) -> int:
+    """Return an epoch above `epoch` in which `members` may lead."""
+    step = 1 if len(list_voters(members)) > 1 else 1 + secrets.randbelow(_MAX_SOLE_VOTER_STEP)
+    if matches_generation(members, epoch + step):
+        return epoch + step
+    return (get_generation(epoch + step) + 1) * EPOCHS_PER_GENERATION + step
 
 
 def is_obsolete_sole_voter(members: Mapping[str, Member], head_epoch: int, epoch: int) -> bool:

@@ -244,10 +244,12 @@ class LedgerHost:
             confirmations.append(peer_confirmation.confirm_with_peers(self._participant))
         position = await run_first(*confirmations)
         lost_ranges = self._participant.replica.metadata.lost_ranges
-        if minimum and (minimum > position or any(a < minimum < b for a, b in lost_ranges)):
+        if minimum and (
+            not self.state.includes(minimum) or any(a < minimum < b for a, b in lost_ranges)
+        ):
             raise UnavailableError(
                 f"the client has seen position {minimum}, which this ledger lacks: the cluster was "
-                "replaced or restored from an older backup, so its counts may be lower"
+                "replaced, rolled back or restored from an older backup, so its counts may be lower"
             )
         return position
 
