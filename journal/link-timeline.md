@@ -57,6 +57,21 @@ clocks were suspected, but lane groups of 128 shots, which halve them, gave only
 the groups stayed at 256. Without AVX-512 the 64-bit multiplications of the generator are emulated
 and are the largest single cost.
 
+LLVM had unrolled each pass over its four vectors. For AVX2 the heralding pass alone was 4,500
+instructions, 1,000 of them on the stack. Time relative to that code, as medians of 7 or 13 alternations
+on one Zen 5 core, for a plan without prefetching, a gate plan and a state plan:
+
+| Change | AVX-512 | AVX2 code |
+|---|---|---|
+| Loops stay rolled | 0.96, 0.98, 0.94 | 1.02, 1.03, 0.96 |
+| Errors drawn once, after it is known whether they age; heralding in 32 lanes | 0.97, 0.85, 0.89 | 0.93, 0.90, 0.93 |
+| Both | 0.95, 0.82, 0.81 | 0.99, 0.88, 0.89 |
+| Both, in 16 lanes | 1.06, 1.04, 1.03 | 0.99, 1.03, 0.80 |
+| Both, in 64 lanes (kept, because it needs no third width) | 0.96, 0.84, 0.83 | 1.02, 0.92, 0.91 |
+| The same, repeated with the committed code | 0.92, 0.92, 0.95 | 0.95, 0.93, 0.95 |
+
+The bits are the same in every variant.
+
 ## Swapping
 
 The first version swapped when every hop of a route held a pair at once. A test with 30 hops and a cutoff

@@ -6,6 +6,7 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
+from qpunet.engine.hints import keep_loops_rolled
 from qpunet.engine.simd import (
     VECTOR_LANES,
     Vector,
@@ -100,6 +101,7 @@ def sample_packed_group(
     masks: Array,
 ) -> tuple[float, float]:
     """Draw every site's error for every lane. Returns the mean probabilities of X and of Z."""
+    keep_loops_rolled()
     x_total = z_total = broadcast(np.float32(0))
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         elapsed = convert(measure_interval(registers, group, lane), np.float32)

@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine.decoherence import compute_error_probabilities, write_error_masks
+from qpunet.engine.hints import keep_loops_rolled
 from qpunet.engine.simd import (
     SHORT_LANES,
     VECTOR_LANES,
@@ -50,18 +51,14 @@ def _draw_attempts(bits: Vector, scale: float, ticks: float) -> tuple[Vector, Ve
 
 
 @leaf_kernel
-def herald_pairs(registers: Array, hop: Row, key: Any, site_masks: Array) -> bool:
-    """Fill `HERALD`, and draw each pair's error as if it were consumed at once.
-
-    Returns whether any pair is heralded before it is needed.
-    """
+def herald_pairs(registers: Array, hop: Row, key: Any) -> bool:
+    """Fill `HERALD`, and return whether any pair is heralded before it is needed."""
+    keep_loops_rolled()
     scale, ticks, is_early = hop.attempt_scale, hop.attempt_ticks, False
-    probability = hop.depolarization * np.float32(0.25)
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         bits = draw_vector(key, lane, get_lane_indices(np.uint64))
         store(registers, _ATTEMPTS + lane, convert(bits >> 32, np.int32))
         store(registers, _ERROR_BITS + lane, convert(bits, np.int32))
-        write_error_masks(site_masks, lane, to_uniform(bits), (probability, probability))
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         attempts, elapsed = _draw_attempts(load(registers, _ATTEMPTS + lane), scale, ticks)
         herald = load(registers, START + lane) + elapsed
@@ -71,9 +68,19 @@ def herald_pairs(registers: Array, hop: Row, key: Any, site_masks: Array) -> boo
     return is_early
 
 
+@inline_kernel
+def draw_fresh_errors(registers: Array, hop: Row, site_masks: Array) -> None:
+    """Draw the errors of pairs that are all consumed at once."""
+    probability = hop.depolarization * np.float32(0.25)
+    for lane in range(0, LANE_COUNT, VECTOR_LANES):
+        uniform = to_uniform(load(registers, _ERROR_BITS + lane))
+        write_error_masks(site_masks, lane, uniform, (probability, probability))
+
+
 @leaf_kernel
 def expire_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
     """Replace the pairs that outlive the cutoff. Returns how many, in `shot_count` lanes."""
+    keep_loops_rolled()
     expired_counts, cutoff = broadcast_short(np.int32(0)), hop.cutoff
     pending, first_index = (1 << LANE_COUNT // SHORT_LANES) - 1, 0
     while pending:
@@ -101,7 +108,8 @@ def expire_pairs(registers: Array, hop: Row, key: Any, shot_count: int) -> int:
 
 @leaf_kernel
 def age_pairs(registers: Array, hop: Row, parameters: Row, site_masks: Array) -> None:
-    """Redraw each pair's error from the same bits, at its age. Both of its halves decay."""
+    """Draw each pair's error at its age. Both of its halves decay."""
+    keep_loops_rolled()
     depolarization = hop.depolarization
     relaxation_rate = parameters.relaxation_rates[1] * np.float32(2)
     dephasing_rate = parameters.dephasing_rates[1] * np.float32(2)
@@ -136,6 +144,7 @@ def sum_ageing(registers: Array, shot_count: int) -> tuple[float, float, float, 
     Returns:
         The age, the probabilities of X and of Z, the highest age and the highest infidelity.
     """
+    keep_loops_rolled()
     age = x = z = max_infidelity = broadcast_short(np.float32(0))
     max_age = broadcast_short(np.int32(0))
     for lane in range(0, shot_count, SHORT_LANES):

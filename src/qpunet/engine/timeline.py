@@ -18,11 +18,13 @@ from qpunet.engine.heralding import (
     NEED,
     START,
     age_pairs,
+    draw_fresh_errors,
     expire_pairs,
     herald_pairs,
     sum_ageing,
     sum_attempts,
 )
+from qpunet.engine.hints import keep_loops_rolled
 from qpunet.engine.pair_states import compute_pauli_probabilities
 from qpunet.engine.repeaters import (
     Route,
@@ -103,6 +105,7 @@ def _load_later_time(registers: Array, addresses: Array, offsets: Array, lane: i
 @leaf_kernel
 def _wait_for_slots(registers: Array, request: Row, claims: Array) -> None:
     """Compute when the request starts and when both ends have begun its step."""
+    keep_loops_rolled()
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         need = _load_later_time(registers, request.begin_addresses, request.begin_offsets, lane)
         start = _load_later_time(
@@ -130,6 +133,7 @@ def _insert_into_pool(registers: Array, pool: Row, lane: int, time: Vector, skip
 @leaf_kernel
 def _consume_pairs(registers: Array, request: Row, claims: Array) -> None:
     """Extend the step at both ends, and return the claimed slots to their pools."""
+    keep_loops_rolled()
     for lane in range(0, LANE_COUNT, VECTOR_LANES):
         consume = max(load(registers, HERALD + lane), load(registers, NEED + lane))
         store(registers, request.consume_address + lane, consume)
@@ -161,10 +165,12 @@ def _serve_direct_request(
     fresh_error = hop.depolarization * 0.25
     age, x, z = 0.0, fresh_error * shot_count, fresh_error * shot_count
     max_age, max_infidelity = 0, 3 * fresh_error
-    if herald_pairs(registers, hop, key, site_masks):
+    if herald_pairs(registers, hop, key):
         expired_count = expire_pairs(registers, hop, key, shot_count)
         age_pairs(registers, hop, timeline.parameters[0], site_masks)
         age, x, z, max_age, max_infidelity = sum_ageing(registers, shot_count)
+    else:
+        draw_fresh_errors(registers, hop, site_masks)
     attempts = sum_attempts(registers, shot_count)
     row = totals.requests[index]
     row[columns.X_ERRORS] += int(x * INFIDELITY_SCALE + 0.5)
@@ -278,6 +284,7 @@ def simulate_lane_group(
     Packed sites go to `masks`, uint64 of shape (site_count, 2 * MASK_WORDS), and sparse events are
     appended to the workspace's. An abandoned request sets `ABANDONED` to its index plus 1.
     """
+    keep_loops_rolled()
     batch_key, first_shot, shot_count = shots
     registers, process, parameters = workspace.registers, workspace.process, timeline.parameters[0]
     pair_key = derive_key(batch_key, PAIR_STREAMS + first_shot)

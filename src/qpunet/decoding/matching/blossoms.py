@@ -8,7 +8,7 @@ from qpunet.decoding.matching.events import (
     set_event,
     set_rate,
 )
-from qpunet.decoding.matching.intrinsics import keep_code_compact, select_value
+from qpunet.decoding.matching.intrinsics import select_value
 from qpunet.decoding.matching.state import (
     INNER,
     LOW_HALF,
@@ -24,6 +24,7 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
+from qpunet.engine.hints import keep_code_compact
 from qpunet.jit import inline_int64_kernel, int64_kernel
 
 NO_REGION = -1

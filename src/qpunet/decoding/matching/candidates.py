@@ -6,7 +6,7 @@ next level of far rows, and after the last level the results of ever larger grap
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item
+from qpunet.decoding.matching.intrinsics import prefetch_item
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, LABEL_BITS, NO_NODE, find_nearest
 from qpunet.decoding.matching.state import (
     BASE_CANDIDATE_BUDGET,
@@ -19,6 +19,7 @@ from qpunet.decoding.matching.state import (
     prefetch_vertex,
 )
 from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
+from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.simd import count_trailing_zeros
 from qpunet.jit import inline_int64_kernel, leaf_kernel
 

@@ -11,7 +11,7 @@ when its time comes, but every edge that will become tight has an outer end whos
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import keep_code_compact, keep_loops_scalar, select_value
+from qpunet.decoding.matching.intrinsics import select_value
 from qpunet.decoding.matching.state import (
     INITIAL_SLOT_COUNT,
     INNER,
@@ -23,6 +23,7 @@ from qpunet.decoding.matching.state import (
     get_length,
     get_max_radius,
 )
+from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
 from qpunet.jit import inline_int64_kernel, leaf_kernel
 
 MAX_RADIUS_EVENT = -1
@@ -42,7 +43,7 @@ def start_tree(state: State) -> None:
 @inline_int64_kernel
 def finish_tree(state: State, time: int) -> None:
     """Fix the radii of all members at `time`."""
-    keep_loops_scalar()
+    keep_loops_rolled()
     for slot in range(state.counters.member_count):
         region = state.regions[state.members[slot]]
         region.radius += region.rate * time
@@ -97,7 +98,7 @@ def schedule_vertex(state: State, vertex: int) -> None:
     Edge lengths are even and tree edges tight, so all outer radii have the same parity, and two of
     them meet at an integer time.
     """
-    keep_loops_scalar()
+    keep_loops_rolled()
     region, span = state.regions[vertex], state.lists[vertex]
     radius, leader = region.radius, region.leader
     first = (get_max_radius(region) - radius) << 32 | MAX_RADIUS_EVENT & LOW_HALF
@@ -114,7 +115,7 @@ def schedule_vertex(state: State, vertex: int) -> None:
 @inline_int64_kernel
 def notify_outer_neighbors(state: State, vertex: int) -> None:
     """Advance the events of outer vertices that will now meet `vertex`, which was inner."""
-    keep_loops_scalar()
+    keep_loops_rolled()
     span = state.lists[vertex]
     for index in range(span.start, span.stop):
         target = state.candidates[index] & LOW_HALF

@@ -1,4 +1,4 @@
-"""Raw pointers and code-generation hints for the matcher's kernels.
+"""Raw pointers, conditional moves and prefetches for the matcher's kernels.
 
 Numba passes an array as seven words and tests every signed index for wraparound. A pointer is one
 word and indexes directly. Python keeps the arrays alive.
@@ -90,23 +90,6 @@ def select_value(_: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
         return selection
 
     return types.int64(types.boolean, types.int64, types.int64), generate
-
-
-def _create_hint(*attributes: str) -> Any:
-    """Return an intrinsic that adds LLVM function attributes to the kernel that calls it."""
-
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        for attribute in attributes:
-            builder.function.attributes.add(attribute)
-        return context.get_dummy_value()
-
-    return intrinsic(lambda _: (types.none(), generate))
-
-
-keep_loops_scalar = _create_hint("optsize")
-"""For loops of about five iterations, to which vectors and unrolling only add mispredictions."""
-keep_code_compact = _create_hint("optsize", "noinline")
-"""`keep_loops_scalar` for a large kernel, which LLVM would also compile again in each caller."""
 
 
 @intrinsic

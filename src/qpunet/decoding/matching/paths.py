@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.intrinsics import keep_code_compact, keep_loops_scalar, prefetch_item
+from qpunet.decoding.matching.intrinsics import prefetch_item
+from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
 from qpunet.jit import inline_int64_kernel, int64_kernel
 
 LABEL_BITS = 4
@@ -79,7 +80,7 @@ def _push_node(search: Search, index: int, node: int, path: int) -> None:
 @inline_int64_kernel
 def _relax_arcs(graph: Graph, search: Search, node: int, path: int, pushed_count: int) -> int:
     """Queue the neighbours that `path` brings closer, and return the new `pushed_count`."""
-    keep_loops_scalar()
+    keep_loops_rolled()
     # Filtering first replaces an unpredictable branch per arc with one per node.
     shorter_count = 0
     for index in range(graph.arc_offsets[node], graph.arc_offsets[node + 1]):

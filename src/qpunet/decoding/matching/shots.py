@@ -7,15 +7,11 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.decoding.matching.blossoms import dissolve_blossoms
 from qpunet.decoding.matching.candidates import collect_candidates
-from qpunet.decoding.matching.intrinsics import (
-    get_pointers,
-    keep_code_compact,
-    keep_loops_scalar,
-    select_value,
-)
+from qpunet.decoding.matching.intrinsics import get_pointers, select_value
 from qpunet.decoding.matching.paths import LABEL_BITS, OTHER_OBSERVABLES, PARITY_MASK, find_nearest
 from qpunet.decoding.matching.state import BOUNDARY, State, Syndrome
 from qpunet.decoding.matching.trees import match_vertices
+from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
 from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
 UNSOLVED = -1
@@ -73,7 +69,7 @@ def _walk_path(syndrome: Syndrome, node: int, origin: int, shots: Shots, shot: i
 
 @inline_int64_kernel
 def _write_result(state: State, syndrome: Syndrome, shots: Shots, shot: int) -> None:
-    keep_loops_scalar()
+    keep_loops_rolled()
     weight = parities = 0
     for vertex in range(state.counters.vertex_count):
         match = state.regions[vertex].match

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.decoding.matching.intrinsics import get_pointers, keep_code_compact
+from qpunet.decoding.matching.intrinsics import get_pointers
 from qpunet.decoding.matching.paths import (
     ARC,
     INFINITE_PATH,
@@ -26,6 +26,7 @@ from qpunet.decoding.matching.paths import (
     allocate_search,
     find_nearest,
 )
+from qpunet.engine.hints import keep_code_compact
 from qpunet.errors import QpunetError
 from qpunet.jit import int64_kernel, leaf_kernel
 

@@ -16,7 +16,7 @@ from qpunet.decoding.matching.events import (
     schedule_vertex,
     start_tree,
 )
-from qpunet.decoding.matching.intrinsics import keep_code_compact, prefetch_item, select_value
+from qpunet.decoding.matching.intrinsics import prefetch_item, select_value
 from qpunet.decoding.matching.paths import LABEL_BITS
 from qpunet.decoding.matching.state import (
     BOUNDARY,
@@ -39,6 +39,7 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
+from qpunet.engine.hints import keep_code_compact
 from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
 _PASS_LIMITS = np.array(
