@@ -2,6 +2,7 @@
 
     python benchmarks/planner.py ebits [CIRCUIT:QPU_COUNT:DATA_QUBITS:TARGET ...]
     python benchmarks/planner.py reference | accuracy | families | speed | scale
+    python benchmarks/planner.py random --seed SEED --case-count COUNT
 
 The exit code is 1 if a target is missed. Times are those of one core with compiled kernels.
 """
@@ -9,6 +10,7 @@ The exit code is 1 if a target is missed. Times are those of one core with compi
 import argparse
 import itertools
 import math
+import random
 import resource
 import statistics
 import sys
@@ -19,9 +21,16 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from comparison import print_table
+from planner_circuits import (
+    generate_lattice_surgery,
+    generate_memory,
+    generate_random_layers,
+    generate_toric_memory,
+)
 
 from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.pipeline import (
     CompiledConfiguration,
     compile_configuration,
@@ -39,6 +48,7 @@ BASELINE = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
 FIXED_PLANS = {
     "baseline": BASELINE,
     "packed": {"partition": "hypergraph", "remote_gate": "gate", "packing": "full"},
+    "hypergraph": {"partition": "hypergraph", "remote_gate": "gate", "packing": "none"},
     "graph, state": {"partition": "graph", "remote_gate": "state"},
     "hypergraph, state": {"partition": "hypergraph", "remote_gate": "state"},
 }
@@ -75,48 +85,6 @@ class Count(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.rate:.2e} ({self.error_count})" if self.shot_count else "refused"
-
-
-def generate_memory(distance: int, rounds: int, basis: str = "z") -> str:
-    return generate_circuit_text(f"surface_code:rotated_memory_{basis}", distance, rounds, 0.001)
-
-
-def generate_toric_memory(size: int, uses_products: bool) -> str:
-    """Return a Z memory on a torus, with ancillas or with Pauli product measurements."""
-    count = 2 * size * size
-
-    def edge(x: int, y: int, direction: int) -> int:
-        return 2 * (x % size * size + y % size) + direction
-
-    sites = list(itertools.product(range(size), repeat=2))
-    checks = [
-        ("Z", [edge(x, y, 0), edge(x, y, 1), edge(x + 1, y, 1), edge(x, y + 1, 0)])
-        for x, y in sites
-    ] + [
-        ("X", [edge(x, y - 1, 1), edge(x - 1, y, 0), edge(x, y, 0), edge(x, y, 1)])
-        for x, y in sites
-    ]
-    data = " ".join(map(str, range(count)))
-    if uses_products:
-        products = " ".join("*".join(f"{pauli}{q}" for q in qubits) for pauli, qubits in checks)
-        cycle = [f"DEPOLARIZE1(0.004) {data}", f"MPP(0.004) {products}"]
-    else:
-        ancillas = " ".join(map(str, range(count, 2 * count)))
-        cycle = [f"RX {ancillas}"]
-        for step, pauli in itertools.product(range(4), "ZX"):
-            rows = [(count + i, q[step]) for i, (kind, q) in enumerate(checks) if kind == pauli]
-            targets = " ".join(f"{ancilla} {qubit}" for ancilla, qubit in rows)
-            cycle += [f"C{pauli} {targets}", f"DEPOLARIZE2(0.001) {targets}"]
-        cycle.append(f"MX(0.001) {ancillas}")
-    lines = [f"R {data}", *cycle, *(f"DETECTOR rec[{i - count}]" for i in range(len(sites)))]
-    lines += [f"REPEAT {size - 1} {{", *cycle]
-    lines += [f"DETECTOR rec[{i - count}] rec[{i - 2 * count}]" for i in range(count)]
-    lines += ["}", f"M {data}"]
-    for index, (_, qubits) in enumerate(checks[: len(sites)]):
-        records = " ".join(f"rec[{qubit - count}]" for qubit in qubits)
-        lines.append(f"DETECTOR {records} rec[{index - 2 * count}]")
-    records = " ".join(f"rec[{edge(x, 0, 0) - count}]" for x in range(size))
-    return "\n".join([*lines, f"OBSERVABLE_INCLUDE(0) {records}", ""])
 
 
 def compile_case(
@@ -214,6 +182,8 @@ def run_families(options: argparse.Namespace) -> bool:
         "colour": (generate_circuit_text("color_code:memory_xyz", 5, 3, 0.001), 3),
         "toric": (generate_toric_memory(6, uses_products=False), 4),
         "toric, MPP": (generate_toric_memory(6, uses_products=True), 4),
+        "surgery x": (generate_lattice_surgery(3, 3, "X", 0.001), 2),
+        "surgery z": (generate_lattice_surgery(3, 3, "Z", 0.001), 2),
     }
     cases = [Case(name, text, {"network": {"qpu_count": n}}) for name, (text, n) in codes.items()]
     for topology, basis in itertools.product(("grid", "line"), "xz"):
@@ -222,6 +192,42 @@ def run_families(options: argparse.Namespace) -> bool:
             Case(f"{basis}, {topology}", generate_memory(9, 9, basis), {"network": network})
         )
     return compare_plans(cases, options)[1]
+
+
+def _draw_case(rng: random.Random) -> Case:
+    """Return a random code on a random network."""
+    basis, noise = rng.choice("xz"), rng.choice([0.0003, 0.001, 0.002])
+    rounds, size = rng.randint(2, 10), rng.randint(3, 8)
+    generators = {
+        "rotated": (f"surface_code:rotated_memory_{basis}", size + rng.randint(0, 3)),
+        "unrotated": (f"surface_code:unrotated_memory_{basis}", size),
+        "colour": ("color_code:memory_xyz", 3),
+    }
+    family = rng.choice([*generators, "rotated", "toric", "surgery"])
+    if family == "toric":
+        text = generate_toric_memory(size // 2 + 2, uses_products=basis == "x")
+    elif family == "surgery":
+        text = generate_lattice_surgery(size // 6 * 2 + 3, rounds // 3 + 2, basis.upper(), noise)
+    else:
+        text = generate_circuit_text(*generators[family], rounds, noise)
+    qubit_count = parse_circuit(text).qubit_count
+    qpu_count = qubit_count // 45 + rng.randint(2, 4)
+    topology = rng.choice(["all_to_all", "all_to_all", "grid", "ring", "line"])
+    network = {"qpu_count": qpu_count, "topology": topology, "comm_qubits": rng.randint(2, 6)}
+    fidelity, t2 = rng.choice([0.95, 0.96, 0.97, 0.98]), rng.choice([10, 30, 100])
+    name = f"{family} {basis}, {qubit_count} qubits, {topology} of {qpu_count}"
+    return Case(name, text, {"network": network, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}})
+
+
+def run_random(options: argparse.Namespace) -> bool:
+    """Target: never significantly worse than a fixed plan, on cases that a new seed draws."""
+    rng = random.Random(options.seed)
+    counts, is_never_worse = compare_plans(
+        [_draw_case(rng) for _ in range(options.case_count)], options
+    )
+    gains = [min(count.rate for count in fixed) / auto.rate for auto, *fixed in counts]
+    print(f"geometric mean gain over the best fixed plan: {statistics.geometric_mean(gains):.2f}")
+    return is_never_worse
 
 
 def _parse_ebit_case(argument: str) -> tuple[str, str, int, int, int]:
@@ -273,11 +279,15 @@ def run_reference(options: argparse.Namespace) -> bool:
 def run_speed(_: argparse.Namespace) -> bool:
     """Target: 20 s for a new reference-size plan. A sweep shares the work across link values."""
     small = Case("d=5", generate_memory(5, 5), {"network": {"qpu_count": 4}})
+    noisy_z = _create_reference_case(link={"fidelity": 0.95})._replace(text=generate_memory(31, 54))
+    irregular = _create_reference_case()._replace(text=generate_random_layers(2000, 200))
     steps = [
         ("d=5, new", small, {}),
         ("reference, new", _create_reference_case(), {}),
         ("reference, other fidelity", _create_reference_case(link={"fidelity": 0.95}), {}),
+        ("reference, Z memory at fidelity 0.95", noisy_z, {}),
         ("reference, baseline plan", _create_reference_case(), BASELINE),
+        ("2,000 qubits, 200,000 random gates", irregular, {}),
     ]
     with tempfile.TemporaryDirectory() as name:
         seconds = [compile_case(case, plan, Path(name))[1] for _, case, plan in steps]
@@ -298,7 +308,15 @@ def run_scale(_: argparse.Namespace) -> bool:
 
 
 def main() -> None:
-    runners = (run_ebits, run_reference, run_accuracy, run_families, run_speed, run_scale)
+    runners = (
+        run_ebits,
+        run_reference,
+        run_accuracy,
+        run_families,
+        run_random,
+        run_speed,
+        run_scale,
+    )
     by_name = {runner.__name__.removeprefix("run_"): runner for runner in runners}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -308,6 +326,8 @@ def main() -> None:
     parser.add_argument("--max-errors", type=int, default=200)
     parser.add_argument("--max-shots", type=int, default=500_000)
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=0, help="for the random benchmark")
+    parser.add_argument("--case-count", type=int, default=40, help="for the random benchmark")
     options = parser.parse_args()
     compile_case(Case("warm-up", generate_memory(5, 5), {"network": {"qpu_count": 2}}), {})
     sys.exit(0 if by_name[options.benchmark](options) else 1)

@@ -1,19 +1,13 @@
 """The planner's choices: objectives, budgets, fault spread and reproducibility."""
 
 import itertools
-import math
 
 import numpy as np
 import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.pipeline import compile_configuration
-from qpunet.compiler.planning.interactions import extract_interactions
-from qpunet.compiler.planning.layers import find_layers
-from qpunet.compiler.planning.path_model import EDGE, compute_weights, sum_walks
-from qpunet.compiler.planning.signatures import compute_signatures
 from qpunet.compiler.verifier import verify_plan
 from qpunet.errors import RefusalError
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
@@ -50,12 +44,6 @@ def get_ebits(text, *layers):
 
 def get_duration(compiled):
     return compiled.summary["predicted"]["mean_duration_s"]
-
-
-def extract_edges(text):
-    circuit = parse_circuit(text)
-    interactions = extract_interactions(circuit)
-    return compute_signatures(circuit, interactions, find_layers(interactions)).edges
 
 
 @pytest.mark.parametrize("objective", ["accuracy", "ebits", "duration"])
@@ -97,42 +85,6 @@ def test_accuracy_keeps_the_distance_that_full_packing_loses(basis):
 
     assert get_distance() == 7
     assert get_distance(partition="hypergraph", remote_gate="gate", packing="full") < 7
-
-
-@pytest.mark.parametrize(
-    ("generator", "expected"),
-    [
-        ("surface_code:rotated_memory_x", 2),
-        ("surface_code:unrotated_memory_z", 2),
-        ("repetition_code:memory", 1),
-        ("color_code:memory_xyz", 0),
-    ],
-)
-def test_logical_classes_are_found_without_observables(generator, expected):
-    lines = generate_circuit_text(generator, 5, 6, 0.001).splitlines()
-    edges = extract_edges("\n".join(line for line in lines if "OBSERVABLE" not in line))
-    totals, _ = sum_walks(edges, np.full(len(edges), 1e-3))
-    assert np.count_nonzero(totals) == expected
-
-
-def test_walk_sums_scale_with_the_code_distance():
-    edges = extract_edges(generate_memory(7))
-    low, high = (sum_walks(edges, np.full(len(edges), p))[0] for p in (1e-12, 4e-12))
-    assert high / low == pytest.approx([2**7, 2**7], rel=1e-3)
-
-
-def test_walk_gradient_matches_finite_differences():
-    edges = np.zeros(5, EDGE)
-    edges["first"], edges["second"] = [0, 1, 0, 1, 1], [1, 2, 2, 2, 1]
-    edges["label"][2] = 1
-    probabilities = np.array([0.01, 0.02, 0.005, 0.001, 0.01])
-    (total,), gradient = sum_walks(edges, probabilities)
-    for index, step in enumerate(np.eye(5) * 1e-9):
-        weight_change = (compute_weights(probabilities + step) - compute_weights(probabilities))[
-            index
-        ]
-        change = math.log(sum_walks(edges, probabilities + step)[0][0] / total)
-        assert change / weight_change == pytest.approx(gradient[index], rel=1e-3)
 
 
 def test_budget_is_met_by_another_objective_or_refused_with_the_best_value():

@@ -147,12 +147,9 @@ def _update_occupancies(annealer: Annealer, values: Array) -> int:
         for position in range(offsets[variable], offsets[variable + 1]):
             old = annealer.occupancies[bins[position], old_qpu]
             new = annealer.occupancies[bins[position], values[variable]]
-            violations += old.weight * (
-                max(new.count + 1 - new.maximum, 0)
-                - max(new.minimum - new.count, 0)
-                + max(old.minimum + 1 - old.count, 0)
-                - max(old.count - old.maximum, 0)
-            )
+            violations += new.weight * (
+                max(new.count + 1 - new.maximum, 0) - max(new.minimum - new.count, 0)
+            ) + old.weight * (max(old.minimum + 1 - old.count, 0) - max(old.count - old.maximum, 0))
             old.count -= 1
             new.count += 1
     return violations

@@ -188,7 +188,8 @@ class CandidateBuilder:
         noise = EdgeNoise()
         if weights.edge and self.analyses_faults:
             noise = self._estimate_edge_noise(placement, int(rates.sum()))
-        return Costs(weights, self._network.pair_costs, rates, limits, noise)
+        network = self._network
+        return Costs(weights, network.pair_costs, network.previous_qpus, rates, limits, noise)
 
     @cached_property
     def period_count(self) -> int:

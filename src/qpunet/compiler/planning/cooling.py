@@ -9,7 +9,6 @@ import numpy as np
 from qpunet.arrays import Array
 
 THRESHOLD_COUNT = 256
-_MIN_WORK_PER_PIN = 20
 _DECIMALS = Context(prec=12)
 
 
@@ -20,7 +19,7 @@ class Cooling(NamedTuple):
         first_temperature: a percentage of the typical cost of changing one variable.
         last_temperature: likewise.
         work_per_pin: the work for each distinct pin.
-        max_work: the limit of the total, except that every pin gets a few proposals.
+        max_work: the limit of the total, except that every pin gets `min_work_per_pin`.
         violation_percentage: the roots that may be beyond their limits at the first stage, per
             hundred QPUs and bins.
     """
@@ -30,10 +29,11 @@ class Cooling(NamedTuple):
     work_per_pin: int
     max_work: int
     violation_percentage: int = 30
+    min_work_per_pin: int = 20
 
     def get_work(self, pin_count: int) -> int:
         """Return the total work for `pin_count` distinct pins."""
-        limit = max(self.max_work, _MIN_WORK_PER_PIN * pin_count)
+        limit = max(self.max_work, self.min_work_per_pin * pin_count)
         return min(self.work_per_pin * pin_count, limit)
 
     def get_temperature(self, scale: int, remaining_count: int, stage_count: int) -> int:

@@ -8,11 +8,14 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.planning.annealing import LOAD, LOAD_UNIT, OCCUPANCY, PRICE_BITS
 from qpunet.compiler.planning.path_graph import FIRST_EDGE, NEW_FAULT, OTHER_FAULT
-from qpunet.compiler.planning.path_model import EdgeNoise, compute_weights, sum_walks
+from qpunet.compiler.planning.path_model import EdgeNoise, PathModel
+from qpunet.compiler.planning.walks import compute_weights
 
 _NOMINAL_PAIR_FAULT = 0.02
 """The probability of each part of a pair's error during refinement. It does not follow
 `link.fidelity`, so that a sweep shares its plans; selection uses the real value."""
+_WEIGHT_FACTOR = 1.0
+"""Below `walks.SELECTION_FACTOR`, at which the gradient gathers on a few loops of noisy edges."""
 
 
 class Weights(NamedTuple):
@@ -24,6 +27,7 @@ class Weights(NamedTuple):
         hold: as in `Prices`.
         new_fault: the cost of a new fault; see `signatures`.
         edge: the mean cost of a fault on an edge of the path graph.
+        minor_class: the percentage with which a logical class counts unless it fails the most.
     """
 
     load: int = 0
@@ -31,6 +35,7 @@ class Weights(NamedTuple):
     new_fault: int = 0
     edge: int = 0
     chain: int = 0
+    minor_class: int = 100
 
 
 class RootLimits(NamedTuple):
@@ -45,12 +50,13 @@ class Costs(NamedTuple):
     """The objective of a refinement.
 
     Attributes:
-        pair_costs: as in `Network`.
+        pair_costs, previous_qpus: as in `Network`.
         pair_rates: int64 per QPU: its share of the pairs, relative to the other QPUs.
     """
 
     weights: Weights
     pair_costs: Array
+    previous_qpus: Array
     pair_rates: Array
     limits: RootLimits
     edge_noise: EdgeNoise
@@ -62,20 +68,25 @@ class Costs(NamedTuple):
         fault_costs[NEW_FAULT] = self.weights.new_fault * (16 if edge_count else 1)
         return fault_costs
 
-    def compute_edge_costs(self, edges: Array, fault_counts: Array) -> Array:
+    def compute_edge_costs(self, model: PathModel, fault_counts: Array) -> Array:
         """Return what one fault on each edge adds to the logarithm of the logical error rates.
 
         Args:
             fault_counts: the pairs' faults on each edge in one period.
         """
-        base = self.edge_noise.compute_probabilities(edges)
-        _, gradient = sum_walks(edges, base + _NOMINAL_PAIR_FAULT * fault_counts)
+        base = self.edge_noise.compute_probabilities(model.edges)
         without = base + _NOMINAL_PAIR_FAULT * (fault_counts - 1).clip(0)
-        costs = gradient * (
-            compute_weights(without + _NOMINAL_PAIR_FAULT) - compute_weights(without)
+        current, lower, upper = (
+            compute_weights(probabilities, _WEIGHT_FACTOR)
+            for probabilities in (
+                base + _NOMINAL_PAIR_FAULT * fault_counts,
+                without,
+                without + _NOMINAL_PAIR_FAULT,
+            )
         )
+        costs = model.compute_gradient(current, self.weights.minor_class / 100) * (upper - lower)
         total = math.fsum(costs.tolist())
-        costs *= self.weights.edge * len(edges) / total if total else 0
+        costs *= self.weights.edge * len(costs) / total if total else 0
         return np.asarray(costs.clip(max=8 * self.weights.new_fault), np.int64)
 
     def price_loads(self, pair_loads: Array) -> Array:

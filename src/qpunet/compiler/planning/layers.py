@@ -66,6 +66,12 @@ def mix_bits(values: Array) -> Array:
     return hashes
 
 
+def sort_distinct(keys: Array) -> Array:
+    """Return `np.unique` of nonnegative `keys`, which itself hashes them and is far slower."""
+    keys = np.sort(keys)
+    return np.asarray(keys[np.diff(keys, prepend=-1) > 0])
+
+
 def find_medians(keys: Array) -> tuple[Array, Array]:
     """Return the index of the median occurrence of each distinct key, and its occurrence count."""
     order = np.argsort(keys, kind="stable")
@@ -73,7 +79,7 @@ def find_medians(keys: Array) -> tuple[Array, Array]:
     return order[starts + counts // 2], counts
 
 
-def _describe_gates(interactions: Interactions) -> Array:
+def describe_gates(interactions: Interactions) -> Array:
     """Return an int64 per gate that is equal exactly for equal gates on equal qubits."""
     pins = interactions.qubits.astype(np.int64) << 2 | interactions.bases
     return np.asarray(pins[::2] << 32 | pins[1::2])
@@ -82,12 +88,12 @@ def _describe_gates(interactions: Interactions) -> Array:
 def bin_statically(interactions: Interactions) -> Binning:
     """Return the level at which no qubit moves."""
     gate_count = len(interactions.positions)
-    return Binning(np.zeros(gate_count, np.int32), _describe_gates(interactions), np.ones(1, int))
+    return Binning(np.zeros(gate_count, np.int32), describe_gates(interactions), np.ones(1, int))
 
 
 def bin_periodically(interactions: Interactions, layers: Layers) -> Binning:
     """Return the level at which equal layers share a bin, so that moves repeat with the circuit."""
-    gates = _describe_gates(interactions)
+    gates = describe_gates(interactions)
     starts = np.flatnonzero(np.diff(layers.indices, prepend=-1))
     _, first_layers, classes, counts = np.unique(
         np.add.reduceat(mix_bits(gates), starts),

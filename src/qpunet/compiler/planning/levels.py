@@ -5,15 +5,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.compiler.planning.annealing import PROPOSAL
-from qpunet.compiler.planning.assignment import get_partner_values
 from qpunet.compiler.planning.interactions import NO_PIN, UNRELATED, Interactions
-from qpunet.compiler.planning.layers import Binning, Layers, find_medians, mix_bits
+from qpunet.compiler.planning.layers import Binning, Layers, find_medians, mix_bits, sort_distinct
 from qpunet.compiler.planning.nets import ENTRY, NET, NO_VARIABLE
 from qpunet.compiler.planning.signatures import Signatures
 from qpunet.decoding.set_table import SetTable
-from qpunet.jit import leaf_kernel
+from qpunet.jit import inline_int64_kernel, leaf_kernel
 
 _RARE_NET_RATIO = 16
 """Refinement ignores a net if one of the same qubit occurs this many times as often."""
@@ -93,37 +92,58 @@ def define_variables(problem: Problem, binning: Binning) -> Variables:
     return Variables(roots[:qubit_count], roots[qubit_count:], sides)
 
 
+def define_pin_variables(problem: Problem) -> Variables:
+    """Give each element of a `Solution` a variable of its own."""
+    qubit_count, pin_count = len(problem.interactions.first_pins), len(problem.interactions.qubits)
+    variables = np.arange(qubit_count + pin_count * 3 // 2, dtype=np.int32)
+    return Variables(*np.split(variables, [qubit_count, qubit_count + pin_count]))
+
+
 @leaf_kernel
-def _list_net_pins(
-    interactions: Interactions, sharing: int, max_length: int, pins: Array, is_last: Array
-) -> int:
-    """Write each net's pins and then the pin that follows it in its lifetime. Return the count."""
-    count = 0
-    for first_pin in interactions.first_pins:
-        pin, length = first_pin, 0
-        while pin != NO_PIN:
-            relation = interactions.relations[pin]
-            pins[count] = pin
-            count, length, pin = count + 1, length + 1, interactions.next_pins[pin]
-            if relation < sharing or length == max_length:
-                pins[count], is_last[count] = NO_PIN if relation == UNRELATED else pin, True
-                count, length = count + 1, 0
-    return count
+def _mark_net_ends(
+    interactions: Interactions, sharing: int, max_length: int, counts: Array, is_end: Array
+) -> None:
+    """Mark each net's last pin. `counts` has two rows by qubit: its entries, and scratch values."""
+    for pin, qubit in enumerate(interactions.qubits):
+        length = counts[1, qubit] + 1
+        is_end[pin] = interactions.relations[pin] < sharing or length == max_length
+        counts[0, qubit] += 1 + is_end[pin]
+        counts[1, qubit] = 0 if is_end[pin] else length
 
 
-def _describe_pins(problem: Problem, variables: Variables) -> Array:
-    """Return an `ENTRY` per pin, and a last one for `NO_PIN`."""
-    entries = np.zeros(len(variables.roots) + 1, ENTRY)
-    entries["root"][NO_PIN] = NO_VARIABLE
-    pins = entries[:NO_PIN]
-    for name in ("copy_fault", "phase_fault", "flip_fault"):
-        pins[name] = getattr(problem.signatures, f"{name}s")
-    pins["root"] = variables.roots
-    pins["partner"] = get_partner_values(variables.roots)
-    pins["label"] = np.repeat(variables.sides, 2)
-    pins["side"][1::2] = 1
-    pins["depth"] = np.repeat(problem.layers.depths, 2)
-    return entries
+@inline_int64_kernel
+def _describe_pin(
+    signatures: Signatures, depths: Array, variables: Variables, pin: int, entry: Row
+) -> None:
+    entry.copy_fault = signatures.phase_faults[pin ^ 1]
+    entry.copy_class = signatures.phase_classes[pin ^ 1]
+    entry.phase_class = signatures.phase_classes[pin]
+    entry.flip_class = signatures.flip_classes[pin]
+    entry.root, entry.partner = variables.roots[pin], variables.roots[pin ^ 1]
+    entry.label, entry.side, entry.depth = variables.sides[pin >> 1], pin & 1, depths[pin >> 1]
+
+
+@leaf_kernel
+def _write_entries(
+    interactions: Interactions,
+    signatures: Signatures,
+    depths: Array,
+    variables: Variables,
+    is_end: Array,
+    cursors: Array,
+    listed: Nets,
+) -> None:
+    """Write each qubit's entries from its cursor on. Pins are read in order, which is fastest."""
+    for pin, qubit in enumerate(interactions.qubits):
+        index = cursors[qubit]
+        cursors[qubit] += 1 + is_end[pin]
+        listed.pins[index] = pin
+        _describe_pin(signatures, depths, variables, pin, listed.entries[index])
+        if interactions.relations[pin] == UNRELATED:
+            listed.entries[index + 1].root = NO_VARIABLE
+        elif is_end[pin]:
+            next_pin = interactions.next_pins[pin]
+            _describe_pin(signatures, depths, variables, next_pin, listed.entries[index + 1])
 
 
 def list_nets(problem: Problem, variables: Variables, max_length: int) -> Nets:
@@ -132,26 +152,29 @@ def list_nets(problem: Problem, variables: Variables, max_length: int) -> Nets:
     A qubit whose initial placement has a variable of its own gets a net for its first move.
     """
     interactions = problem.interactions
-    pins = np.empty(2 * len(interactions.qubits), np.int32)
-    is_last = np.zeros(len(pins), np.bool_)
-    count = _list_net_pins(interactions, problem.sharing, max_length, pins, is_last)
-    pins, is_last = pins[:count], is_last[:count]
-    pin_entries = _describe_pins(problem, variables)
-
-    first_entries = pin_entries.take(interactions.first_pins)
+    counts = np.zeros((2, len(interactions.first_pins)), np.int64)
+    is_end = np.empty(len(interactions.qubits), np.bool_)
+    _mark_net_ends(interactions, problem.sharing, max_length, counts, is_end)
+    starts, count = np.cumsum(counts[0]) - counts[0], counts[0].sum()
     is_separate = (interactions.first_pins != NO_PIN) & problem.is_placement_fixed
-    initial_entries = np.repeat(first_entries[is_separate], 2)
-    initial_entries["root"][::2] = initial_entries["partner"][::2] = variables.placement[
-        is_separate
-    ]
+    separate_count = np.count_nonzero(is_separate)
+    listed = Nets(
+        np.zeros(np.count_nonzero(is_end) + separate_count, NET),
+        np.zeros(count + 2 * separate_count, ENTRY),
+        np.full(count + 2 * separate_count, NO_PIN, np.int32),
+    )
+    nets, entries, pins = listed
+    depths = problem.layers.depths
+    _write_entries(
+        interactions, problem.signatures, depths, variables, is_end, starts.copy(), listed
+    )
+    entries[count:] = entries[np.repeat(starts[is_separate], 2)]
+    entries["root"][count::2] = entries["partner"][count::2] = variables.placement[is_separate]
 
-    stops = np.flatnonzero(is_last) + 1
-    stops = np.concatenate([stops, count + np.arange(2, len(initial_entries) + 1, 2)])
-    nets = np.zeros(len(stops), NET)
+    stops = np.flatnonzero(pins[:count] == NO_PIN) + 1
+    stops = np.append(stops, np.arange(count + 2, len(entries) + 1, 2))
     nets["start"][1:], nets["stop"], nets["weight"] = stops[:-1], stops, 1
-    entries = np.concatenate([pin_entries.take(pins), initial_entries], dtype=ENTRY)
-    own_pins = np.where(is_last, NO_PIN, pins)
-    return Nets(nets, entries, np.append(own_pins, np.full(len(initial_entries), NO_PIN)))
+    return listed
 
 
 def merge_nets(listed: Nets, pin_qubits: Array) -> Nets:
@@ -182,7 +205,7 @@ def merge_nets(listed: Nets, pin_qubits: Array) -> Nets:
 
 
 def _group_by_variable(variables: Array, members: Array, variable_count: int) -> SetTable:
-    keys = np.unique(variables.astype(np.int64) << 32 | members)
+    keys = sort_distinct(variables.astype(np.int64) << 32 | members)
     return SetTable.from_sizes(np.bincount(keys >> 32, minlength=variable_count), keys & 0xFFFFFFFF)
 
 

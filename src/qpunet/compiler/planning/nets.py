@@ -14,14 +14,19 @@ from qpunet.compiler.planning.signatures import classify_fault
 from qpunet.jit import inline_int64_kernel, int64_kernel
 
 NO_VARIABLE = -1
+_MAX_RELAY_COUNT = 8
+"""Further relays of a route get no load, which bounds the work for one pair."""
 
 ENTRY = np.dtype(
-    [(name, "i8") for name in ("copy_fault", "phase_fault", "flip_fault")]
-    + [(name, "i4") for name in ("root", "partner", "label", "side", "depth", "keeps")]
+    [("copy_fault", "i8")]
+    + [(name, "i4") for name in ("copy_class", "phase_class", "flip_class")]
+    + [(name, "i4") for name in ("root", "partner", "label", "depth")]
+    + [("side", "i2"), ("keeps", "i2")]
 )
 """A pin. `root`, `partner` and `label` are variables, and the pin's qubit is the copied operand if
 `label` has the value `side`. A net's last entry has the root `NO_VARIABLE` if the lifetime ends.
-`evaluate_net` sets `keeps` of each copied pin: whether the copy stays open after it."""
+`evaluate_net` sets `keeps` of each copied pin: whether the copy stays open after it. The signature
+`copy_fault` and the classes are from `Signatures`; a copy's fault is the partner's phase fault."""
 
 NET = np.dtype([("start", "i4"), ("stop", "i4"), ("weight", "i8"), ("cost", "i8"), ("mark", "i8")])
 """A range of entries that occurs `weight` times. `cost` and `mark` belong to the annealer."""
@@ -65,6 +70,7 @@ class Evaluator(NamedTuple):
     entries: Array
     values: Array
     pair_costs: Array
+    previous_qpus: Array
     fault_table: Array
     fault_costs: Array
     label_costs: Array
@@ -83,16 +89,27 @@ def _locate_pin(evaluator: Evaluator, entry: Row) -> tuple[Any, Any]:
 
 
 @inline_int64_kernel
+def _add_load(evaluator: Evaluator, qpu: int, load: int) -> None:
+    row = evaluator.qpus[qpu]
+    row.load_change += load
+    if not row.is_changed:
+        row.is_changed = 1
+        evaluator.changed_qpus[0] += 1
+        evaluator.changed_qpus[evaluator.changed_qpus[0]] = qpu
+
+
+@inline_int64_kernel
 def _charge_pairs(evaluator: Evaluator, source: int, target: int, load: int) -> None:
-    """Add `load` to both QPUs."""
+    """Add `load` to both QPUs, and twice that to each relay, which holds the ends of two hops."""
     if load:
-        for qpu in (source, target):
-            row = evaluator.qpus[qpu]
-            row.load_change += load
-            if not row.is_changed:
-                row.is_changed = 1
-                evaluator.changed_qpus[0] += 1
-                evaluator.changed_qpus[evaluator.changed_qpus[0]] = qpu
+        _add_load(evaluator, source, load)
+        _add_load(evaluator, target, load)
+        relay = target
+        for _ in range(_MAX_RELAY_COUNT):
+            relay = int(evaluator.previous_qpus[source, relay])
+            if relay < 0 or relay == source:
+                break
+            _add_load(evaluator, relay, 2 * load)
 
 
 @inline_int64_kernel
@@ -101,9 +118,9 @@ def _price_fault(evaluator: Evaluator, signature: int) -> int:
 
 
 @inline_int64_kernel
-def _price_pair(evaluator: Evaluator, source: int, target: int, entry: Row, flip: int) -> int:
-    """Return the cost of a pair whose error has the parts `flip` and the phase fault of `entry`."""
-    fault_cost = _price_fault(evaluator, flip) + _price_fault(evaluator, entry.phase_fault)
+def _price_pair(evaluator: Evaluator, source: int, target: int, entry: Row, flip_class: int) -> int:
+    """Return the cost of a pair whose error has `flip_class` and the phase class of `entry`."""
+    fault_cost = evaluator.fault_costs[flip_class] + evaluator.fault_costs[entry.phase_class]
     return int(
         evaluator.pair_costs[source, target] + fault_cost + evaluator.label_costs[entry.label]
     )
@@ -114,7 +131,7 @@ def _use_copy(evaluator: Evaluator, index: int, source: int, host: int) -> None:
     """Add entry `index` to the gates that need a copy on `host`."""
     copy, entry = evaluator.qpus[host], evaluator.entries[index]
     entry.keeps = 0
-    cost = _price_pair(evaluator, source, host, entry, entry.copy_fault)
+    cost = _price_pair(evaluator, source, host, entry, entry.copy_class)
     if copy.run_count == 0:
         copy.fault = copy.run_fault = entry.copy_fault
         copy.hold, copy.run_cost = 0, cost
@@ -144,7 +161,8 @@ def _settle_copy(evaluator: Evaluator, host: int, load: int) -> int:
     copy.run_count = 0
     if pair_count > 1:
         first = evaluator.entries[copy.first]
-        shared_cost = copy.hold + _price_pair(evaluator, copy.source, host, first, copy.fault)
+        shared_class = classify_fault(evaluator.fault_table, copy.fault)
+        shared_cost = copy.hold + _price_pair(evaluator, copy.source, host, first, shared_class)
         if shared_cost < cost:
             pair_count, cost = 1, shared_cost
             for entry in evaluator.entries[copy.first : copy.last]:
@@ -160,7 +178,7 @@ def _move_root(evaluator: Evaluator, index: int, source: int, target: int, load:
     A promoted copy's fault spreads to every later gate, so only a harmless copy is promoted.
     """
     copy, last = evaluator.qpus[target], evaluator.entries[index - 1]
-    copy_cost, move_cost = 0, _price_pair(evaluator, source, target, last, last.flip_fault)
+    copy_cost, move_cost = 0, _price_pair(evaluator, source, target, last, last.flip_class)
     if copy.run_count:
         copy_cost = _settle_copy(evaluator, target, load)
         previous = evaluator.entries[copy.last]
@@ -172,7 +190,7 @@ def _move_root(evaluator: Evaluator, index: int, source: int, target: int, load:
     return copy_cost + move_cost
 
 
-@int64_kernel
+@inline_int64_kernel
 def evaluate_net(evaluator: Evaluator, start: int, stop: int, load: int) -> int:
     """Return the cost of one occurrence of a net, and add `load` per pair to each end's QPU."""
     entries, values = evaluator.entries, evaluator.values
@@ -224,8 +242,8 @@ def count_faults(evaluator: Evaluator, nets: Array, counts: Array) -> None:
                 break
             root, host = _locate_pin(evaluator, entry)
             if root != previous_root and index > net.start:
-                counts[0, classify_fault(table, entries[index - 1].flip_fault)] += net.weight
-                counts[1, classify_fault(table, entries[index - 1].phase_fault)] += net.weight
+                counts[0, entries[index - 1].flip_class] += net.weight
+                counts[1, entries[index - 1].phase_class] += net.weight
             previous_root = root
             if host != root and index + 1 < net.stop:
                 copy = evaluator.qpus[host]
@@ -233,6 +251,6 @@ def count_faults(evaluator: Evaluator, nets: Array, counts: Array) -> None:
                 copy.run_count = entry.keeps
                 if not entry.keeps:
                     counts[0, classify_fault(table, copy.fault)] += net.weight
-                    counts[1, classify_fault(table, entry.phase_fault)] += net.weight
+                    counts[1, entry.phase_class] += net.weight
         for index in range(net.start, net.stop - 1):
             evaluator.qpus[values[entries[index].partner]].run_count = 0

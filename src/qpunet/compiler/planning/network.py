@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.hardware import Hardware, create_route_search, search_routes
 from qpunet.errors import RefusalError
 
 PAIR_COST = 64
@@ -26,12 +26,15 @@ class Network(NamedTuple):
         hold_limits: per QPU: how many communication slots can stay occupied without blocking any
             route.
         pair_costs: shape (qpu_count, qpu_count), symmetric, with a zero diagonal.
+        previous_qpus: shape (qpu_count, qpu_count): the last QPU before the second on a shortest
+            route from the first. Negative without a route.
     """
 
     data_slots: Array
     spare_slots: Array
     hold_limits: Array
     pair_costs: Array
+    previous_qpus: Array
 
 
 def _compare_links(hardware: Hardware, objective: str, qubit_count: int) -> Array:
@@ -65,6 +68,16 @@ def _compute_pair_costs(hardware: Hardware, objective: str, qubit_count: int) ->
     return np.asarray(pair_costs, np.int32)
 
 
+def _find_previous_qpus(hardware: Hardware) -> Array:
+    search = create_route_search(hardware.qpu_count)
+    relay_costs = np.where(hardware.comm_qubits >= 2 * hardware.slots_per_hop_end, 0.0, np.inf)
+    previous_qpus = np.empty_like(hardware.hop_count)
+    for source in range(hardware.qpu_count):
+        search_routes(hardware.graph, source, -1, relay_costs, search)
+        previous_qpus[source] = np.where(search.depths > 0, search.parents, -1)
+    return previous_qpus
+
+
 def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Network:
     """Return the limits of `hardware`, and its pair costs under `objective`."""
     is_reachable = np.isfinite(hardware.pair_time)
@@ -76,6 +89,7 @@ def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Netwo
         spare_slots=np.where(is_reachable, spare_slots, -1).astype(np.int32),
         hold_limits=(hardware.comm_qubits - demand * (1 + is_relay)).clip(0).astype(np.int32),
         pair_costs=_compute_pair_costs(hardware, objective, qubit_count),
+        previous_qpus=_find_previous_qpus(hardware),
     )
 
 

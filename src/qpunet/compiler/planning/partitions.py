@@ -11,10 +11,16 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.planning.assignment import select_sides
 from qpunet.compiler.planning.interactions import SAME_SEGMENT, Interactions, label_runs
+from qpunet.compiler.planning.layers import mix_bits, sort_distinct
+from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError, RefusalError
 
 Hyperedges = Mapping[tuple[int, ...], int]
 """The weight of each set of qubits."""
+
+_MIN_PLAIN_GRAPH_EDGE_COUNT = 50_000
+"""From this size Mt-KaHyPar's graph structure pays: it is 2.5 times as fast on a dense graph, but
+its cuts of a surface code are about 1% larger."""
 
 
 def _compute_even_loads(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
@@ -78,14 +84,18 @@ def build_segment_edges(interactions: Interactions) -> Hyperedges:
     sides = select_sides(np.bincount(segments)[segments])
     owners = segments[np.arange(0, len(segments), 2) + sides]
     is_grouped = np.bincount(interactions.groups)[interactions.groups] > 1
-    members: dict[int, set[int]] = {}
-    for owner, operands in zip(
-        np.where(is_grouped, ~interactions.groups, owners).tolist(),
-        interactions.qubits.reshape(-1, 2).tolist(),
-        strict=True,
-    ):
-        members.setdefault(owner, set()).update(operands)
-    return Counter(tuple(sorted(qubits)) for qubits in members.values())
+    owners = np.where(is_grouped, len(segments) + interactions.groups, owners).astype(np.int64)
+    keys = sort_distinct(np.repeat(owners, 2) << 32 | interactions.qubits)
+    members = SetTable.from_sizes(np.unique(keys >> 32, return_counts=True)[1], keys & 0xFFFFFFFF)
+    hashes = np.add.reduceat(mix_bits(members.elements), members.offsets[:-1])
+    # Equal sets merge, in the order of their first gates, on which Mt-KaHyPar's cut depends.
+    first_gates = np.unique(owners, return_index=True)[1]
+    order = np.argsort(first_gates)
+    _, firsts, counts = np.unique(hashes[order], return_index=True, return_counts=True)
+    return {
+        tuple(members.get_set(order[first])): count
+        for first, count in sorted(zip(firsts.tolist(), counts.tolist(), strict=True))
+    }
 
 
 @functools.cache
@@ -123,10 +133,13 @@ def partition_hypergraph(
         return partition_contiguously(load_limits, qubit_count, is_spread)
     partitioner = _initialize_partitioner()
     context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
-    context.set_partitioning_parameters(len(qpus), 0.0, mtkahypar.Objective.KM1)
+    is_graph = len(edges) >= _MIN_PLAIN_GRAPH_EDGE_COUNT and all(len(edge) == 2 for edge in edges)
+    objective = mtkahypar.Objective.CUT if is_graph else mtkahypar.Objective.KM1
+    context.set_partitioning_parameters(len(qpus), 0.0, objective)
     context.set_individual_target_block_weights(load_limits[qpus].tolist())
     context.logging = False
-    hypergraph = partitioner.create_hypergraph(
+    create = partitioner.create_graph if is_graph else partitioner.create_hypergraph
+    hypergraph = create(
         context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
     )
     return enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)

@@ -19,7 +19,8 @@ from qpunet.compiler.planning.layers import (
     find_medians,
     mix_bits,
 )
-from qpunet.compiler.planning.path_model import EDGE, sum_walks
+from qpunet.compiler.planning.path_model import EDGE, PathModel
+from qpunet.compiler.planning.walks import MAX_CLASS_COUNT
 from qpunet.decoding.set_table import SetTable
 
 # Fault classes. Class `FIRST_EDGE + i` is edge i.
@@ -27,7 +28,6 @@ HARMLESS_FAULT, NEW_FAULT, OTHER_FAULT, FIRST_EDGE = range(4)
 
 MIN_PERIOD_COUNT = 3
 """A circuit is periodic if its median gate occurs this often in equal layers."""
-_MAX_CLASS_COUNT = 8
 _MAX_HYPEREDGE_PERCENTAGE = 2
 
 
@@ -71,15 +71,6 @@ def _describe_sets(circuit: Circuit, sets: SetTable) -> tuple[Array, Array]:
     return sizes, keys
 
 
-def _mask_observables(circuit: Circuit, sets: SetTable) -> Array:
-    """Return a bit for each of the first few observables in each set."""
-    indices = sets.elements - len(circuit.detectors)
-    is_listed = (indices >= 0) & (indices < _MAX_CLASS_COUNT)
-    masks = np.zeros(sets.set_count, np.int64)
-    np.add.at(masks, sets.list_rows()[is_listed], 1 << indices[is_listed])
-    return masks
-
-
 def _label_node_pairs(pairs: list[tuple[int, int]]) -> dict[tuple[int, int], int]:
     """Return labels whose XOR is 0 around every triangle, with a bit for each cycle that remains.
 
@@ -108,7 +99,7 @@ def _label_node_pairs(pairs: list[tuple[int, int]]) -> dict[tuple[int, int], int
     class_count = contradictions = 0
     for pair in [None, *pairs]:
         if pair and neighbours[pair[0]].get(pair[1], 0) is None:
-            set_label(*pair, 1 << class_count if class_count < _MAX_CLASS_COUNT else 0)
+            set_label(*pair, 1 << class_count if class_count < MAX_CLASS_COUNT else 0)
             class_count += 1
         while pending:
             first, second = pending.popleft()
@@ -121,7 +112,7 @@ def _label_node_pairs(pairs: list[tuple[int, int]]) -> dict[tuple[int, int], int
                     set_label(second, third, label ^ left)
                 elif right is not None:
                     set_label(first, third, label ^ right)
-    if class_count > _MAX_CLASS_COUNT:
+    if class_count > MAX_CLASS_COUNT:
         contradictions = -1
     return {pair: (neighbours[pair[0]].get(pair[1]) or 0) & ~contradictions for pair in pairs}
 
@@ -160,7 +151,6 @@ def build_path_graph(
     edges = np.zeros(len(edge_keys), EDGE)
     edges["first"], edges["second"] = edge_keys >> 42, edge_keys >> 21 & (1 << 21) - 1
     np.add.at(edges["fault_count"], rows.ravel(), 1)
-    edges["observables"][rows] = _mask_observables(circuit, sets)[pin_sets[pins]]
     exposures = _measure_exposures(interactions, layers, pins) / (layers.depths.max() + 1)
     np.add.at(edges["x_exposure"], rows[:, 0], exposures)
     np.add.at(edges["z_exposure"], rows[:, 1], exposures)
@@ -169,7 +159,7 @@ def build_path_graph(
     pairs = list(zip(edges["first"].tolist(), edges["second"].tolist(), strict=True))
     labels = _label_node_pairs(pairs)
     edges["label"] = [labels[pair] for pair in pairs]
-    if not sum_walks(edges, np.ones(len(edges)))[0].any():
+    if not PathModel(edges).classes:
         return no_graph
     indices = np.searchsorted(edge_keys, keys).clip(max=len(edges) - 1)
     return edges, np.where(edge_keys[indices] == keys, FIRST_EDGE + indices, OTHER_FAULT)

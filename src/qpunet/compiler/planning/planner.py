@@ -1,11 +1,11 @@
 """Builds the candidate plans that a configuration allows, pilots the best few, and selects one."""
 
+import math
 from dataclasses import dataclass
 from typing import Any
 
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.products import sort_products
-from qpunet.compiler.budget import check_budget
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import (
     Evaluation,
@@ -14,8 +14,9 @@ from qpunet.compiler.evaluation import (
 )
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.planning.candidates import Candidate, CandidateBuilder
-from qpunet.compiler.planning.scoring import Trial, score_classes, score_faults, select_trial
+from qpunet.compiler.planning.scoring import Scorer, Trial, select_trial
 from qpunet.compiler.planning.strategies import (
+    FROM_VISITS,
     LOOKAHEAD,
     Strategy,
     list_fixed_strategies,
@@ -53,6 +54,9 @@ class _Search:
         self._is_large = gate_count >= _LARGE_GATE_COUNT
         # Full packing rarely wins where its faults reach detectors.
         self._avoids_packing = self._builder.analyses_faults and self._options.packing == "auto"
+        self._scorer = Scorer(builder)
+        # Only the best trial keeps its evaluation, which takes 1 GiB for 2,000,000 gates.
+        self._evaluations: dict[Trial, Evaluation] = {}
         self._candidates: dict[Strategy, Candidate] = {}
         self._refusals: dict[Strategy, str] = {}
         self._reserve: list[Strategy] = []
@@ -61,9 +65,10 @@ class _Search:
     def run(self) -> list[Trial]:
         """Return the trials within the budget. More candidates are piloted until there is one."""
         self._pilot_each_kind(self._build_candidates())
-        if self.trials and select_trial(self.trials, "duration").candidate.strategy.is_fixed:
-            # A refinement that is slower than a fixed strategy ended in a bad local minimum.
-            self._pilot_each_kind(self._build(self._reserve))
+        if self.trials and (best := self._select_best().candidate.strategy).is_fixed:
+            # The refinements ended in a bad local minimum, or began with an unsuitable partition.
+            retries = [item._replace(partition=best.partition) for item in self._reserve]
+            self._pilot_each_kind(self._build(retries))
         for candidate in sorted(self._candidates.values(), key=_get_cost):
             if not _filter_feasible(self.trials):
                 self._pilot(candidate)
@@ -72,8 +77,16 @@ class _Search:
     def try_without_prefetch(self, trial: Trial) -> list[Trial]:
         """Return the trial that generates each pair later, if it is within the budget."""
         options = ScheduleOptions(prefetch=False)
-        self._add_trial(trial.candidate, options, change_options(trial.evaluation, options))
+        evaluation = change_options(self.get_evaluation(trial), options)
+        self._add_trial(trial.candidate, options, evaluation)
         return _filter_feasible(self.trials[-1:])
+
+    def get_evaluation(self, trial: Trial) -> Evaluation:
+        """Return the evaluation of `trial`, which is computed again unless it is the best."""
+        return self._evaluations.get(trial) or self._evaluate(trial.candidate, trial.options)
+
+    def _select_best(self) -> Trial:
+        return select_trial(_filter_feasible(self.trials) or self.trials, self._options.objective)
 
     def _list_partitions(self) -> list[str]:
         options = self._options
@@ -95,11 +108,29 @@ class _Search:
         candidates = self._build(starts if self._is_large else strategies)
         if any(candidate.cost == 0 for candidate in candidates):
             return candidates
+        favours_visits = self._is_large and self._compare_styles(candidates)
+        if favours_visits and self._options.partition == "auto" and self._builder.period_count > 1:
+            starts.append(Strategy("hypergraph", "state", "none"))
+            candidates += self._build(starts[-1:])
         by_cost = [item.strategy for item in sorted(self._build(starts), key=_get_cost)] or starts
         has_path_graph = any(len(candidate.edges) for candidate in candidates)
-        return candidates + self._build(self._list_refinements(by_cost, has_path_graph))
+        refinements = self._list_refinements(by_cost, has_path_graph, favours_visits)
+        return candidates + self._build(refinements)
 
-    def _list_refinements(self, starts: list[Strategy], has_path_graph: bool) -> list[Strategy]:
+    def _compare_styles(self, candidates: list[Candidate]) -> bool:
+        """Pilot fixed `candidates`. Return whether visits protect the observables better."""
+        if self._options.remote_gate != "auto" or not self._scorer.estimates_errors:
+            return False
+        self._pilot_each_kind(candidates)
+        scores = {False: math.inf, True: math.inf}
+        for trial in self.trials:
+            visits = trial.candidate.strategy.starts_with_visits
+            scores[visits] = min(scores[visits], trial.class_scores.get("measured", math.inf))
+        return scores[True] < scores[False]
+
+    def _list_refinements(
+        self, starts: list[Strategy], has_path_graph: bool, favours_visits: bool
+    ) -> list[Strategy]:
         """Return the refinements of `starts`, which are fixed strategies from the cheapest."""
         options = self._options
         if self._is_large and has_path_graph and options.remote_gate == "state":
@@ -113,8 +144,14 @@ class _Search:
             else item
             for item in list_refined_strategies(options, starts[0].partition, has_path_graph)
         ]
+        if favours_visits:
+            strategies.sort(key=lambda item: item.refinement != FROM_VISITS)
+        self._reserve = strategies[:1]
         if self._is_large:
             strategies, self._reserve = strategies[:1], strategies[1:2]
+            if has_path_graph and options.partition == "auto" and not favours_visits:
+                # Moves gain nothing over a free placement here, and often add a wave.
+                strategies = [item._replace(remote_gate="gate") for item in strategies]
         if options.remote_gate == "state" or not self._is_large:
             names = visit_partitions if self._is_exhaustive else visit_partitions[:1]
             strategies += [Strategy(name, "state", "none", LOOKAHEAD) for name in names]
@@ -123,18 +160,18 @@ class _Search:
     def _pilot_each_kind(self, candidates: list[Candidate]) -> None:
         """Of the candidates that differ only in their partition, pilot those near the cheapest.
 
-        With a path graph the cheapest is often not the most accurate, so the margin is wide.
+        The cheapest is often not the most accurate, nor on a sparse topology the fastest.
         """
         candidates = sorted(candidates, key=_get_cost)
         if candidates and (self._options.objective == "ebits" or candidates[0].cost == 0):
             candidates = candidates[:1]
         lowest_costs: dict[Strategy, int] = {}
         for candidate in candidates:
-            lowest = lowest_costs.setdefault(
-                candidate.strategy._replace(partition=""), candidate.cost
-            )
-            margin = lowest // 3 if len(candidate.edges) else 0
-            if candidate.cost <= lowest + margin or self._is_exhaustive:
+            lowest_costs.setdefault(candidate.strategy._replace(partition=""), candidate.cost)
+        # The first trial calibrates the estimator, so it should keep the circuit's distance.
+        for candidate in sorted(candidates, key=lambda item: item.strategy.packing != "none"):
+            lowest = lowest_costs[candidate.strategy._replace(partition="")]
+            if candidate.cost <= lowest + lowest // 3 or self._is_exhaustive:
                 self._pilot(candidate)
 
     def _build(self, strategies: list[Strategy]) -> list[Candidate]:
@@ -152,27 +189,25 @@ class _Search:
         is_piloted = any(trial.candidate is candidate for trial in self.trials)
         if is_piloted or candidate.strategy in self._refusals:
             return
-        circuit = sort_products(self._builder.circuit, candidate.routing.placement)
         options = ScheduleOptions()
         try:
-            evaluation = evaluate_routing(
-                circuit, candidate.routing, self._builder.hardware, options
-            )
+            evaluation = self._evaluate(candidate, options)
         except RefusalError as error:
             self._refusals[candidate.strategy] = str(error)
         else:
             self._add_trial(candidate, options, evaluation)
 
+    def _evaluate(self, candidate: Candidate, options: ScheduleOptions) -> Evaluation:
+        circuit = sort_products(self._builder.circuit, candidate.routing.placement)
+        return evaluate_routing(circuit, candidate.routing, self._builder.hardware, options)
+
     def _add_trial(
         self, candidate: Candidate, options: ScheduleOptions, evaluation: Evaluation
     ) -> None:
-        noise = self._builder.compute_edge_noise(evaluation.pilot.mean_duration_s)
-        fault_score = score_faults(candidate, evaluation)
-        class_scores = score_classes(candidate, evaluation, noise)
-        violation = check_budget(evaluation, self._builder.configuration.budget)
-        self.trials.append(
-            Trial(candidate, options, evaluation, fault_score, class_scores, violation)
-        )
+        self.trials.append(self._scorer.create_trial(candidate, options, evaluation))
+        self._evaluations[self.trials[-1]] = evaluation
+        best = self._select_best()
+        self._evaluations = {key: item for key, item in self._evaluations.items() if key is best}
 
     def get_first_refusal(self) -> str:
         """Return why the first strategy without a trial was refused."""
@@ -210,9 +245,8 @@ def _find_closest(trials: list[Trial], budget: Budget) -> str:
     """Return the violation of the trial with the least excess of ebits, and then the shortest."""
 
     def rank(trial: Trial) -> tuple[float, float]:
-        pilot = trial.evaluation.pilot
-        ebits = 0 if budget.max_ebits is None else max(pilot.ebits_per_shot, budget.max_ebits)
-        return ebits, pilot.mean_duration_s
+        ebits = 0 if budget.max_ebits is None else max(trial.ebits_per_shot, budget.max_ebits)
+        return ebits, trial.mean_duration_s
 
     return str(min(trials, key=rank).violation)
 
@@ -227,8 +261,8 @@ def _describe_strategy(
         "refinement": strategy.refinement,
         "prefetch": trial and trial.options.prefetch,
         "pair_count": candidate and candidate.pair_count,
-        "mean_duration_s": trial and trial.evaluation.pilot.mean_duration_s,
-        "expected_faults": trial and sum(trial.evaluation.expected_faults.values()),
+        "mean_duration_s": trial and trial.mean_duration_s,
+        "expected_faults": trial and trial.expected_faults,
         "log_path_sums": trial
         and {name: round(score / 1024, 2) for name, score in trial.class_scores.items()},
         "outcome": outcome,
@@ -262,6 +296,6 @@ def choose_plan(
             if best.candidate.pair_count and objective != "duration":
                 best = select_trial(trials + search.try_without_prefetch(best), objective)
             rows = [row for item in searches for row in item.describe(best)]
-            return Plan(best.candidate.routing, best.options, best.evaluation, rows)
+            return Plan(best.candidate.routing, best.options, search.get_evaluation(best), rows)
     trials = [trial for search in searches for trial in search.trials]
     raise RefusalError(_find_closest(trials, budget) if trials else searches[0].get_first_refusal())

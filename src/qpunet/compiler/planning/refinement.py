@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -13,13 +13,14 @@ from qpunet.compiler.planning.assignment import Assignment
 from qpunet.compiler.planning.cooling import Cooling, list_thresholds
 from qpunet.compiler.planning.costs import Costs
 from qpunet.compiler.planning.interactions import NO_PIN
-from qpunet.compiler.planning.layers import Binning, bin_by_window
+from qpunet.compiler.planning.layers import Binning
 from qpunet.compiler.planning.levels import Nets, Problem, Solution
 from qpunet.compiler.planning.mapping import align_bins, is_uniform
 from qpunet.compiler.planning.nets import QPU, Evaluator, Prices, count_faults, evaluate_nets
 from qpunet.compiler.planning.network import PAIR_COST
 from qpunet.compiler.planning.partitions import enforce_load_limits
 from qpunet.compiler.planning.path_graph import FIRST_EDGE
+from qpunet.compiler.planning.path_model import PathModel
 from qpunet.compiler.planning.waves import ChainFinder
 
 _MAX_NET_LENGTH = 32
@@ -28,6 +29,7 @@ _MIN_STAGE_WORK = 50_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 16, 64
 _MAX_REPAIR_COUNT = 32
 """Short stages near zero temperature that remove the last violations and long chains."""
+_REPAIR_WORK_PER_PIN = 200
 _TOLERATED_VIOLATION_RATIO = 32
 _EDGE_COST_MEMORY = 4
 """Edge costs are averaged over this many stages; otherwise faults oscillate between paths."""
@@ -54,8 +56,10 @@ def _estimate_cost_scale(merged: Nets) -> int:
     weights = np.repeat(merged.nets["weight"], merged.nets["stop"] - merged.nets["start"])[is_pin]
     pins = merged.entries[is_pin]
     keys, rows = np.unique(pins["root"].astype(np.int64) << 32 | pins["label"], return_inverse=True)
-    squares = sum(int(weight) ** 2 for weight in np.bincount(rows, weights).tolist())
-    return math.isqrt(squares * PAIR_COST**2 // (4 * len(np.unique(keys >> 32))))
+    sums, counts = np.unique(np.bincount(rows, weights).astype(np.int64), return_counts=True)
+    squares = (sums.astype(object) ** 2 * counts).sum()
+    root_count = 1 + int(np.count_nonzero(np.diff(keys >> 32)))
+    return math.isqrt(squares * PAIR_COST**2 // (4 * root_count))
 
 
 class Refiner:
@@ -136,7 +140,7 @@ class Refiner:
     def build_assignment(self) -> tuple[Assignment, Array]:
         """Return the router's input, and its faults as `count_faults` gives them."""
         problem, solution = self.problem, self.solution
-        variables = levels.define_variables(problem, bin_by_window(problem.layers, 1))
+        variables = levels.define_pin_variables(problem)
         listed = levels.list_nets(problem, variables, len(solution.roots))
         evaluator = self._create_evaluator(listed, variables.encode(solution))
         evaluate_nets(evaluator, listed.nets, 0)
@@ -147,6 +151,10 @@ class Refiner:
         placement = enforce_load_limits(solution.placement, self._costs.limits.initial_maximum)
         assignment = Assignment(placement, roots, sites, keeps[:NO_PIN])
         return assignment, self._count_faults(evaluator, listed.nets)
+
+    @cached_property
+    def _path_model(self) -> PathModel:
+        return PathModel(self.problem.signatures.edges)
 
     def _get_sites(self) -> Array:
         roots = self.solution.roots
@@ -159,6 +167,7 @@ class Refiner:
             nets.entries,
             values,
             self._costs.pair_costs,
+            self._costs.previous_qpus,
             self.problem.signatures.table,
             self._fault_costs,
             np.zeros(len(values), np.int64),
@@ -185,25 +194,29 @@ class Refiner:
         finder: ChainFinder,
         period_count: int,
         stage: int | None,
-    ) -> bool:
-        """Raise the cost of the faults and pairs that are critical. Return whether a pair is.
+    ) -> Array:
+        """Raise the cost of the faults and pairs that are critical.
+
+        Returns the proposals at the qubits of the critical pairs.
 
         Args:
             stage: None during repair, when the edge costs stay as they are.
         """
+        evaluate_nets(evaluator, annealer.nets, 0)
         if self._has_edge_costs and stage is not None:
-            evaluate_nets(evaluator, annealer.nets, 0)
             counts = self._count_faults(evaluator, annealer.nets).sum(axis=0)[FIRST_EDGE:]
-            edges, edge_costs = self.problem.signatures.edges, self._fault_costs[FIRST_EDGE:]
-            change = self._costs.compute_edge_costs(edges, counts / period_count) - edge_costs
+            edge_costs = self._fault_costs[FIRST_EDGE:]
+            new_costs = self._costs.compute_edge_costs(self._path_model, counts / period_count)
             memory = min(stage + 1, _EDGE_COST_MEMORY)
-            edge_costs += (change + memory // 2) // memory
+            edge_costs += (new_costs - edge_costs + memory // 2) // memory
         label_costs = evaluator.label_costs
         label_costs -= label_costs // _LABEL_COST_MEMORY
-        labels = finder.find_critical_labels(evaluator.values, self.may_copy)
+        labels = finder.find_critical_labels(evaluator)
         label_costs[labels] += self._costs.weights.chain
         annealer.loads[:] = self._price_loads(evaluator, annealer.nets)
-        return len(labels) > 0 and self._costs.weights.chain > 0
+        proposals = annealer.proposals
+        is_critical = np.isin(proposals["label"], labels) & (self._costs.weights.chain > 0)
+        return np.asarray(proposals[np.isin(proposals["qubit"], proposals["qubit"][is_critical])])
 
     def _cool(
         self,
@@ -211,7 +224,7 @@ class Refiner:
         evaluator: Evaluator,
         cooling: Cooling,
         scale: int,
-        adapt_costs: Callable[[int | None], bool] | None,
+        adapt_costs: Callable[[int | None], Array] | None,
     ) -> None:
         """Run every stage. The cost of a violation adapts so that their number falls to 0."""
         weights = self._costs.weights
@@ -223,23 +236,30 @@ class Refiner:
         violation_cost, violation_count = 2 * scale, 0
         for stage in range(stage_count + _MAX_REPAIR_COUNT):
             remaining_count = stage_count - 1 - stage
-            is_critical = adapt_costs is not None and adapt_costs(
-                stage if remaining_count > 0 else None
-            )
-            if remaining_count < 0 and not is_critical and not violation_count:
-                break
+            critical = annealer.proposals[:0]
+            if adapt_costs:
+                critical = adapt_costs(stage if remaining_count > 0 else None)
             temperature = scale // 32
             if remaining_count > 0:
                 temperature = cooling.get_temperature(scale, remaining_count, stage_count)
-            anneal_stage(
+            focused, stage_work = (
                 annealer,
-                evaluator,
-                list_thresholds(temperature),
-                violation_cost // 16,
-                max_load_gain,
-                work // (stage_count if remaining_count >= 0 else 4 * stage_count),
+                work // (stage_count * (4 if remaining_count < 0 else 1)),
+            )
+            if remaining_count < 0 and not violation_count:
+                if not len(critical):
+                    break
+                focused = annealer._replace(proposals=critical)
+                stage_work = min(stage_work, _REPAIR_WORK_PER_PIN * len(critical))
+            thresholds = list_thresholds(temperature)
+            anneal_stage(
+                focused, evaluator, thresholds, violation_cost // 16, max_load_gain, stage_work
             )
             violation_count = _count_violations(annealer.occupancies)
+            if remaining_count < 0 and adapt_costs:
+                # If every neighbour of an overfull QPU is full, this passes the excess on.
+                occupancies = annealer.occupancies
+                occupancies["weight"] += occupancies["count"] > occupancies["maximum"]
             allowance = annealer.occupancies.size * cooling.violation_percentage * remaining_count
             if 100 * stage_count * violation_count > max(allowance, 0):
                 violation_cost += violation_cost // 4 + 1

@@ -1,39 +1,47 @@
 """Ranks candidates after their pilot runs, by integer scores. Lower is better."""
 
-import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
+from qpunet.compiler.budget import check_budget
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.planning.candidates import Candidate
+from qpunet.compiler.planning.candidates import Candidate, CandidateBuilder
 from qpunet.compiler.planning.cooling import compute_logarithm
+from qpunet.compiler.planning.error_estimate import ErrorEstimator, find_window_start
 from qpunet.compiler.planning.path_graph import FIRST_EDGE, NEW_FAULT
-from qpunet.compiler.planning.path_model import EdgeNoise, sum_walks
+from qpunet.compiler.planning.path_model import EdgeNoise, PathModel
+from qpunet.compiler.planning.walks import SELECTION_FACTOR, compute_weights
 from qpunet.compiler.schedule import ScheduleOptions
 
 _NEW_FAULT_WEIGHT = 8
 """How many ordinary faults a new one counts as; see `signatures`."""
 _DISTANCE_LOSS = 1.3
 """The share of the distance that is lost for each new fault per remote gate."""
-_CLASS_WEIGHT = 2
-_REGRET_WEIGHT = 8
-"""The weight of being worse than a fixed strategy in what the circuit measures."""
+_TOLERANCES = {"measured": 150, "worst": 1024}
+"""By how much a plan's scores may exceed a fixed strategy's: about 7% and 50% in errors."""
+_MIN_SUM, _MAX_SUM = 1e-300, 1e300
+_NEGLIGIBLE_ESTIMATE = 1e-20
+"""Below this no number of shots shows an error, so the measured observables get no preference."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Trial:
-    """A candidate with its pilot run.
+    """A candidate with the results of its pilot run, without the large `Evaluation`.
 
     Attributes:
         fault_score: `compute_logarithm` of the weighted number of faults in a shot.
-        class_scores: `compute_logarithm` of the sums of `path_model`: the mean over "all" logical
-            classes, and the total that flips a "measured" observable, where they exist.
+        class_scores: `_score_sum` of the estimates that exist. From `path_model`: the mean over
+            "all" logical classes, and the "worst" of them. From `error_estimate`: the "measured"
+            observables.
         violation: why the trial exceeds the budget, or None.
     """
 
     candidate: Candidate
     options: ScheduleOptions
-    evaluation: Evaluation
+    mean_duration_s: float
+    ebits_per_shot: float
+    expected_faults: float
     fault_score: int
     class_scores: dict[str, int]
     violation: str | None
@@ -44,17 +52,22 @@ def _count_pair_faults(evaluation: Evaluation) -> float:
     return faults["pair_infidelity"] + faults["protocol"]
 
 
-def score_faults(candidate: Candidate, evaluation: Evaluation) -> int:
+def _score_faults(candidate: Candidate, evaluation: Evaluation) -> int:
     """Return `Trial.fault_score`."""
     new_share = candidate.fault_counts[:, NEW_FAULT].sum() / max(candidate.pair_count, 1)
     new_faults = (_NEW_FAULT_WEIGHT - 1) * new_share * _count_pair_faults(evaluation)
     return compute_logarithm(sum(evaluation.expected_faults.values()) + new_faults + 1e-9)
 
 
-def score_classes(candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise) -> dict[str, int]:
-    """Return `Trial.class_scores`. Pairs that the router added raise every pair's probability."""
-    if not len(candidate.edges):
-        return {}
+def _score_sum(total: float) -> int:
+    """Return `compute_logarithm` of a sum over logical errors, which may be 0 or infinite."""
+    return compute_logarithm(min(max(total, _MIN_SUM), _MAX_SUM))
+
+
+def _score_classes(
+    candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise
+) -> dict[str, int]:
+    """Return the scores of `path_model`. Pairs that the router added raise every pair's error."""
     flips, phases = candidate.fault_counts[:, FIRST_EDGE:] / candidate.period_count
     pair_count = max(int(candidate.fault_counts[0].sum()), 1)
     # Each part is in two of a pair's three errors. Ageing is mostly dephasing.
@@ -64,42 +77,74 @@ def score_classes(candidate: Candidate, evaluation: Evaluation, noise: EdgeNoise
         + (flips + phases) * part_probability
         + phases * (evaluation.expected_faults["pair_ageing"] / pair_count)
     )
-    totals, _ = sum_walks(candidate.edges, probabilities)
+    weights = compute_weights(probabilities, SELECTION_FACTOR)
+    totals = PathModel(candidate.edges).sum_walks(weights)
     # A new fault is a shortcut that the graph lacks: it lowers the distance, which is the exponent.
     remote_gate_count = max(evaluation.protocols.remote_gate_count, 1)
     new_share = candidate.fault_counts[:, NEW_FAULT].sum() / remote_gate_count
     exponent = max(1 - _DISTANCE_LOSS * new_share * min(100 * part_probability, 1), 0.5)
-    logarithms = [compute_logarithm(total) for total in totals.tolist() if total]
-    scores = {"all": sum(logarithms) // max(len(logarithms), 1)}
-    measured_edges = candidate.edges.copy()
-    measured_edges["label"] = measured_edges["observables"]
-    if total := math.fsum(sum_walks(measured_edges, probabilities)[0].tolist()):
-        scores["measured"] = compute_logarithm(total)
-    return {name: int(score * exponent) for name, score in scores.items()}
+    scores = [int(_score_sum(total) * exponent) for total in totals]
+    return {"all": sum(scores) // len(scores), "worst": max(scores)}
+
+
+class Scorer:
+    """Turns the evaluations of one builder's candidates into trials."""
+
+    def __init__(self, builder: CandidateBuilder) -> None:
+        self._builder = builder
+        self.estimates_errors = builder.analyses_faults and len(builder.circuit.observables) > 0
+
+    @cached_property
+    def _estimator(self) -> ErrorEstimator:
+        return ErrorEstimator(find_window_start(self._builder.interactions))
+
+    def create_trial(
+        self, candidate: Candidate, options: ScheduleOptions, evaluation: Evaluation
+    ) -> Trial:
+        """Return the trial of `candidate`, whose routing gave `evaluation` under `options`."""
+        pilot = evaluation.pilot
+        class_scores: dict[str, int] = {}
+        if len(candidate.edges):
+            noise = self._builder.compute_edge_noise(pilot.mean_duration_s)
+            class_scores |= _score_classes(candidate, evaluation, noise)
+        if self.estimates_errors:
+            estimate = self._estimator.estimate_errors(evaluation.distributed.circuit)
+            if estimate is not None:
+                class_scores["measured"] = _score_sum(max(estimate, _NEGLIGIBLE_ESTIMATE))
+        return Trial(
+            candidate,
+            options,
+            pilot.mean_duration_s,
+            pilot.ebits_per_shot,
+            sum(evaluation.expected_faults.values()),
+            _score_faults(candidate, evaluation),
+            class_scores,
+            check_budget(evaluation, self._builder.configuration.budget),
+        )
 
 
 def select_trial(trials: list[Trial], objective: str) -> Trial:
     """Return the best of `trials` for `objective`; among equals, the first.
 
-    For accuracy, that is the lowest geometric mean over all logical classes, measured or not,
-    unless it makes the measured ones worse than a fixed strategy does. Circuits without a path
-    graph are ranked by their number of faults.
+    For accuracy, the fixed strategy that best protects the measured observables sets two limits:
+    on them, and on the worst logical class. Within these, every class and every fault counts.
     """
-    fixed_scores = [
-        trial.class_scores["measured"]
-        for trial in trials
-        if trial.candidate.strategy.is_reference and "measured" in trial.class_scores
-    ]
+    # A score that a trial lacks cannot be compared.
+    names = set.intersection(*(set(trial.class_scores) for trial in trials))
+    references = [trial.class_scores for trial in trials if trial.candidate.strategy.is_reference]
+    limits = {}
+    if references and "measured" in names:
+        best = min(references, key=lambda scores: scores["measured"])
+        limits = {name: best[name] + _TOLERANCES[name] for name in names & _TOLERANCES.keys()}
 
     def rank(trial: Trial) -> tuple[Any, ...]:
-        pilot, scores = trial.evaluation.pilot, trial.class_scores
-        accuracy = trial.fault_score + _CLASS_WEIGHT * scores.get("all", 0)
-        if fixed_scores and "measured" in scores:
-            accuracy += _REGRET_WEIGHT * max(scores["measured"] - min(fixed_scores), 0)
+        scores = trial.class_scores
+        total = trial.fault_score + sum(scores[name] for name in names & {"all", "measured"})
+        accuracy = any(scores[name] > limit for name, limit in limits.items()), total
         if objective == "accuracy":
-            return accuracy, pilot.ebits_per_shot, pilot.mean_duration_s
+            return accuracy, trial.ebits_per_shot, trial.mean_duration_s
         if objective == "duration":
-            return pilot.mean_duration_s, accuracy
+            return trial.mean_duration_s, accuracy
         return trial.candidate.cost, accuracy
 
     return min(trials, key=rank)

@@ -16,7 +16,6 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
-from qpunet.compiler.planning.assignment import get_partner_values
 from qpunet.compiler.planning.interactions import Interactions
 from qpunet.compiler.planning.layers import Layers
 from qpunet.compiler.planning.path_graph import (
@@ -34,19 +33,19 @@ _FAULT = np.dtype([("signature", "i8"), ("fault_class", "i8")])
 
 
 class Signatures(NamedTuple):
-    """Int64 signatures per pin, for faults directly after its gate, and their classes.
+    """The faults directly after each pin's gate.
 
     Attributes:
-        copy_faults: of the gate's Pauli on the other operand.
-        phase_faults: of the gate's Pauli on the pin's qubit.
-        flip_faults: of a Pauli on the pin's qubit that anticommutes with the gate's.
+        phase_faults: int64 per pin: the signature of the gate's Pauli on the pin's qubit.
+        phase_classes: int32 per pin: the fault class of that signature.
+        flip_classes: likewise, for a Pauli that anticommutes with the gate's.
         table: a hash table from signature to fault class. Its length is a power of two.
         edges: the graph of `path_graph`; empty if the circuit has none.
     """
 
-    copy_faults: Array
     phase_faults: Array
-    flip_faults: Array
+    phase_classes: Array
+    flip_classes: Array
     table: Array
     edges: Array
 
@@ -54,7 +53,8 @@ class Signatures(NamedTuple):
 def create_empty_signatures(interactions: Interactions) -> Signatures:
     """Return the signatures of a circuit in which no fault flips anything."""
     faults = np.zeros(len(interactions.qubits), np.int64)
-    return Signatures(faults, faults, faults, np.zeros(1, _FAULT), np.zeros(0, EDGE))
+    classes = np.full(len(faults), HARMLESS_FAULT, np.int32)
+    return Signatures(faults, classes, classes, np.zeros(1, _FAULT), np.zeros(0, EDGE))
 
 
 def compute_signatures(circuit: Circuit, interactions: Interactions, layers: Layers) -> Signatures:
@@ -76,11 +76,13 @@ def compute_signatures(circuit: Circuit, interactions: Interactions, layers: Lay
     has_x, has_z = (interactions.bases & pauli > 0 for pauli in (PAULI_X, PAULI_Z))
     phase_faults = x_faults * has_x ^ z_faults * has_z
     edges, set_classes = build_path_graph(circuit, interactions, layers, sets, pin_sets)
-    table = np.zeros(2 << (len(set_faults) + len(x_faults)).bit_length(), _FAULT)
+    table = np.zeros(1 << ((len(set_faults) + len(x_faults)) * 5 // 4).bit_length(), _FAULT)
     _insert_faults(table, x_faults ^ z_faults, np.full(len(x_faults), OTHER_FAULT))
     _insert_faults(table, set_faults, set_classes)
-    flip_faults = np.where(has_z, x_faults, z_faults)
-    return Signatures(get_partner_values(phase_faults), phase_faults, flip_faults, table, edges)
+    classes = np.empty((2, len(phase_faults)), np.int32)
+    _classify_faults(table, phase_faults, classes[0])
+    _classify_faults(table, np.where(has_z, x_faults, z_faults), classes[1])
+    return Signatures(phase_faults, classes[0], classes[1], table, edges)
 
 
 @inline_kernel
@@ -107,3 +109,9 @@ def classify_fault(table: Array, signature: int) -> int:
         return HARMLESS_FAULT
     row = table[_find_row(table, signature)]
     return int(row.fault_class) if row.signature else NEW_FAULT
+
+
+@leaf_kernel
+def _classify_faults(table: Array, signatures: Array, classes: Array) -> None:
+    for index, signature in enumerate(signatures):
+        classes[index] = classify_fault(table, signature)

@@ -24,7 +24,7 @@ WEIGHTS = {
     "ebits": Weights(),
     LOOKAHEAD: Weights(load=32),
     "duration": Weights(load=160, hold=4, chain=24),
-    "accuracy": Weights(load=160, hold=6, new_fault=256, edge=32, chain=32),
+    "accuracy": Weights(load=240, hold=32, new_fault=256, edge=32, chain=64, minor_class=30),
     "fault_paths": Weights(load=128, hold=6, new_fault=256, edge=128, chain=64),
     FROM_VISITS: Weights(load=64, hold=6, new_fault=256, edge=128),
 }
@@ -118,7 +118,7 @@ def refine_statically(refiner: Refiner, strategy: Strategy) -> None:
     """Refine the placement, if it is free, and the copied operands, with no qubit moving."""
     _, period_count = _bin_if_periodic(refiner)
     if period_count and not refiner.problem.is_placement_fixed:
-        cooling = Cooling(30, 8, 6000, 45 * _MILLION)
+        cooling = Cooling(30, 8, 6000, 25 * _MILLION, min_work_per_pin=400)
         if strategy.refinement == FROM_VISITS:
             cooling = cooling._replace(first_temperature=12, last_temperature=4)
         elif strategy.refinement == "ebits":
@@ -148,7 +148,8 @@ def refine_in_time(refiner: Refiner, strategy: Strategy) -> None:
     lengths = _list_window_lengths(refiner)
     cooling = Cooling(60, 15, 700 * effort, 4 * _MILLION * effort)
     if period_count:
-        refiner.anneal(periodic, Cooling(20, 2, 4000, 30 * _MILLION), period_count)
+        max_work = (30 if strategy.refinement == "ebits" else 14) * _MILLION
+        refiner.anneal(periodic, Cooling(20, 2, 4000, max_work, min_work_per_pin=250), period_count)
         if strategy.refinement != "ebits" or len(layers.indices) > _MAX_UNFOLDED_GATE_COUNT:
             return
         # Only the first and the last period can still gain.

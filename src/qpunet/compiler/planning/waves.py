@@ -7,8 +7,9 @@ wave even if only one region of the circuit causes it. See journal/refinement.md
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.planning.interactions import NO_PIN, SAME_SEGMENT, UNRELATED
+from qpunet.compiler.planning.interactions import NO_PIN, UNRELATED
 from qpunet.compiler.planning.levels import Problem, Variables
+from qpunet.compiler.planning.nets import Evaluator
 from qpunet.jit import leaf_kernel
 
 _MAX_PERIOD_COUNT = 8
@@ -49,17 +50,25 @@ class ChainFinder:
         relations = interactions.relations[: 2 * gate_count]
         is_linked = (relations != UNRELATED) & (next_pins != NO_PIN) & (next_pins < 2 * gate_count)
         self._next_pins = np.where(is_linked, next_pins, np.arange(2 * gate_count))
-        self._can_share = is_linked & (relations >= max(problem.sharing, SAME_SEGMENT))
+        self._is_linked = is_linked
 
-    def find_critical_labels(self, values: Array, may_copy: bool) -> Array:
-        """Return the side variables of the gates that have a pair on a long chain."""
+    def find_critical_labels(self, evaluator: Evaluator) -> Array:
+        """Return the side variables of the gates that have a pair on a long chain.
+
+        `evaluate_nets` must have set `keeps` of the evaluator's entries.
+        """
+        values, entries = evaluator.values, evaluator.entries
+        kept_entries = entries[entries["keeps"] > 0]
+        keeps = np.zeros((len(values), 2), np.bool_)
+        keeps[kept_entries["label"], kept_entries["side"]] = True
         roots = values[self._roots]
         hosts = np.repeat(roots[np.arange(1, len(roots), 2) - values[self._labels]], 2)
-        if not may_copy:
+        if not evaluator.prices.may_copy:
             roots = hosts
         moves = (roots != roots[self._next_pins]).astype(np.int64)
         opens = roots != hosts
-        opens[self._next_pins[opens & self._can_share & (hosts == hosts[self._next_pins])]] = False
+        is_shared = opens & self._is_linked & keeps[self._labels].ravel()
+        opens[self._next_pins[is_shared & (hosts == hosts[self._next_pins])]] = False
         copies = (opens[::2] | opens[1::2]).astype(np.int64)
         lengths = copies.copy()
         for is_forward in (True, False):
