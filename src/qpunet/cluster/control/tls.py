@@ -132,11 +132,7 @@ def create_authority() -> KeyPair:
 def issue_host_certificate(
     authority: KeyPair, host_name: str, address: str, dns_names: list[str]
 ) -> KeyPair:
-    """Return a host's key and certificate, valid as both server and client.
-
-    etcd checks a peer's source address against its certificate, and a connection to any loopback
-    address comes from 127.0.0.1.
-    """
+    """Return a host's key and certificate, valid as server and client, and on `localhost` too."""
     names: list[x509.GeneralName] = [
         *(x509.DNSName(name) for name in (get_server_name(host_name), "localhost", *dns_names)),
         *(x509.IPAddress(ip_address(text)) for text in sorted({address, "127.0.0.1"})),
