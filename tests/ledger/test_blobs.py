@@ -1,6 +1,8 @@
 import hashlib
 
+import numpy as np
 import pytest
+import zstandard
 
 from qpunet.ledger.blobs import BlobStore
 from tests.support.ledger_cluster import run_async
@@ -19,6 +21,18 @@ async def test_blob_survives_a_restart_and_a_corrupt_copy_is_never_returned(tmp_
     assert not await blobs.put_compressed(digest, damaged)
     assert digest not in blobs
     assert await blobs.put_compressed(digest, compressed)
+
+
+@pytest.mark.parametrize("extra_bytes", [b"", b"abc"])
+@run_async
+async def test_integer_arrays_are_stored_smaller_and_read_back_exactly(tmp_path, extra_bytes):
+    steps = np.random.default_rng(0).integers(1, 3, 100_000)
+    data = np.cumsum(steps).astype("<i4").tobytes() + extra_bytes
+    blobs = BlobStore(tmp_path)
+    for blob in (b"", extra_bytes, data):
+        assert await blobs.get(digest := await blobs.put(blob)) == blob
+    assert blobs.get_path(digest).stat().st_size < len(zstandard.compress(data, 3)) / 2
+    assert await blobs.put_compressed(digest, zstandard.compress(data, 3))
 
 
 @run_async

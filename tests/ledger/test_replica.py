@@ -134,8 +134,8 @@ async def test_a_lost_row_is_detected(directory):
 
 @run_async
 async def test_a_later_format_is_refused_and_kept(directory):
-    run_statement(directory, "PRAGMA user_version = 2")
-    with pytest.raises(QpunetError, match="has format 2"):
+    run_statement(directory, "PRAGMA user_version = 3")
+    with pytest.raises(QpunetError, match="has format 3"):
         await Replica(directory).open()
     assert not list(directory.glob("corrupt-*"))
 

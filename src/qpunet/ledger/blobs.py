@@ -9,6 +9,7 @@ import time
 from collections.abc import Set
 from pathlib import Path
 
+import numpy as np
 import xxhash
 import zstandard
 
@@ -16,6 +17,12 @@ from qpunet.ledger.files import create_private_directory, sync_path, write_durab
 
 BLOB_DIRECTORY_NAME = "blobs"
 _SCRUB_INTERVAL_S = 3600.0
+_COMPRESSION_LEVEL = 3
+_SHUFFLE_MARKER = bytes.fromhex("502a4d18 00000000")
+"""An empty skippable Zstandard frame. It starts a file whose data was transposed."""
+
+_WORD_BYTES = 4
+_SAMPLE_BYTES = 256 << 10
 
 _logger = logging.getLogger(__name__)
 
@@ -25,12 +32,31 @@ def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
+def _transpose(data: bytes, shape: tuple[int, int]) -> bytes:
+    """Transpose the whole words of `data` as a byte matrix of `shape`, and keep the remainder."""
+    size = len(data) - len(data) % _WORD_BYTES
+    return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
+
+
+def _compress(data: bytes) -> bytes:
+    """Group the words' bytes by significance if a sample gains: a decoder model shrinks 5 times."""
+    sample = data[:_SAMPLE_BYTES]
+    plain_size = len(zstandard.compress(sample, 1))
+    if len(zstandard.compress(_transpose(sample, (-1, _WORD_BYTES)), 1)) >= plain_size:
+        return zstandard.compress(data, _COMPRESSION_LEVEL)
+    shuffled = _transpose(data, (-1, _WORD_BYTES))
+    return _SHUFFLE_MARKER + zstandard.compress(shuffled, _COMPRESSION_LEVEL)
+
+
 def _decompress_verified(digest: str, compressed: bytes) -> bytes | None:
+    frame = compressed.removeprefix(_SHUFFLE_MARKER)
     try:
         # The streaming call does not allocate the size that a corrupt header claims.
-        data = zstandard.ZstdDecompressor().decompressobj().decompress(compressed)
+        data = zstandard.ZstdDecompressor().decompressobj().decompress(frame)
     except zstandard.ZstdError:
         return None
+    if compressed.startswith(_SHUFFLE_MARKER):
+        data = _transpose(data, (_WORD_BYTES, -1))
     return data if compute_digest(data) == digest else None
 
 
@@ -66,7 +92,7 @@ class BlobStore:
         """Store `data` durably, and return its digest."""
         digest = await asyncio.to_thread(compute_digest, data)
         if not self.retain(digest):
-            await self._write(digest, await asyncio.to_thread(zstandard.compress, data, 3))
+            await self._write(digest, await asyncio.to_thread(_compress, data))
         return digest
 
     async def put_compressed(

@@ -21,7 +21,9 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Format 2 only adds to format 1, but a release that expects format 1 would misread it."""
+
 _PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
 """The header has no checksum, so any other value is taken for corruption."""
 _UNWRITABLE_CODES = (
@@ -140,8 +142,10 @@ class Database:
             self._writer.executescript(_SCHEMA)
         elif version not in _PLAUSIBLE_FORMAT_VERSIONS:
             raise CorruptReplicaError(f"the header has format {version}")
-        elif version != FORMAT_VERSION:
+        elif version > FORMAT_VERSION:
             raise QpunetError(f"{self.path} has format {version}, expected {FORMAT_VERSION}")
+        elif version < FORMAT_VERSION:
+            self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         self._writer.executescript(_WRITER_SETTINGS)
         # SQLite finds out only at a write that a header forbids writing.
         self._writer.executescript("DELETE FROM log WHERE record_index < 0")
