@@ -132,6 +132,13 @@ class Plan(msgspec.Struct, frozen=True):
     decoder_digest: str | None = None
 
 
+class BatchFormat(NamedTuple):
+    """The values of a `Plan` that every batch must match."""
+
+    program_digest: str
+    qpu_count: int
+
+
 class ConfigurationStatus(msgspec.Struct, frozen=True):
     """A configuration's progress. It is `queued` until its plan commits, then `running`.
 

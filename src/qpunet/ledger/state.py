@@ -3,6 +3,7 @@
 from typing import Any
 
 from qpunet.ledger.model import (
+    BatchFormat,
     Certificate,
     ConfigurationKey,
     ConfigurationSpec,
@@ -37,6 +38,7 @@ class LedgerState:
     Attributes:
         active_statuses: the queued and running configurations, in order of submission.
         epoch_ends: the last index of each earlier epoch that has a record.
+        batch_formats: caches `get_batch_format` for running configurations.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
 
@@ -55,6 +57,7 @@ class LedgerState:
         self.digest_pages = Table("digest_pages", dict[int, str], source)
         self.held_results = Table("held_results", BatchResult, source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
+        self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
         for sweep_id in self.sweeps.active:
@@ -102,6 +105,15 @@ class LedgerState:
     def get_plan(self, key: ConfigurationKey) -> Plan | None:
         """Return a configuration's plan, or None if none is committed."""
         return self.plans.get(format_row_key(key))
+
+    def get_batch_format(self, key: ConfigurationKey) -> BatchFormat | None:
+        """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
+        batch_format = self.batch_formats.get(key)
+        if batch_format is None and (plan := self.get_plan(key)):
+            batch_format = BatchFormat(plan.program_digest, plan.qpu_count)
+            if key in self.active_statuses:
+                self.batch_formats[key] = batch_format
+        return batch_format
 
     def get_packed_totals(self, key: ConfigurationKey) -> Totals:
         """Return the stored form of `get_totals`, in which the lists may be incomplete."""

@@ -21,11 +21,11 @@ from qpunet.ledger.entries import (
     SubmitSweep,
 )
 from qpunet.ledger.model import (
+    BatchFormat,
     Certificate,
     ConfigurationKey,
     ConfigurationState,
     ConfigurationStatus,
-    Plan,
     Sweep,
     User,
 )
@@ -95,6 +95,7 @@ def _store_status(state: LedgerState, status: ConfigurationStatus) -> None:
         state.active_statuses[status.key] = status
     else:
         state.active_statuses.pop(status.key, None)
+        state.batch_formats.pop(status.key, None)
 
 
 def _update_status(state: LedgerState, status: ConfigurationStatus) -> None:
@@ -212,7 +213,9 @@ def _commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     return _APPLIED
 
 
-def _require_complete_batch(entry: CommitBatch, status: ConfigurationStatus, plan: Plan) -> None:
+def _require_complete_batch(
+    entry: CommitBatch, status: ConfigurationStatus, batch_format: BatchFormat
+) -> None:
     """Reject `entry` unless it holds every QPU's record and a tally of all of the batch's shots."""
     batch_index, result = entry.batch_index, entry.result
     if not 0 <= batch_index < status.batch_count:
@@ -222,11 +225,11 @@ def _require_complete_batch(entry: CommitBatch, status: ConfigurationStatus, pla
         bool(record.digest) and record.shot_count == shot_count for record in result.qpu_records
     )
     for name, actual, expected in [
-        ("program_digest", entry.program_digest, plan.program_digest),
+        ("program_digest", entry.program_digest, batch_format.program_digest),
         ("shot_count", result.shot_count, shot_count),
         ("tally.shot_count", result.tally.shot_count, shot_count),
-        ("QPU record count", len(result.qpu_records), plan.qpu_count),
-        ("complete QPU record count", complete_record_count, plan.qpu_count),
+        ("QPU record count", len(result.qpu_records), batch_format.qpu_count),
+        ("complete QPU record count", complete_record_count, batch_format.qpu_count),
     ]:
         if actual != expected:
             raise _RejectionError(f"batch {batch_index} has {name} {actual}, expected {expected}")
@@ -234,10 +237,10 @@ def _require_complete_batch(entry: CommitBatch, status: ConfigurationStatus, pla
 
 def _commit_batch(state: LedgerState, entry: CommitBatch) -> Outcome:
     status = _require_status(state, entry.key)
-    plan = state.get_plan(entry.key)
-    if plan is None:
+    batch_format = state.get_batch_format(entry.key)
+    if batch_format is None:
         raise _RejectionError(f"configuration {format_row_key(entry.key)} has no plan")
-    _require_complete_batch(entry, status, plan)
+    _require_complete_batch(entry, status, batch_format)
     if status.has_batch(entry.batch_index):
         return _check_duplicate(state, status, entry)
     _require_active(status)

@@ -9,9 +9,10 @@ from qpunet.cluster.control.protocol import (
     HEARTBEAT_INTERVAL_S,
     RETRY_DELAY_S,
     Report,
+    SyncRequest,
 )
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import RecordId
 
 if TYPE_CHECKING:
@@ -26,8 +27,29 @@ class Progress(NamedTuple):
     """The leader's state when it sends a request. A change is a reason for another request."""
 
     head: RecordId
-    durable_index: int
+    announced_index: int
     round_number: int
+
+
+def build_sync_request(
+    leader: "Leader",
+    previous: RecordId | None,
+    admission: tuple[str, Position] | None = None,
+    relay: Member | None = None,
+) -> SyncRequest:
+    """Return a request with the records after `previous`, or with none if the log lacks it."""
+    replica = leader.participant.replica
+    records = replica.read_page(previous) if previous else None
+    return SyncRequest(
+        term=leader.term,
+        leader=leader.participant.member,
+        previous=previous if previous and records is not None else replica.head,
+        records=records or [],
+        durable_index=replica.state.position.index,
+        trim_index=leader.participant.trim_index,
+        admission=admission,
+        relay=relay,
+    )
 
 
 class FollowerLink:
@@ -94,7 +116,7 @@ class FollowerLink:
         if report and report.admission != "admitted":
             admission = leader.get_admission(report.incarnation)
         progress = leader.get_progress()
-        request = leader.build_request(report.head if report else None, admission)
+        request = build_sync_request(leader, report.head if report else None, admission)
         timeout = _SYNC_TIMEOUT_S + request.transfer_timeout_s
         report = await leader.participant.rpc.call(self.member, protocol.SYNC, request, timeout)
         self.accept_report(report, progress)

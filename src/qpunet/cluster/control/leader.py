@@ -19,7 +19,6 @@ from qpunet.cluster.control.protocol import (
     AppendRequest,
     AppendResponse,
     Report,
-    SyncRequest,
     get_majority_size,
     is_majority,
     list_voters,
@@ -30,7 +29,7 @@ from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.etcd_client import EtcdUnavailableError
 from qpunet.ledger.etcd_log import EtcdLog
 from qpunet.ledger.model import Member, Position
-from qpunet.ledger.records import Record, RecordId
+from qpunet.ledger.records import Record
 
 _MAX_PENDING_RECORD_COUNT = 8
 _FULL_DISK_GRACE_S = 1.5
@@ -77,7 +76,7 @@ class Leader:
         self._admissions = dict.fromkeys(founders, term)
         self._queue = ProposalQueue()
         self._groups: dict[int, list[Proposal]] = {}
-        self._confirmed_round = 0
+        self._confirmed_round = self._announced_index = 0
         self._is_count_scheduled = False
         self._progressed = Notifier()
         self._resigned = asyncio.Event()
@@ -116,27 +115,8 @@ class Leader:
         return len(self.links) > _UNPACED_HOST_COUNT
 
     def get_progress(self) -> Progress:
-        """Return what a request that is built now tells a follower."""
-        return Progress(self._replica.head, self._replica.state.position.index, self.round_number)
-
-    def build_request(
-        self,
-        previous: RecordId | None,
-        admission: tuple[str, Position] | None = None,
-        relay: Member | None = None,
-    ) -> SyncRequest:
-        """Return a request with the records after `previous`, or none if the log lacks it."""
-        records = self._replica.read_page(previous) if previous else None
-        return SyncRequest(
-            term=self.term,
-            leader=self.participant.member,
-            previous=previous if previous and records is not None else self._replica.head,
-            records=records or [],
-            durable_index=self._replica.state.position.index,
-            trim_index=self.participant.trim_index,
-            admission=admission,
-            relay=relay,
-        )
+        """Return the values whose change is a reason to call the followers."""
+        return Progress(self._replica.head, self._announced_index, self.round_number)
 
     def resign(self, reason: str) -> None:
         """End this term."""
@@ -251,16 +231,24 @@ class Leader:
                 self._apply_through(index)
 
     def _apply_through(self, durable_index: int) -> None:
-        was_established = self.is_established
+        was_established, is_urgent = self.is_established, False
         for index, outcomes in self.participant.apply_through(durable_index).items():
             position = Position(self.term.epoch, index)
             for proposal, outcome in zip(self._groups.pop(index, ()), outcomes, strict=False):
+                is_urgent |= proposal.is_urgent
                 if not proposal.result.done():
                     proposal.result.set_result(AppendResponse(outcome, position))
         if not was_established:
             self.participant.publish(None)
         self._progressed.notify()
-        self.work_available.notify()
+        # If only batches wait, a large cluster learns the durable index with the next record.
+        if is_urgent or not (self.uses_relays and self._queue.proposals):
+            self._announce_durable_index()
+
+    def _announce_durable_index(self) -> None:
+        if self._announced_index != self._replica.state.position.index:
+            self._announced_index = self._replica.state.position.index
+            self.work_available.notify()
 
     def _require_current(self) -> None:
         if not self.is_current:
@@ -268,6 +256,7 @@ class Leader:
 
     def _start_round(self) -> int:
         self.round_number += 1
+        self._announce_durable_index()
         self.work_available.notify()
         self.schedule_count()
         return self.round_number
@@ -293,6 +282,7 @@ class Leader:
             )
         )
         self._require_current()
+        self._announce_durable_index()
         return self._replica.state.position
 
     def get_admission(self, incarnation: str) -> tuple[str, Position] | None:

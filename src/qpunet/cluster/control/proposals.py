@@ -22,13 +22,14 @@ class Proposal(NamedTuple):
     time: float
     result: "asyncio.Future[AppendResponse | None]"
 
+    @property
+    def is_urgent(self) -> bool:
+        """Whether a client or a node waits for the entry. None waits for the commit of a batch."""
+        return not isinstance(self.entry, CommitBatch)
+
 
 class ProposalQueue:
-    """Groups proposals into records, in order of arrival.
-
-    No node waits for the commit of a batch, so batches may wait for a larger record. Any other
-    entry is urgent.
-    """
+    """Groups proposals into records, in order. Batches alone may wait for a larger record."""
 
     def __init__(self) -> None:
         self.proposals: deque[Proposal] = deque()
@@ -43,7 +44,7 @@ class ProposalQueue:
             raise UnavailableError("the hosts' disks are full or too slow")
         proposal = Proposal(entry, entry_json, now, asyncio.get_running_loop().create_future())
         self.proposals.append(proposal)
-        self._urgent_count += not isinstance(entry, CommitBatch)
+        self._urgent_count += proposal.is_urgent
         if self._urgent_count or len(self.proposals) == 1:
             self._changed.notify()
         return proposal
@@ -61,5 +62,5 @@ class ProposalQueue:
         while self.proposals and size < _GROUP_BYTES:
             group.append(proposal := self.proposals.popleft())
             size += len(proposal.entry_json)
-            self._urgent_count -= not isinstance(proposal.entry, CommitBatch)
+            self._urgent_count -= proposal.is_urgent
         return group

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 from qpunet.cluster.control import protocol
 from qpunet.cluster.control.concurrency import TaskSet
-from qpunet.cluster.control.follower_link import FollowerLink
+from qpunet.cluster.control.follower_link import FollowerLink, build_sync_request
 from qpunet.cluster.control.protocol import HEARTBEAT_INTERVAL_S, RelayRequest, Report, SyncRequest
 from qpunet.ledger.errors import UnavailableError
 
@@ -62,7 +62,7 @@ class _RelayGroup:
         links, progress = list(self.memberships), self._leader.get_progress()
         heads = (link.report.head for link in links if link.report)
         previous = min(heads, key=lambda head: head.position.index)
-        request = self._leader.build_request(previous, relay=links[0].member)
+        request = build_sync_request(self._leader, previous, relay=links[0].member)
         last_index = request.previous.position.index + len(request.records)
         reports = await self._call_relay(links, request)
         if len(reports) < len(links):
