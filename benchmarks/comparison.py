@@ -11,19 +11,15 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-import scipy.stats
 from cluster_runs import PLANES, ROLES, ClusterRun, get_shot_cpu_s, run_on_cluster
+from rate_checks import INCONSISTENT, check_deterministic_waits, judge_error_rate, judge_event_rate
 from rich.console import Console
 from rich.table import Table
-from sinter_runs import SinterRun, export_circuits, get_plan_signature, run_sinter
+from sinter_runs import EventRate, SinterRun, export_circuits, get_plan_signature, run_sinter
 
 from qpunet import Client, LocalCluster, Sweep
 
-_FILE_VERSION = 1
-_INCONSISTENT = "INCONSISTENT"
-_CONFIDENCE = 0.9999
-_MEAN_WAIT_TOLERANCE = 2.0
-"""An export replaces each shot's waits by their means, which may change a rate by this factor."""
+_FILE_VERSION = 2
 
 
 def add_comparison_options(parser: argparse.ArgumentParser) -> None:
@@ -63,48 +59,6 @@ def print_table(title: str, columns: list[str], rows: Iterable[Iterable[str]]) -
     Console(width=200, highlight=False, markup=False).print(table, "")
 
 
-def are_rates_consistent(left: tuple[int, int], right: tuple[int, int], tolerance: float) -> bool:
-    """Return whether two (errors, shots) can come from rates within a factor of `tolerance`."""
-    first, second = (
-        scipy.stats.binomtest(*counts).proportion_ci(_CONFIDENCE) for counts in (left, right)
-    )
-    return bool(first.low <= tolerance * second.high and second.low <= tolerance * first.high)
-
-
-def _judge_rates(result: dict[str, Any], peer_counts: tuple[int, int]) -> str:
-    """A plan that packs gates on one pair has faults that Stim decomposes worse than qpunet."""
-    counts = (result["errors"], result["committed_shots"])
-    if are_rates_consistent(counts, peer_counts, _MEAN_WAIT_TOLERANCE):
-        return "consistent"
-    is_lower = counts[0] * peer_counts[1] < peer_counts[0] * counts[1]
-    is_packed = result["plan"]["pairs_by_style"]["packed"] > 0
-    return "ours lower" if is_lower and is_packed else _INCONSISTENT
-
-
-def check_deterministic_waits(client: Client) -> bool:
-    """Compare the rates on links that always herald, for which the export is exact."""
-    shot_count = 1_000_000
-    sweep = Sweep(
-        circuit={"generator": "surface_code:rotated_memory_x", "distance": 5, "rounds": 5},
-        shots=shot_count,
-        network={"qpu_count": 4},
-        link={"success_probability": 1.0, "fidelity": 0.95},
-        qpu={"t2": "1 s"},
-        plan={"packing": "none"},
-    )
-    error_count = client.run(sweep).configurations[0]["errors"]
-    with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory, "export.stim")
-        path.write_text(sweep.export())
-        (peer_count,) = run_sinter([path], shot_count).error_counts
-    is_equal = are_rates_consistent((error_count, shot_count), (peer_count, shot_count), 1.0)
-    print(
-        f"Deterministic waits, distance 5, {shot_count:,} shots: {error_count} errors, "
-        f"sinter {peer_count}: {'consistent' if is_equal else _INCONSISTENT}"
-    )
-    return is_equal
-
-
 def _measure_sinter(sweep: Sweep, options: argparse.Namespace) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as directory:
         print("Exporting the circuits", file=sys.stderr)
@@ -120,7 +74,11 @@ def _measure_sinter(sweep: Sweep, options: argparse.Namespace) -> dict[str, Any]
             shot_count = sweep.configurations[0].shots
             run = run_sinter(paths, shot_count, options.sinter_seconds)
             runs[name] = dataclasses.asdict(run)
-    return {"plans": [export.plan_signature for export in exports], "runs": runs}
+    return {
+        "plans": [export.plan_signature for export in exports],
+        "event_rates": [export.event_rate for export in exports],
+        "runs": runs,
+    }
 
 
 def _get_sinter_figures(
@@ -129,7 +87,9 @@ def _get_sinter_figures(
     path: Path | None = options.sinter_file
     if path is not None and path.exists():
         figures: dict[str, Any] = json.loads(path.read_text())
-        if (figures["version"], figures["labels"]) != (_FILE_VERSION, labels):
+        if figures["version"] != _FILE_VERSION:
+            raise SystemExit(f"{path} has version {figures['version']}, expected {_FILE_VERSION}")
+        if figures["labels"] != labels:
             raise SystemExit(f"{path} holds the configurations {figures['labels']}, not {labels}")
         print(f"sinter's figures are those saved in {path}")
         return figures
@@ -207,7 +167,7 @@ def _print_peer_run(name: str, peer: SinterRun, run: ClusterRun, labels: list[st
     cpu_ratios = [peer_s / own_s for peer_s, own_s in zip(peer.shot_s, shot_s, strict=True)]
     peer_counts = list(zip(peer.error_counts, peer.shot_counts, strict=True))
     verdicts = [
-        _judge_rates(result, counts)
+        judge_error_rate(result, counts)
         for result, counts in zip(run.results, peer_counts, strict=True)
     ]
     print_table(
@@ -236,11 +196,24 @@ def _print_peer_run(name: str, peer: SinterRun, run: ClusterRun, labels: list[st
         f"  CPU time per shot, without start-up on either side: geometric mean "
         f"{statistics.geometric_mean(cpu_ratios):.2f}, minimum {min(cpu_ratios):.2f}\n"
     )
-    return _INCONSISTENT not in verdicts
+    return INCONSISTENT not in verdicts
+
+
+def _print_event_rates(peer_rates: list[EventRate], run: ClusterRun, labels: list[str]) -> bool:
+    """Print the detection events per shot, and return whether all are consistent."""
+    rows = [
+        [label, f"{rate:,.2f}", f"{peer.mean:,.2f}", f"{rate / peer.mean - 1:+.2%}", verdict]
+        for label, result, peer in zip(labels, run.results, peer_rates, strict=True)
+        for rate in [result["detection_events"] / result["committed_shots"]]
+        for verdict in [judge_event_rate(result, peer)]
+    ]
+    columns = ["configuration", "qpunet", "Stim", "difference", "rates"]
+    print_table("Detection events per shot", columns, rows)
+    return all(row[-1] != INCONSISTENT for row in rows)
 
 
 def compare_with_sinter(sweep: Sweep, labels: list[str], options: argparse.Namespace) -> None:
-    """Run the comparison, and exit with code 1 if the error rates disagree."""
+    """Run the comparison, and exit with code 1 if any rates disagree."""
     size = {"hosts": options.hosts, "qpu_nodes": options.qpu_nodes}
     with connect_client(options.client_file, **size) as client:
         is_consistent = options.no_sinter or check_deterministic_waits(client)
@@ -249,6 +222,8 @@ def compare_with_sinter(sweep: Sweep, labels: list[str], options: argparse.Names
     figures: dict[str, Any] = {"plans": [], "runs": {}}
     if not options.no_sinter:
         figures = _get_sinter_figures(sweep, labels, options)
+        event_rates = [EventRate(*values) for values in figures["event_rates"]]
+        is_consistent &= _print_event_rates(event_rates, run, labels)
     for label, plan, result in zip(labels, figures["plans"], run.results, strict=False):
         if plan != get_plan_signature(result["plan"]):
             print(f"{label}: sinter ran the export of another plan, so it is not comparable")

@@ -14,7 +14,8 @@ import sys
 from pathlib import Path
 
 import stim
-from comparison import are_rates_consistent, connect_client, print_table
+from comparison import connect_client, print_table
+from rate_checks import are_rates_consistent
 
 from qpunet import Sweep
 

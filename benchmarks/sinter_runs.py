@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pymatching
@@ -25,6 +25,17 @@ _BATCH_SIZE = 1024
 _WARM_UP_S = 4.0
 """sinter ramps its batches up from one shot, so its first seconds understate its speed."""
 
+_EVENT_SAMPLE_BITS = 1 << 29
+_MAX_EVENT_SHOTS = 1 << 20
+
+
+class EventRate(NamedTuple):
+    """The mean and standard deviation of the detection events in `shot_count` of Stim's shots."""
+
+    mean: float
+    deviation: float
+    shot_count: int
+
 
 @dataclass
 class Export:
@@ -33,6 +44,7 @@ class Export:
     path: Path
     pruned_path: Path
     plan_signature: list[float]
+    event_rate: EventRate
 
 
 @dataclass
@@ -86,10 +98,22 @@ def prune_detectors(text: str) -> str:
     return pruned
 
 
+def measure_event_rate(circuit: stim.Circuit) -> EventRate:
+    shot_count = min(_EVENT_SAMPLE_BITS // circuit.num_detectors, _MAX_EVENT_SHOTS)
+    events = circuit.compile_detector_sampler(seed=0).sample(shot_count, bit_packed=True)
+    counts = np.bitwise_count(events).sum(axis=1)
+    return EventRate(float(counts.mean()), float(counts.std()), shot_count)
+
+
 def _export_configuration(configuration: Configuration, path: Path, is_pruned: bool) -> Export:
     compiled = compile_configuration(configuration, None, path.parent / "stages")
-    export = Export(path, path.with_suffix(".pruned.stim"), get_plan_signature(compiled.summary))
     text = compiled.export()
+    export = Export(
+        path,
+        path.with_suffix(".pruned.stim"),
+        get_plan_signature(compiled.summary),
+        measure_event_rate(stim.Circuit(text)),
+    )
     path.write_text(text)
     if is_pruned:
         export.pruned_path.write_text(prune_detectors(text))
@@ -109,18 +133,20 @@ def export_circuits(
         return [future.result() for future in futures]
 
 
-def run_sinter(paths: list[Path], shot_count: int, duration_s: float | None = None) -> SinterRun:
+def run_sinter(
+    paths: list[Path], shot_count: int, duration_s: float | None = None, decoder: str = "pymatching"
+) -> SinterRun:
     """Collect `shot_count` shots of each circuit, or for `duration_s` of steady state."""
     cores = sorted(os.sched_getaffinity(0))
     if duration_s is not None and len(paths) > len(cores):
-        return _run_in_groups(paths, len(cores), duration_s)
+        return _run_in_groups(paths, len(cores), duration_s, decoder)
     totals = [sinter.AnonTaskStats() for _ in paths]
     steady_shot_s: list[list[float]] = [[] for _ in paths]
     start_s, startup_s = time.monotonic(), None
     for progress in sinter.iter_collect(
         num_workers=len(cores),
         tasks=[
-            sinter.Task(circuit_path=path, json_metadata=index, decoder="pymatching")
+            sinter.Task(circuit_path=path, json_metadata=index, decoder=decoder)
             for index, path in enumerate(paths)
         ],
         max_shots=shot_count if duration_s is None else 1 << 60,
@@ -153,10 +179,12 @@ def run_sinter(paths: list[Path], shot_count: int, duration_s: float | None = No
     )
 
 
-def _run_in_groups(paths: list[Path], group_size: int, duration_s: float) -> SinterRun:
+def _run_in_groups(
+    paths: list[Path], group_size: int, duration_s: float, decoder: str
+) -> SinterRun:
     """sinter gives a worker one circuit until that is finished, so no run may have more."""
     runs = [
-        run_sinter(paths[start : start + group_size], 0, duration_s)
+        run_sinter(paths[start : start + group_size], 0, duration_s, decoder)
         for start in range(0, len(paths), group_size)
     ]
     return SinterRun(
