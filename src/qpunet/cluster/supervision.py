@@ -44,6 +44,7 @@ class NodeSupervisor:
                 msgspec.json.encode(self._settings),
                 stdin=asyncio.subprocess.DEVNULL,
                 env=os.environ | NODE_ENVIRONMENT,
+                start_new_session=True,  # Outside the agent's scheduling group.
             )
             try:
                 self.exit_codes.append(await server.wait())

@@ -105,6 +105,9 @@ class Watchdog:
                 self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
 
     def _start_agent(self, name: str) -> subprocess.Popen[bytes]:
+        """Linux shares the CPU between sessions first, so the agent and its fork servers each get
+        their own. Among its nodes, an agent waits for a core three times as long as it runs.
+        """
         command = [sys.executable, "-P", "-m", "qpunet.server.main"]
         with self._directory.get_log_file(name).open("ab") as log:
             return subprocess.Popen(
@@ -113,7 +116,7 @@ class Watchdog:
                 stdout=log,
                 stderr=log,
                 env=os.environ | SINGLE_THREAD_ENVIRONMENT,
-                process_group=0,
+                start_new_session=True,
                 preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
             )
 

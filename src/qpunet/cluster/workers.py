@@ -124,6 +124,7 @@ class WorkerPool:
                     *(sys.executable, "-P", "-m", "qpunet.cluster.worker_main"),
                     *(self._cache_directory, str(os.getpid())),
                     stdin=server_end.fileno(),
+                    start_new_session=True,  # Outside the agent's scheduling group.
                 )
             try:
                 has_started |= await self._read_events(control, process.pid)

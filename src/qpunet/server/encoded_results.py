@@ -71,7 +71,7 @@ class ResultCache:
         )
         self._compressor = zstandard.ZstdCompressor(level=1)
         self._decompressor = zstandard.ZstdDecompressor()
-        self._ended_keys = deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT)
+        self._completed_keys = deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT)
         self._prefetch_task: asyncio.Task[None] | None = None
         host.subscribe(self._handle_ledger_change)
 
@@ -95,18 +95,19 @@ class ResultCache:
         if self._state is not self._host.state:  # A revision may now stand for other counts.
             self._state = self._host.state
             self._entries.clear()
-        active_statuses = self._state.active_statuses
-        self._ended_keys.extend(key for key in keys or () if key not in active_statuses)
-        if self._ended_keys and self._prefetch_task is None:
+        for key in keys or ():
+            if (status := self._state.get_status(key)) and status.state == "completed":
+                self._completed_keys.append(key)
+        if self._completed_keys and self._prefetch_task is None:
             self._prefetch_task = asyncio.create_task(self._prefetch_results())
 
     async def _prefetch_results(self) -> None:
         try:
-            while self._ended_keys:
+            while self._completed_keys:
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError):
-                    status = state.get_status(self._ended_keys.popleft())
-                    if status and status.committed_shots:
+                    status = state.get_status(self._completed_keys.popleft())
+                    if status:
                         self.encode_result(status, read_totals(state, status), is_detailed=True)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
