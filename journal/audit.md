@@ -53,16 +53,36 @@ the tally of packed plans in both directions. The run time is the same, because 
 - The uses of SQLite (WAL with full sync, one writer, bounded parameter counts) and of etcd's transactions
   showed no wrong assumption on reading. The duplicate search found only imports and signatures.
 
+## Second audit: the workflow
+
+Bacon-Shor codes and the five-qubit code went through a running cluster on two busy cores: from the
+command line, a script without a main guard, Jupyter, HTTP and Chromium. Times are single runs.
+
+| Defect | Fix |
+|---|---|
+| `pymatching-correlated` and PyMatching plug-ins made 19 times the errors of `matching`. | [The likeliest faults come first](decoder-choice.md#parallel-edges-in-pymatching) |
+| `auto` made 42 times the errors of `bposd` on the five-qubit code. | [A test on whole faults](decoder-choice.md#y-errors-of-a-non-css-code) |
+| A slow decoder showed no progress. | [Decoded shots are reported](decoder-choice.md#progress-of-a-slow-decoder) |
+| 41,000 statements of OpenQASM 3 took 217 s. | [2.4 s](circuit-parser.md#openqasm-3) |
+| Oversized input was slow, or ran out of memory. | [Measured as bytes](circuit-parser.md#refusing-oversized-text) |
+| `Sweep` expanded any `range`, and exports lost coordinates and tags. | Refused; [kept](export.md#coordinates-and-tags) |
+| Posting 240 MB took up to 43 s: httpcore copies the unsent rest after each write, and `Client.request` timed out and retried. | Chunks, and a timeout by size: 3.4 to 3.8 s |
+| Jupyter showed a warning about ipywidgets instead of progress. | Lines of text |
+| The dashboard's queue dropped a running sweep behind 200 newer ones. | It lists every unfinished sweep. |
+| The queue waited for Plotly (2.4 s), and selecting one of 300 rows redrew every chart (0.9 to 1.4 s). | 0.9 s and 0.3 s |
+
+With 302 configurations, `results` took 0.7 to 1.4 s, `report` 2.0 s and an HTTP read at most 0.09 s.
+The report opened in 3.4 s, and the dashboard's sweep page in 1.5 to 4.4 s. The four input formats of one
+GHZ circuit gave one digest, and so did seven decoders. Postselection discarded 25,873 of 200,000 shots,
+against 25,981 in Stim. 106 altered copies of circuit, sweep and partition files gave the clean file's
+result or an error that names the cause.
+
 ## Open
 
 - `auto` is not always the best plan. On lattice surgery with `MPP` between two distance-3 patches on 2
   QPUs, it chose gate teleportation with 1.11% errors, where `state` gave 0.76% (200,000 shots each).
-- A 250 MB circuit with one character outside the Basic Multilingual Plane needs 1 GB to decode, so under
-  a 1 GiB limit it ends in `MemoryError` instead of a refusal. Refusing 200 to 240 MB of text took up to
-  2.5 s.
 - Planning for a line of 400 QPUs took 26 s, nearly all in pilot runs of long routes. A line of 1,000 had
   not finished after 45 s.
 - `plan` builds no error model. It refuses a random detector or observable as `run` does, but not a model
   that the chosen decoder cannot represent.
-- Exports have no detector coordinates, which some external decoders need.
 - etcd 3.5 and later were not available to test.

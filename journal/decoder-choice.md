@@ -63,3 +63,32 @@ the color code.
 - **Single faults of the input circuit.** Chosen. 25 circuits, with and without noise, under three
   styles: no decoder depends on the plan, and every surface code stays on matching. It runs only if the
   distributed model has a hyperedge. The transversal CX at d = 3 remains on matching.
+
+## Y errors of a non-CSS code
+
+On the five-qubit code, `auto` chose matching: 84 errors in 20,000 shots, against 2 with `bposd`. Every
+Y error splits into an X and a Z edge, so the model has no hyperedge and the test above never ran. It
+would have passed anyway, because it decodes the parts of a fault and not their sum.
+
+`auto` now also decodes the whole faults of a circuit with at most 10,000 operations. It gives up
+matching if those fail more often than their parts, by over 1% of all faults. The comparison is with the
+parts, because under uneven noise a matcher rightly prefers two likely faults to one rare one. Of 32
+circuits, only the two five-qubit ones changed decoder. The test takes 4 to 30 ms. Larger non-CSS
+circuits without hyperedges are not tested, to spare the main job a second error model.
+
+## Parallel edges in PyMatching
+
+On a distance-3 Bacon-Shor code over 3 QPUs, `pymatching-correlated` made 2,609 errors in 20,000 shots
+and a PyMatching plug-in 2,578, against 138 for `matching`. The first guess was the export, but
+PyMatching made 2,508 errors on Stim's own samples of it. The cut leaves faults with equal detectors and
+different observables, such as `D6` at 0.0002 and `D6 L0` at 0.035, and PyMatching keeps the observables
+of the first that it reads. The model is now sorted by falling probability. Anyone who gives such an
+export to sinter still meets this.
+
+## Progress of a slow decoder
+
+A plug-in that takes 20 ms a shot showed 0 shots for as long as it was watched: its batch of 1,000,000
+needs hours. Smaller batches for slow decoders would change the shots with the decoder. Hosts now report
+the shots that running batches have decoded, and the progress route shows their sum apart from the
+committed shots. Meanwhile another user's small sweep took 0.4 to 0.6 s, as on an idle cluster, and no
+node was marked as slow.

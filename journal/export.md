@@ -28,3 +28,13 @@ earliest line of its instruction that its dependencies allow.
 
 On a loaded machine no gain was visible: 270,000 lines of waiting noise remain either way. Sampling is
 also small beside PyMatching's milliseconds a shot. The pass was removed.
+
+## Coordinates and tags
+
+The array form has no field for them, and only exports need them. So an export scans the input again.
+Input operations keep their order through the protocols, so the i-th operation that no protocol or wait
+added has the tag of the input's i-th. Feedback is repeated on cat copies without a flag, and so loses
+its tag. The test gives every line its own tag, and compares Stim's two error models fault by fault.
+
+Stim 1.16's `get_final_qubit_coordinates` appends a second `QUBIT_COORDS` of a qubit to the first. The
+export keeps the last one alone.
