@@ -103,7 +103,7 @@ def count_errors(compiled: CompiledConfiguration, max_errors: int, max_shots: in
     batch_size = min(
         max_shots, 4096 * max(_MAX_BATCH_BITS // compiled.circuit.record_count >> 12, 1)
     )
-    batch_size = min(batch_size, 1 << 15)
+    batch_size = min(batch_size, 1 << 13)
     error_count = shot_count = 0
     with tempfile.TemporaryDirectory() as name:
         compiled.write_programs(Path(name))

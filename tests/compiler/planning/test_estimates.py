@@ -101,6 +101,11 @@ def test_hamming_code_counts_the_three_codewords_of_weight_three_through_a_bit()
     assert estimate_errors(text) / multiply_weights([1e-9] * 3) == pytest.approx(3, rel=1e-4)
 
 
+def test_faults_that_flip_many_detectors_have_no_estimate():
+    checks = [[bit for bit in range(20) if bit != omitted] for omitted in range(20)]
+    assert estimate_errors(generate_classical_code([1e-3] * 20, checks, [0])) is None
+
+
 def test_window_holds_the_last_repetitions_and_a_gate_that_occurs_once():
     cycle = f"CX {' '.join(map(str, range(200)))}\n"
 

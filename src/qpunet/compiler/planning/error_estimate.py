@@ -33,9 +33,11 @@ _WINDOW_REPETITION_COUNT = 8
 _MAX_HYPEREDGE_PERCENTAGE = 10
 _MAX_SOURCE_WORK = 400_000
 
+_MAX_MEAN_FAULT_SIZE = 12
+"""Beyond this many targets, faults spread as in a random circuit, and the search finds nothing."""
 _BEAM_WIDTH = 300
 _BEAM_STEP_COUNT = 10
-_MAX_STEP_WORK = 200_000
+_MAX_STEP_WORK = 30_000
 """The most targets that one step of the search adds to its states."""
 _BITS_PER_TARGET = 3
 """How often each target that is still flipped is assumed to halve a state's weight."""
@@ -101,7 +103,10 @@ def _sum_hypergraph_errors(model: ErrorModel) -> float:
     def rate_state(state: tuple[_Targets, float]) -> float:
         return math.ldexp(state[1], -_BITS_PER_TARGET * len(state[0]))
 
-    states = dict(map(get_fault, np.unique(rows[faults.elements >= detector_count]).tolist()))
+    starts = np.unique(rows[faults.elements >= detector_count])
+    ratings = np.ldexp(weights[starts], -_BITS_PER_TARGET * faults.sizes[starts])
+    starts = starts[np.argsort(-ratings, kind="stable")[:_BEAM_WIDTH]]
+    states = dict(map(get_fault, starts.tolist()))
     total = 0.0
     for _ in range(_BEAM_STEP_COUNT):
         extended: dict[_Targets, float] = defaultdict(float)
@@ -151,7 +156,8 @@ class ErrorEstimator:
         except RefusalError:
             self._is_too_large = True
             return None
-        return _sum_hypergraph_errors(model) or None
+        self._is_too_large = bool(model.faults.sizes.mean() > _MAX_MEAN_FAULT_SIZE)
+        return None if self._is_too_large else _sum_hypergraph_errors(model) or None
 
     def _sum_graph_errors(self, model: ErrorModel) -> float:
         classes = _list_observable_classes(model)

@@ -88,6 +88,11 @@ class _Search:
     def _select_best(self) -> Trial:
         return select_trial(_filter_feasible(self.trials) or self.trials, self._options.objective)
 
+    def _can_observe_errors(self) -> bool:
+        """Return whether a costly strategy may still be needed to protect the observables."""
+        is_negligible = any(trial.has_negligible_errors for trial in self.trials)
+        return self._scorer.estimates_errors and not is_negligible
+
     def _list_partitions(self) -> list[str]:
         options = self._options
         if options.partition != "auto":
@@ -121,12 +126,14 @@ class _Search:
         """Pilot fixed `candidates`. Return whether visits protect the observables better."""
         if self._options.remote_gate != "auto" or not self._scorer.estimates_errors:
             return False
+        self._pilot_each_kind(sorted(candidates, key=_get_cost)[:1])
         self._pilot_each_kind(candidates)
+        self._evaluations.clear()  # A refinement nearly always wins, and needs the memory.
         scores = {False: math.inf, True: math.inf}
         for trial in self.trials:
             visits = trial.candidate.strategy.starts_with_visits
             scores[visits] = min(scores[visits], trial.class_scores.get("measured", math.inf))
-        return scores[True] < scores[False]
+        return self._can_observe_errors() and scores[True] < scores[False]
 
     def _list_refinements(
         self, starts: list[Strategy], has_path_graph: bool, favours_visits: bool
@@ -165,13 +172,15 @@ class _Search:
         candidates = sorted(candidates, key=_get_cost)
         if candidates and (self._options.objective == "ebits" or candidates[0].cost == 0):
             candidates = candidates[:1]
+        if candidates and self._is_large and not self._can_observe_errors():
+            candidates = [item for item in candidates if _is_near(item.cost, candidates[0].cost)]
         lowest_costs: dict[Strategy, int] = {}
         for candidate in candidates:
             lowest_costs.setdefault(candidate.strategy._replace(partition=""), candidate.cost)
         # The first trial calibrates the estimator, so it should keep the circuit's distance.
         for candidate in sorted(candidates, key=lambda item: item.strategy.packing != "none"):
             lowest = lowest_costs[candidate.strategy._replace(partition="")]
-            if candidate.cost <= lowest + lowest // 3 or self._is_exhaustive:
+            if _is_near(candidate.cost, lowest) or self._is_exhaustive:
                 self._pilot(candidate)
 
     def _build(self, strategies: list[Strategy]) -> list[Candidate]:
@@ -235,6 +244,10 @@ class _Search:
 
 def _get_cost(candidate: Candidate) -> int:
     return candidate.cost
+
+
+def _is_near(cost: int, lowest_cost: int) -> bool:
+    return cost <= lowest_cost + lowest_cost // 3
 
 
 def _filter_feasible(trials: list[Trial]) -> list[Trial]:

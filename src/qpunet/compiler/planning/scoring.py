@@ -46,6 +46,11 @@ class Trial:
     class_scores: dict[str, int]
     violation: str | None
 
+    @property
+    def has_negligible_errors(self) -> bool:
+        """Whether the measured observables practically never flip."""
+        return self.class_scores.get("measured") == _score_sum(_NEGLIGIBLE_ESTIMATE)
+
 
 def _count_pair_faults(evaluation: Evaluation) -> float:
     faults = evaluation.expected_faults
