@@ -65,7 +65,7 @@ By itself, at d = 15, the edge price took Z errors from 174 to between 42 and 10
   miss of the accuracy benchmark (d=17, Z: 36 errors to 10) and made another (d=21, X: 1.6x worse than
   the baseline), so it was dropped. The model underrates visits where the background noise is low.
 
-## Selection
+## Selection, first version
 
 Every candidate is built without looking at the observables. Selection first used the geometric mean
 over both bases alone. That gained 4.1x over 12 points, but at T2 = 10 s it traded X for Z, and the X
@@ -80,7 +80,75 @@ that the model rated 5x worse than the baseline in the other basis. It no longer
 Refinement uses a nominal pair error and rounds dephasing to three levels, so that a sweep over link
 values shares its plans. Selection uses the pilot's real values.
 
+## Step 3: each plan's own error model
+
+`auto` still lost to a fixed strategy: 6x on a d=17 Z memory, 1.3x on a colour code, and 1.5x on lattice
+surgery. To find why, every candidate of 29 graph-like cases (rotated and unrotated codes, tori, surgery,
+two-round memories) and 6 colour codes was sampled, to 400 errors or a few seconds. There were four causes:
+
+1. Without a path graph, plans were ranked by their number of faults. On three colour codes that picked a
+   plan 1.6x worse than the best in geometric mean.
+2. The folded graph spreads the circuit's noise evenly, gives every pair the same error, and does not see
+   what the router adds. On surgery, which is not really periodic, it ranked the Z memory backwards.
+3. The power 1/2 of the union bound was wrong, which the discount above had hinted at.
+4. Large circuits never built the fixed strategy that wins Z memories: visits on the hypergraph cut.
+
+The estimate now uses the distributed circuit's real error model. *Regret* is the logarithm of the sampled
+rate of the plan that an estimate ranks first, over that of the best plan. The last two columns are the
+reference sweep's 48 plans at fidelity 0.95 on 46 to 64 QPUs, of 1,000,000 shots each.
+
+| Estimate | Mean regret, 29 cases | Worst | d=31, X | d=31, Z |
+|---|---|---|---|---|
+| Folded graph, `0.5 p^(1/2)` | 0.167 | 1.36 | 0.44 for both | |
+| Own model, `0.5 p^(1/2)`, no backtracking | 0.054 | 0.92 | | |
+| `p^(1/2)` | 0.113 | 0.94 | 0.16 | 0.28 |
+| `1.6 p^(5/8)` | 0.046 | 0.92 | 0.13 | 0 |
+| **`2.7 p^(3/4)`** | 0.013 | 0.11 | 0.04 | 0 |
+| The same without backtracking | 0.009 | 0.11 | 0.02 | 0 |
+| `4 p^(3/4)`, damped at each node so that all lengths converge | 0.013 | 0.17 | 0.44 for both | |
+
+- **Damping looked best until the d=31 plans were added.** It would have allowed Gauss-Seidel sweeps, but it
+  cancels a rise of all probabilities, so a slow plan's dephasing did not count. Walks are instead cut off at
+  twice the distance plus two. At 1.5 times, the worst regret is 0.92.
+- **All plans need the same cut-off.** With its own shorter distance, a packed plan won with a regret of 0.53.
+- Walks without backtracking need a message per edge and direction, for no measurable gain.
+- The rate follows the estimate with a slope of 0.2 to 1.1 in logarithms, so it remains a ranking.
+- Large circuits use the last eight repetitions of every gate, which takes 0.1 s at the reference size.
+- Sampling the candidates was not tried: it cannot see low rates, and the decoder's weights use logarithms.
+
+Hyperedges get a beam search over sets of flipped detectors. On the colour codes its mean regret is 0.05
+and its worst 0.13, at 0.1 s a plan. A width of 100 instead of 300 missed every logical error of one plan,
+which made that plan look perfect. So a search that finds nothing now gives no estimate.
+
+### Selection
+
+The penalty became a limit: no worse on the measured observables than the best fixed strategy. Three
+additions followed from results:
+
+- Stripes won a Z memory by 70x. The worst class now has a limit too, from the same fixed strategy.
+  That case still picks stripes, whose worst class is level with that strategy's.
+- At fidelity 0.99 the limit chose plain visits, with twice the duration, for errors that no run could see.
+  Estimates below 1e-20 now count as equal.
+- Large circuits first pilot copies and visits on the graph cut. Only if visits are better do they pay for
+  the hypergraph cut, and they then refine from visits.
+
+### The same weights in refinement
+
+Mean logarithm of the sampled rate over 8 networks, X / Z, for each refinement:
+
+| Weights | `accuracy` | `fault_paths` | `fault_paths_from_visits` |
+|---|---|---|---|
+| `0.5 p^(1/2)`, damped | -4.36 / -6.43 | -4.16 / -7.03 | -4.22 / -7.70 |
+| `2.7 p^(3/4)` | -4.41 / -5.95 | -4.11 / -6.60 | -4.17 / -6.71 |
+| `1.4 p^(3/4)` | -4.30 / -6.49 | -3.99 / -7.83 | -4.00 / -8.25 |
+| **`p^(3/4)`** | -4.33 / -6.70 | -4.05 / -7.46 | -4.02 / -8.43 |
+| `0.6 p^(3/4)` | -4.35 / -6.52 | -4.18 / -7.72 | -3.90 / -8.45 |
+
+The factor that ranks best is the worst for the gradient, probably because the sums then diverge around a
+few noisy loops. Refinement uses the factor 1.
+
 ## Limits
 
-Circuits with hyperedges (colour codes) or fewer than three periods get step 1 only, and are ranked by
-expected faults. Some orders of Pauli product chains give contradictory labels and lose the graph too.
+Circuits with hyperedges or fewer than three periods have no estimate for the classes that they do not
+measure. Some orders of Pauli product chains give contradictory labels and lose the path graph too. At
+distance 3 a logical error is two faults, and the estimate misorders plans that differ by up to 1.4x.

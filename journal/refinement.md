@@ -60,7 +60,13 @@ The limit, a pair in every second layer, is a heuristic.
 ## Topologies
 
 Mt-KaHyPar maps onto at most 64 QPUs, so blocks are mapped by a separate annealer over swaps, and
-refinement then uses the route costs. Load on relays is not priced.
+refinement then uses the route costs. A relay holds the ends of two hops, so it gets twice a pair's load,
+along one shortest route. On 15 grids, lines, rings, stars and trees this alone shortened shots by 7.7% in
+geometric mean under `duration` (14 of 15 cases), with 5.7% fewer ebits. Under `accuracy` it shortened them
+by 5.1%, and lowered the mean estimate of the measured errors from -4.3 to -5.1.
+
+That run also showed a line on which `duration` took 7.1 s and `accuracy` 4.3 s: only the cheapest cut was
+piloted for `duration`. Every objective but `ebits` now pilots those within a third of the cheapest.
 
 ## State teleportation at scale
 
@@ -84,7 +90,46 @@ edge prices from 12 to 32 all give 11.6 to 11.8 s and 0.050 to 0.068, within the
 other. Full packing gives 0.33. Two thirds of the waiting faults are on data qubits, so what is left
 is a shorter round, not a better cut.
 
+A second attempt used the estimate of `fault-paths.md` on 9 to 11 QPU counts, instead of samples of one.
+Most runs ended between -5 and -6, and some near -1, with an extra wave and 0.09 to 0.17 errors. The work hardly
+mattered (a quarter of it: -4.2 against -4.1), so the search had been a lottery. Mean estimate, by change:
+
+| Change | Before | After |
+|---|---|---|
+| Repair proposes changes only at the qubits of long chains (and had 96 stages, of which 32 stayed) | -4.1 | -4.8 |
+| Price of an open copy times 3 | -4.1 | -4.8 |
+| No moves after a free placement | -4.0 | -5.4 |
+| Load, open-copy and chain prices times 1.5, 2 and 2 | -5.0 | -5.3 |
+| The class that fails less counts 30% | -5.3 | -6.0 |
+
+Two defects turned up in the failed runs. The chain search assumed that every copy that can be shared is
+shared (one run: 14.1 s to 12.1 s). And one qubit too many on a QPU whose neighbours were all full made the
+whole level be discarded; that QPU's price now rises until it passes the excess on (12.8 s to 12.0 s).
+One run in 66 still ends with an extra wave. In the one examined, the schedule had three waves a round where
+the chain search saw two; the reuse of data slots by copies is suspected.
+
+Counting only the X class gave 0.067 to 0.071, no better. The rate is now 0.0625, and the target is missed.
+
+## Planning time
+
+At 19,601 qubits on 1,000 QPUs, from profiles on a loaded machine:
+
+| Change | Before | After |
+|---|---|---|
+| Walks only in their class's component, in compressed rows, for twice the distance; one level | 57 s | 1 s |
+| No periodic level, less static work, fault classes stored with the pins | 21 s | 3 s |
+| Nets written in one pass over the pins, and a variable per pin for the router's input | 13 s | 2.6 s |
+| No pilot of visits where errors are negligible | 11 s | 0 |
+| New: the estimate of each trial | 0 | 2 s each |
+
+Only the best trial keeps its evaluation. Inlining `evaluate_net` and storing the classes with the pins keep
+the plans; their gain was within this machine's noise. What remains is Mt-KaHyPar and the evaluations.
+
 ## Large circuits without repetition
 
 2,000 qubits with 200,000 random gates: Mt-KaHyPar takes 19 s on the graph and more than 40 s on the
 hypergraph, and four levels take 14 s for 2% fewer pairs. Such circuits use the graph only.
+
+Mt-KaHyPar's graph structure takes 9 s there instead of 24 s, for an equal cut. On surface codes it saves a
+quarter and cuts 0.6 to 1.5% more, so only graphs with 50,000 edges use it. `np.unique` without further
+results hashes its keys, which took 8 s; sorting them takes a fraction of a second.
