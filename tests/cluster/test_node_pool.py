@@ -103,7 +103,7 @@ def test_coordinators_of_a_machine_share_few_of_many_qpu_nodes(program, tmp_path
 
 
 def test_large_batches_of_two_coordinators_take_turns_without_a_retry(program, tmp_path):
-    shot_count = 1 << 17
+    shot_count = 1 << 19  # Enough for the QPU nodes to queue the batches for admission.
 
     async def run():
         async with (
