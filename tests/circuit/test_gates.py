@@ -4,6 +4,7 @@ import pytest
 import stim
 
 from qpunet.circuit import gates, model
+from qpunet.circuit.commutation import anticommute
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.export import format_circuit
 from tests.support.random_circuits import GATES, UNITARY_NAMES
@@ -28,7 +29,7 @@ def test_conjugation_tables_match_unitary_matrices(name):
 
 def test_anticommute_matches_stim():
     for (p, left), (q, right) in itertools.product(enumerate(model.PAULI_NAMES), repeat=2):
-        assert gates.anticommute(p, q) != stim.PauliString(left).commutes(stim.PauliString(right))
+        assert anticommute(p, q) != stim.PauliString(left).commutes(stim.PauliString(right))
 
 
 @pytest.mark.parametrize("name", TWO_QUBIT_NAMES)
