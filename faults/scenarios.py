@@ -1,125 +1,33 @@
 """Schedules of faults. None exceeds what the promises cover, so each must end without violation."""
 
-import contextlib
 import itertools
-import random
-import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from typing import TypeVar
 
 import psutil
 
-from faults.deployment import Deployment, Host
-from faults.injector import DISK_DAMAGES, Injector, roll_back_disk, roll_back_machine, wipe_disk
+from faults.deployment import Host
+from faults.injector import DISK_DAMAGES, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
+from faults.relay_scenario import disturb_relay_groups
+from faults.scenario_steps import (
+    ACTIONS,
+    DIRECTIONS,
+    NODE_ROLES,
+    Run,
+    create_fault,
+    cycle_shuffled,
+    disturb_nodes_in_background,
+    save_disks,
+)
 from faults.session import Session, open_http_client
 from faults.truth import CONFIGURATION_NAMES, build_submission
-from faults.workload import Workload, wait_until
+from faults.workload import wait_until
 
-_ACTIONS = ("kill", "pause", "slow")
-_NODE_ROLES = ("qpu", "link", "decoder")
-_DIRECTIONS = ("both", "outbound", "inbound")
-_LOSS_PERCENT = 5
 _REPEATED_KILL_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
-
-Item = TypeVar("Item")
-Fault = contextlib.AbstractContextManager[None]
-
-
-@dataclass(frozen=True)
-class Run:
-    """What a scenario acts on. Its random schedules end after `duration_s`."""
-
-    deployment: Deployment
-    injector: Injector
-    workload: Workload
-    seed: int
-    duration_s: float
-
-    def create_generator(self, purpose: str) -> random.Random:
-        return random.Random(f"{self.seed} {purpose}")
-
-    def choose_minority(self, generator: random.Random) -> list[Host]:
-        """Return a random minority of the hosts, which has the leader half of the time."""
-        hosts = generator.sample(self.deployment.hosts, len(self.deployment.hosts))
-        if generator.random() < 0.5:
-            leader = self.deployment.find_leader()
-            hosts.sort(key=lambda host: host is not leader)
-        return hosts[: generator.randint(1, (len(hosts) - 1) // 2)]
-
-    def wait_for_recovery(self) -> None:
-        """Return once every host is ready, and a new sweep has committed a batch."""
-        self.deployment.wait_until_ready()
-        self.workload.wait_for_new_sweep()
-
-
-def _cycle_shuffled(generator: random.Random, items: Sequence[Item]) -> Iterator[Item]:
-    """Yield every item once, in a random order, before any repeats."""
-    while True:
-        yield from generator.sample(items, len(items))
-
-
-def _disturb_nodes(run: Run, role: str, is_stopping: threading.Event) -> None:
-    generator = run.create_generator(role)
-    for action in _cycle_shuffled(generator, _ACTIONS):
-        nodes = run.deployment.list_role_processes(role, run.deployment.hosts)
-        index, duration_s = generator.randrange(1 << 16), generator.uniform(0.3, 3)
-        with run.injector.disturb_processes(action, role, nodes and [nodes[index % len(nodes)]]):
-            is_stopping.wait(0 if action == "kill" else duration_s)
-        if is_stopping.wait(generator.uniform(0.5, 3)):
-            return
-
-
-@contextlib.contextmanager
-def _disturb_nodes_in_background(run: Run) -> Iterator[None]:
-    is_stopping = threading.Event()
-    with ThreadPoolExecutor(len(_NODE_ROLES)) as executor:
-        futures = [executor.submit(_disturb_nodes, run, role, is_stopping) for role in _NODE_ROLES]
-        try:
-            yield
-        finally:
-            is_stopping.set()
-    for future in futures:
-        future.result()
-
-
-def _create_fault(run: Run, action: str, target: str, minority: Sequence[Host]) -> Fault:
-    deployment, injector = run.deployment, run.injector
-    majority = [host for host in deployment.hosts if host not in minority]
-    hosts = {"majority": majority, "every etcd": deployment.hosts}.get(target, minority)
-    every_link = [*itertools.permutations(deployment.hosts, 2)]
-    match action, target:
-        case _, "agent" | "etcd" | "every etcd":
-            processes = deployment.list_role_processes(target.removeprefix("every "), hosts)
-            return injector.disturb_processes(action, target, processes)
-        case "kill", "host" | "majority":
-            return injector.crash_hosts(hosts, f"crash {target}")
-        case _, "host" | "majority":
-            processes = [process for host in hosts for process in host.list_processes()]
-            return injector.disturb_processes(action, target, processes)
-        case _, "disk":
-            return injector.damage_disks(action, hosts)
-        case _, "partition":
-            return injector.partition_hosts(action, hosts)
-        case "cut", "link":
-            return injector.cut_links(
-                "cut link", [(hosts[0], majority[0]), (majority[0], hosts[0])]
-            )
-        case "cut", "every link":
-            return injector.cut_links("cut every link", every_link)
-        case "lose", "every link":
-            return injector.cut_links("lose packets", every_link, _LOSS_PERCENT)
-    raise ValueError(f"action {action!r} does not apply to target {target!r}")
-
-
-def _save_disks(run: Run) -> None:
-    run.workload.wait_for_new_sweep()
-    for host in run.deployment.hosts:
-        run.injector.save_disk(host)
 
 
 def run_without_faults(run: Run) -> None:
@@ -133,22 +41,22 @@ def inject_random_faults(run: Run) -> None:
     A fault may begin before the hosts have recovered from the last one, unless either damages
     disks: those would add up to more than a minority.
     """
-    kinds = [*itertools.product(_ACTIONS, ("agent", "etcd", "host"))]
+    kinds = [*itertools.product(ACTIONS, ("agent", "etcd", "host"))]
     kinds += [(damage, "disk") for damage in DISK_DAMAGES]
     kinds += [("kill", "majority"), ("pause", "majority"), ("kill", "every etcd")]
     if run.deployment.network:
-        kinds += [(direction, "partition") for direction in _DIRECTIONS] * 2
+        kinds += [(direction, "partition") for direction in DIRECTIONS] * 2
         kinds += [("cut", "link"), ("cut", "every link"), ("lose", "every link")]
     generator = run.create_generator("hosts")
     deadline = time.monotonic() + run.duration_s
-    _save_disks(run)
-    with _disturb_nodes_in_background(run):
-        for action, target in _cycle_shuffled(generator, kinds):
+    save_disks(run)
+    with disturb_nodes_in_background(run):
+        for action, target in cycle_shuffled(generator, kinds):
             if target == "disk":
                 run.deployment.wait_until_caught_up()
             hosts = run.choose_minority(generator)
             run.injector.set_clock(hosts[0], generator.choice(_CLOCK_OFFSETS_S))
-            with _create_fault(run, action, target, hosts):
+            with create_fault(run, action, target, hosts):
                 time.sleep(generator.uniform(0.5, 5))
             if target == "disk":
                 run.deployment.wait_until_caught_up()
@@ -166,7 +74,7 @@ def stall_every_role(run: Run) -> None:
             return deployment.list_workers(host)
         return deployment.list_role_processes(role, [host])
 
-    for role in (*_NODE_ROLES, "etcd", "agent", "worker"):
+    for role in (*NODE_ROLES, "etcd", "agent", "worker"):
         run.wait_for_recovery()
         host = generator.choice(deployment.hosts)
         with run.injector.disturb_processes("pause", role, list_processes(role, host)):
@@ -190,7 +98,7 @@ def wipe_every_minority(run: Run) -> None:
 
 def partition_every_minority(run: Run) -> None:
     """Each minority in turn is cut off. The others must serve before it returns."""
-    hosts, directions = run.deployment.hosts, itertools.cycle(_DIRECTIONS)
+    hosts, directions = run.deployment.hosts, itertools.cycle(DIRECTIONS)
     for size in range(1, (len(hosts) + 1) // 2):
         for minority in itertools.combinations(hosts, size):
             with run.injector.partition_hosts(next(directions), minority):
@@ -227,7 +135,7 @@ def lose_etcd_quorum(run: Run) -> None:
     with run.injector.damage_disks("wipe", _choose_etcd_quorum(run)):
         run.workload.wait_for_new_sweep()
     run.wait_for_recovery()
-    with _create_fault(run, "pause", "host", hosts := _choose_etcd_quorum(run)):
+    with create_fault(run, "pause", "host", hosts := _choose_etcd_quorum(run)):
         survivors = [host for host in run.deployment.hosts if host not in hosts]
         with run.injector.crash_hosts(survivors, "crash majority"):
             time.sleep(1)
@@ -247,14 +155,14 @@ def grow_under_faults(run: Run) -> None:
     Two of the first three then return with disks from when they were a majority, and then empty.
     """
     deployment, generator = run.deployment, run.create_generator("growth")
-    _save_disks(run)
-    with _disturb_nodes_in_background(run), ThreadPoolExecutor(1) as executor:
+    save_disks(run)
+    with disturb_nodes_in_background(run), ThreadPoolExecutor(1) as executor:
         growth = executor.submit(deployment.grow, 5)
         for action in itertools.cycle(("kill", "pause")):
             time.sleep(generator.uniform(0.5, 3))
             if growth.done():
                 break
-            with _create_fault(run, action, "agent", [deployment.find_leader()]):
+            with create_fault(run, action, "agent", [deployment.find_leader()]):
                 time.sleep(3)
             run.workload.wait_for_new_sweep()
         growth.result()
@@ -274,7 +182,7 @@ def restart_with_old_disk(run: Run) -> None:
     for host, lagging_host in itertools.pairwise([*deployment.hosts, deployment.hosts[0]]):
         run.wait_for_recovery()
         run.injector.save_disk(host)
-        with _create_fault(run, "pause", "host", [lagging_host]):
+        with create_fault(run, "pause", "host", [lagging_host]):
             run.workload.wait_for_new_sweep()
             with run.injector.crash_cluster():
                 roll_back_disk(host)
@@ -282,7 +190,7 @@ def restart_with_old_disk(run: Run) -> None:
 
 
 def _save_founder_and_grow(run: Run) -> list[Host]:
-    _save_disks(run)
+    save_disks(run)
     run.deployment.grow(3)
     run.workload.settings = run.deployment.settings
     run.wait_for_recovery()
@@ -293,7 +201,7 @@ def roll_back_founder(run: Run) -> None:
     """A host returns with a disk from when it was the only member, while the others are paused."""
     deployment = run.deployment
     founder, *others = _save_founder_and_grow(run)
-    with _create_fault(run, "pause", "host", others):
+    with create_fault(run, "pause", "host", others):
         with run.injector.damage_disks("roll back", [founder]):
             pass
         wait_until(lambda: deployment.get_document(founder, "/health"), "the host does not start")
@@ -318,7 +226,7 @@ def fork_founder(run: Run) -> None:
             return session.call(founder.endpoint, "list").is_successful
 
         wait_until(list_sweeps, "the founder does not answer")
-        with _create_fault(run, "pause", "host", others):
+        with create_fault(run, "pause", "host", others):
             with run.injector.crash_hosts([founder], "roll back machine"):
                 roll_back_machine(founder)
             wait_until(
@@ -339,10 +247,10 @@ def measure_failover(run: Run) -> None:
     deployment, generator = run.deployment, run.create_generator("failover")
     kinds = [("kill", "host"), ("pause", "host"), ("kill", "etcd")]
     if deployment.network:
-        kinds += [(direction, "partition") for direction in _DIRECTIONS]
+        kinds += [(direction, "partition") for direction in DIRECTIONS]
     probe = CommitProbe(deployment)
     deadline = time.monotonic() + run.duration_s
-    for action, target in _cycle_shuffled(generator, kinds):
+    for action, target in cycle_shuffled(generator, kinds):
         run.wait_for_recovery()
         deployment.wait_for_etcd_members()
         if time.monotonic() > deadline:
@@ -351,7 +259,7 @@ def measure_failover(run: Run) -> None:
         observer, *others = generator.sample(
             [host for host in deployment.hosts if host is not leader], len(deployment.hosts) // 2
         )
-        with _create_fault(run, action, target, [leader, *others]):
+        with create_fault(run, action, target, [leader, *others]):
             start_s = time.monotonic()
             probe.wait_for_commit(observer)
             delay_s = time.monotonic() - start_s
@@ -368,6 +276,8 @@ class Scenario:
 
 
 CAMPAIGN_SCENARIOS = {
+    "relays-12": Scenario(disturb_relay_groups, 12, has_network=True),
+    "random-12": Scenario(inject_random_faults, 12),
     "wiped-5": Scenario(wipe_every_minority, 5),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
     "network-5": Scenario(inject_random_faults, 5, has_network=True),
@@ -386,6 +296,7 @@ CAMPAIGN_SCENARIOS = {
 SCENARIOS = CAMPAIGN_SCENARIOS | {
     "healthy": Scenario(run_without_faults, 1),
     "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
+    "relays": Scenario(inject_random_faults, 12, has_network=True),
     "failover": Scenario(measure_failover, 3),
     "network-failover": Scenario(measure_failover, 5, has_network=True),
 }
