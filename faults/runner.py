@@ -15,7 +15,8 @@ from faults.deployment import Deployment
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
 from faults.network import Network
-from faults.scenarios import Run, Scenario
+from faults.scenario_steps import Run
+from faults.scenarios import Scenario
 from faults.truth import Truth
 from faults.workload import LivenessError, Workload
 from qpunet.cluster.client_file import ClientSettings

@@ -296,7 +296,7 @@ CAMPAIGN_SCENARIOS = {
 SCENARIOS = CAMPAIGN_SCENARIOS | {
     "healthy": Scenario(run_without_faults, 1),
     "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
-    "relays": Scenario(inject_random_faults, 12, has_network=True),
+    "network-12": Scenario(inject_random_faults, 12, has_network=True),
     "failover": Scenario(measure_failover, 3),
     "network-failover": Scenario(measure_failover, 5, has_network=True),
 }
