@@ -128,19 +128,35 @@ class Scorer:
         )
 
 
+def _compute_limits(trials: list[Trial], names: set[str]) -> dict[str, int]:
+    """Return the scores among `names` that the selected trial should not exceed.
+
+    The fixed strategy that best protects the measured observables sets both limits. The worst class
+    may also be as with unshared copies, because `path_model` underrates the errors of plain visits.
+    """
+    references = [trial for trial in trials if trial.candidate.strategy.is_reference]
+    if not references or "measured" not in names:
+        return {}
+    limits = dict(min(references, key=lambda trial: trial.class_scores["measured"]).class_scores)
+    if "worst" in names:
+        unshared_scores = [
+            trial.class_scores["worst"]
+            for trial in references
+            if trial.candidate.strategy.remote_gate == "gate"
+            and trial.candidate.strategy.packing == "none"
+        ]
+        limits["worst"] = max(limits["worst"], min(unshared_scores, default=limits["worst"]))
+    return {name: limits[name] + _TOLERANCES[name] for name in names & _TOLERANCES.keys()}
+
+
 def select_trial(trials: list[Trial], objective: str) -> Trial:
     """Return the best of `trials` for `objective`; among equals, the first.
 
-    For accuracy, the fixed strategy that best protects the measured observables sets two limits:
-    on them, and on the worst logical class. Within these, every class and every fault counts.
+    For accuracy, every logical class and every fault counts, within `_compute_limits`.
     """
     # A score that a trial lacks cannot be compared.
     names = set.intersection(*(set(trial.class_scores) for trial in trials))
-    references = [trial.class_scores for trial in trials if trial.candidate.strategy.is_reference]
-    limits = {}
-    if references and "measured" in names:
-        best = min(references, key=lambda scores: scores["measured"])
-        limits = {name: best[name] + _TOLERANCES[name] for name in names & _TOLERANCES.keys()}
+    limits = _compute_limits(trials, names)
 
     def rank(trial: Trial) -> tuple[Any, ...]:
         scores = trial.class_scores
