@@ -35,7 +35,7 @@ MemoryLimitOption = Annotated[
     typer.Option(
         "--memory-limit-mib",
         min=1,
-        help="A configuration fails if its compilation or one batch needs more. Default: half of "
+        help="For one compilation, and for one batch's part on this machine. Default: half of "
         "the machine's memory.",
     ),
 ]
