@@ -91,6 +91,7 @@ async def start_small_machines(directory, memory_limits_bytes):
                 counts=(6, 1, 1),
                 memory_limit_bytes=limit_bytes,
                 list_remote_nodes=list_remote_nodes,
+                list_host_names=lambda: [f"host-{i}" for i in range(len(memory_limits_bytes))],
                 **options,
             )
             pools.append(await stack.enter_async_context(pool))
@@ -139,15 +140,17 @@ def test_a_batch_over_the_memory_limit_survives_a_paused_remote_node(program, tm
     assert remove_costs(result) == compute_expected_result(program, 0, shot_count)
 
 
+@pytest.mark.parametrize("has_answered", [True, False])
 def test_a_batch_over_the_memory_limit_waits_for_a_machine_that_is_down(
-    program, tmp_path, monkeypatch
+    program, tmp_path, monkeypatch, has_answered
 ):
     monkeypatch.setattr(gang_memory, "_MACHINE_TIMEOUT_S", 0.1)
     shot_count = count_oversized_shots(program)
 
     async def run():
         async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
-            await local.run_batch(program, 0, shot_count)
+            if has_answered:
+                await local.run_batch(program, 0, shot_count)
             fork_server_pid = psutil.Process(list_pids(remote, "qpu")[0]).ppid()
             os.kill(fork_server_pid, signal.SIGSTOP)
             for pid in list_pids(remote, "qpu"):

@@ -61,11 +61,17 @@ def remove_costs(result):
 
 @contextlib.asynccontextmanager
 async def start_pool(
-    socket_directory, *, host="host-0", counts=(4, 2, 2), list_remote_nodes=None, **options
+    socket_directory,
+    *,
+    host="host-0",
+    counts=(4, 2, 2),
+    list_remote_nodes=None,
+    list_host_names=tuple,
+    **options,
 ):
     """Yield a ready pool. `counts` are its QPU, link and decoder nodes."""
     node_options = NodeOptions(host, str(socket_directory), NodeCounts(*counts), **options)
-    pool = NodePool(node_options, list_remote_nodes)
+    pool = NodePool(node_options, list_remote_nodes, list_host_names)
     await pool.start()
     try:
         await pool.wait_until_ready()

@@ -74,6 +74,7 @@ class Agent:
                 tls=None if settings.is_standalone else self._get_tls_files(),
             ),
             None if settings.is_standalone else self._list_remote_nodes,
+            lambda: self.host.state.members,
         )
         self._are_nodes_ready = False
         directory.cache_directory.mkdir(exist_ok=True)

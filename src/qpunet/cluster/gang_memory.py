@@ -14,7 +14,7 @@ from qpunet.cluster.node_handle import NodeHandle
 from qpunet.nodes.messages import RESERVATION_TIMEOUT_S, Reserve
 
 _MACHINE_TIMEOUT_S = 30.0
-"""How long a batch waits for machines that have never answered. For others it has no timeout."""
+"""How long a batch waits for more hosts to join. For a host that is down it has no timeout."""
 
 _REPLY_TIMEOUT_S = 2.0
 _MAX_RETRY_DELAY_S = 0.2
@@ -98,7 +98,8 @@ async def _choose_remote_machines(directory: NodeDirectory, demand: MemoryDemand
         live_machines = machines.intersection(node.address.machine for node in nodes)
         if len(live_machines) >= demand.remote_count:
             return sorted(random.sample(list(live_machines), demand.remote_count))
-        if len(machines) < demand.remote_count and time.monotonic() > deadline_s:
+        possible_count = len(machines) + directory.count_unknown_hosts()
+        if possible_count < demand.remote_count and time.monotonic() > deadline_s:
             raise BatchFailedError(
                 f"a batch is over the memory limit of one machine and needs {demand.remote_count} "
                 f"more with {demand.remote_bytes >> 20} MiB each, but {len(machines)} answered "

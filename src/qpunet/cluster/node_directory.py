@@ -8,7 +8,7 @@ import logging
 import os
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from itertools import islice
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from qpunet.nodes.messages import ROLES, Crash, Hello, NodeAddress, Probe, Role
 from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_tls_context
 
 RemoteNodeLister = Callable[[], Awaitable[list[NodeAddress]]]
+HostNameLister = Callable[[], Iterable[str]]
 
 _RESCAN_WINDOW_S = 2.0
 """Covers the resolution of the directory's modification time."""
@@ -63,6 +64,7 @@ class NodeDirectory:
         self,
         options: NodeOptions,
         list_remote_nodes: RemoteNodeLister | None,
+        list_host_names: HostNameLister,
         handle_crash: Callable[[Crash], None],
     ) -> None:
         self.remote_memory_limits: dict[str, int] = {}
@@ -73,6 +75,8 @@ class NodeDirectory:
         if options.tls is not None:
             self._tls_context = create_tls_context(options.tls, is_server=False)
         self._list_remote_nodes = list_remote_nodes
+        self._list_host_names = list_host_names
+        self._known_host_names = {options.host}
         self._handle_crash = handle_crash
         self._handles: dict[str, NodeHandle] = {}
         self._local_nodes: dict[Role, list[NodeHandle]] = {role: [] for role in ROLES}
@@ -90,6 +94,10 @@ class NodeDirectory:
     def count_local_hosts(self) -> int:
         """Return the number of this machine's live hosts. Each has a link node."""
         return len({self._host, *(node.address.host for node in self._local_nodes["link"])})
+
+    def count_unknown_hosts(self) -> int:
+        """Return the number of the cluster's hosts of which no node has ever answered."""
+        return len(set(self._list_host_names()) - self._known_host_names)
 
     def list_local_nodes(self) -> list[NodeHandle]:
         return [node for role in ROLES for node in self._local_nodes[role]]
@@ -186,6 +194,7 @@ class NodeDirectory:
     def handle_hello(self, node: NodeHandle, hello: Hello) -> None:
         nodes = self._local_nodes[hello.address.role] if node.is_local else self._remote_nodes
         bisect.insort(nodes, node, key=self._get_sort_key)
+        self._known_host_names.add(hello.address.host)
         if not node.is_local:
             self.remote_memory_limits[hello.address.machine] = hello.memory_limit_bytes
         if hello.crash is not None:

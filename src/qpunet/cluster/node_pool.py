@@ -16,7 +16,7 @@ from qpunet.cluster.gang_memory import MemoryDemand, divide_memory, reserve_memo
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.cluster.gangs import GangRegistry
 from qpunet.cluster.node_blocking import choose_nodes, resolve_long_steps
-from qpunet.cluster.node_directory import NodeDirectory, RemoteNodeLister
+from qpunet.cluster.node_directory import HostNameLister, NodeDirectory, RemoteNodeLister
 from qpunet.cluster.node_handle import NodeHandle
 from qpunet.cluster.node_options import NodeOptions, count_cores, get_memory_bytes
 from qpunet.cluster.stragglers import TICK_S
@@ -55,14 +55,20 @@ class NodePool:
         list_remote_nodes: returns `list_addresses()` of the other hosts. It is called only when
             `options.qpus_per_node` asks for more QPU nodes than this machine has, or when a batch
             exceeds its memory limit.
+        list_host_names: returns the names of the cluster's hosts, whether or not they answer.
     """
 
     def __init__(
-        self, options: NodeOptions, list_remote_nodes: RemoteNodeLister | None = None
+        self,
+        options: NodeOptions,
+        list_remote_nodes: RemoteNodeLister | None = None,
+        list_host_names: HostNameLister = tuple,
     ) -> None:
         self._options = options
         self._supervisor = NodeSupervisor(options)
-        self._directory = NodeDirectory(options, list_remote_nodes, self._handle_crash)
+        self._directory = NodeDirectory(
+            options, list_remote_nodes, list_host_names, self._handle_crash
+        )
         self._gangs = GangRegistry()
         self._cost_models: OrderedDict[str, CostModel] = OrderedDict()
         self._batches: dict[int, Batch] = {}
