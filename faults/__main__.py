@@ -105,6 +105,9 @@ def run_campaign(
     scenario: Annotated[list[str] | None, typer.Option(help="Replaces the default set.")] = None,
 ) -> None:
     """Run the scenarios, several at once, each on its own cluster."""
+    if output.exists() and any(output.iterdir()):
+        # Its reports would pass for this campaign's, and its truth may be another version's.
+        raise typer.BadParameter(f"output is {output}, expected a new or empty directory")
     output.mkdir(parents=True, exist_ok=True)
     load_truths(output / _TRUTH_FILE_NAME)
     names = scenario or list(CAMPAIGN_SCENARIOS)

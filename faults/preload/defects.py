@@ -22,10 +22,12 @@ def _plant_double_count() -> None:
 
     from qpunet.ledger import transitions
 
-    def count_batch(original: Any, state: Any, key: Any, batch_index: int, result: Any) -> None:
-        if batch_index == 1:
+    def count_batch(
+        original: Any, state: Any, key: Any, index: int, result: Any, *args: Any
+    ) -> None:
+        if index == 1:
             result = replace(result, tally=replace(result.tally, errors=2 * result.tally.errors))
-        original(state, key, batch_index, result)
+        original(state, key, index, result, *args)
 
     _wrap_function(transitions, "_count_batch", count_batch)
 
@@ -70,6 +72,17 @@ def _plant_missing_read_barrier() -> None:
     _wrap_function(LedgerHost, "synchronize", synchronize)
 
 
+def _plant_false_relay_reports() -> None:
+    """A relay returns its own report for each host that does not answer. It takes a partition."""
+    from qpunet.cluster.control.participant import Participant
+
+    async def serve_relay_sync(original: Any, participant: Any, relay: Any) -> Any:
+        reports = await original(participant, relay)
+        return {host.name: participant.get_report() for host in relay.hosts} | reports
+
+    _wrap_function(Participant, "_serve_relay_sync", serve_relay_sync)
+
+
 def _plant_partial_commit() -> None:
     """One batch commits without its last QPU's record."""
     from msgspec.structs import replace
@@ -88,12 +101,12 @@ def _plant_partial_commit() -> None:
 
 def _plant_clock_seeded_link() -> None:
     """Link nodes mix the time into their random streams."""
-    from qpunet.engine.links import LinkProgram
+    from qpunet.engine.links import LinkRun
 
-    def simulate(original: Any, program: Any, batch_key: int, *args: Any) -> Any:
-        return original(program, batch_key ^ int(time.time()), *args)
+    def start_run(original: Any, run: Any, program: Any, batch_key: int, *args: Any) -> None:
+        original(run, program, batch_key ^ int(time.time()), *args)
 
-    _wrap_function(LinkProgram, "simulate", simulate)
+    _wrap_function(LinkRun, "__init__", start_run)
 
 
 _DEFECTS = {
@@ -101,6 +114,7 @@ _DEFECTS = {
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
+    "false-relay-reports": (_AGENT_MODULE, _plant_false_relay_reports),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),
     "clock-seeded-link": (_NODE_MODULE, _plant_clock_seeded_link),
 }
