@@ -214,6 +214,25 @@ def test_compiling_on_an_idle_cluster_leaves_no_long_debt():
     assert simulation.cpu_seconds["first"] > 0.5 * simulation.cpu_seconds.total() / 16
 
 
+def test_using_cores_while_the_others_compile_leaves_no_long_debt():
+    simulation = Simulation(core_count=32)
+    for index in range(39):
+        simulation.submit(f"user-{index}", 1, 10**4, batch_seconds=4, compile_seconds=20)
+    simulation.submit("first", 1, 10**4, batch_seconds=4, compile_seconds=1)
+    simulation.run(90)
+    simulation.cpu_seconds.clear()
+    simulation.run(60)
+    assert simulation.cpu_seconds["first"] > 0.8 * simulation.cpu_seconds.total() / 40
+
+
+def test_very_long_batches_get_their_share_of_a_small_machine():
+    simulation = Simulation(hosts_per_machine=1, core_count=2)
+    simulation.submit("short", 1, 10**5, batch_seconds=1, compile_seconds=1)
+    simulation.submit("long", 1, 10**5, batch_seconds=100, compile_seconds=1)
+    simulation.run(1000)
+    assert simulation.cpu_seconds["long"] == pytest.approx(simulation.cpu_seconds["short"], rel=0.2)
+
+
 @pytest.mark.parametrize("user", ["newcomer", "user-0"])
 def test_a_small_job_passes_a_backlog_of_12000(user):
     simulation = Simulation()

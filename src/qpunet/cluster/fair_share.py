@@ -27,13 +27,13 @@ class FairShare:
         """Return the virtual time of `name`, in CPU seconds."""
         return max(self._virtual_times[name], self._floor)
 
-    def charge(self, name: str, cpu_seconds: float, max_credit: float) -> None:
-        """Add `cpu_seconds`, which may be negative, to the virtual time of `name`.
+    def charge(self, name: str, cpu_seconds: float) -> None:
+        """Add `cpu_seconds`, which may be negative, to the virtual time of `name`."""
+        self._virtual_times[name] = self.get_virtual_time(name) + cpu_seconds
 
-        No member stays more than `max_credit` seconds behind the value before this charge, so one
-        that could not use its share for long does not exclude the others later.
+    def limit_credit(self, name: str, max_credit: float) -> None:
+        """Let no member stay more than `max_credit` seconds behind `name`, which is being served.
+
+        Members that could not use their shares for long thus do not exclude it later.
         """
-        virtual_time = self.get_virtual_time(name)
-        if cpu_seconds > 0:
-            self._floor = max(self._floor, virtual_time - max_credit)
-        self._virtual_times[name] = virtual_time + cpu_seconds
+        self._floor = max(self._floor, self.get_virtual_time(name) - max_credit)

@@ -37,7 +37,10 @@ _LEASE_SECONDS = 1.0
 
 _MAX_LEASE_BATCH_COUNT = 64
 _MAX_CREDIT_WALL_SECONDS = 10.0
-"""For how long a user who has fallen behind may have the whole cluster."""
+"""For how long all users who have fallen behind may exclude one who has used idle cores."""
+
+_MIN_CREDIT_SECONDS = 30.0
+"""The CPU time by which a user may fall behind in any case. It covers the wait for a long batch."""
 
 _MAX_WORKS_PER_CORE = 2
 """Bounds compiling ahead for a sweep whose compilations take longer than its batches."""
@@ -174,19 +177,21 @@ class Scheduler:
         for lease in host.leases.keys() - report.leases:
             work, estimate = host.leases.pop(lease)
             work.remove_lease(lease, host.machine)
-            self.queue.charge(work.sweep, -estimate, self._get_max_credit())
+            self.queue.charge(work.sweep, -estimate)
 
     def _record_usage(self, host: _Host, usage: Usage) -> None:
         self._cpu_seconds[usage.user] = self._cpu_seconds.get(usage.user, 0) + usage.cpu_seconds
+        self.queue.record_usage(usage)
         if not usage.shot_count and (lease := Lease(usage.key)) in host.leases:
             work, estimate = host.leases[lease]
             refund = min(estimate, usage.cpu_seconds)
             host.leases[lease] = work, estimate - refund
-            self.queue.charge(work.sweep, -refund, self._get_max_credit())
-        self.queue.record_usage(usage, self._get_max_credit())
+            self.queue.charge(work.sweep, -refund)
 
     def _get_max_credit(self) -> float:
-        return _MAX_CREDIT_WALL_SECONDS * self._core_count
+        other_user_count = max(len(self.queue.users) - 1, 1)
+        credit = _MAX_CREDIT_WALL_SECONDS * self._core_count / other_user_count
+        return max(credit, _MIN_CREDIT_SECONDS)
 
     def _add_lease(self, host: _Host, work: Work, lease: Lease) -> Lease:
         if lease.batches:
@@ -196,7 +201,7 @@ class Scheduler:
             work.compile_user_count = len(self.queue.users)
         host.leases[lease] = work, estimate
         work.add_lease(lease, host.machine)
-        self.queue.charge(work.sweep, estimate, self._get_max_credit())
+        self.queue.charge(work.sweep, estimate)
         return lease
 
     def _list_runnable(self, machine: str) -> dict[Work, int]:
@@ -219,18 +224,26 @@ class Scheduler:
         return work, host.report.prepared.get(work.key, runnable[work])
 
     def _choose_next_work(self, works: list[Work]) -> Work:
-        """Take each user's most due sweep, then the batch with the lowest virtual finish time.
+        """Take each user's most due sweep, then the batch whose middle has the lowest virtual time.
 
-        A short batch thus passes the long ones of users who are equally due.
+        A short batch thus passes the long ones of users who are equally due. The offset stays below
+        the credit, or `limit_credit` would keep a user with very long batches waiting for good.
         """
         get_priority = self.queue.get_priority
         works = sorted(works, key=lambda work: (get_priority(work.sweep), work.key), reverse=True)
         first_works = {work.sweep.user: work for work in works}.values()
-        return min(first_works, key=lambda work: get_priority(work.sweep)[0] + work.batch_seconds)
+        return min(
+            first_works,
+            key=lambda work: (
+                get_priority(work.sweep)[0] + min(work.batch_seconds, _MIN_CREDIT_SECONDS) / 2
+            ),
+        )
 
     def _grant_batches(self, host: _Host) -> Iterator[Lease]:
         while choice := self._choose_batch_work(host):
             work, target_batch_count = choice
+            if host.batch_load < 1:  # A batch that overloads the host passes users who are due.
+                self.queue.limit_credit(work.sweep, self._get_max_credit())
             host.batch_load = round(host.batch_load + 1 / target_batch_count, 9)
             batches = work.get_pending_batches(self._choose_lease_size(work))
             yield self._add_lease(host, work, Lease(work.key, batches))

@@ -196,14 +196,19 @@ class WorkQueue:
             del self.users[user.name]
             self.shares.remove_member(user.name)
 
-    def charge(self, sweep: SweepQueue, cpu_seconds: float, max_credit: float) -> None:
+    def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Charge `sweep` and its user, as far as they still have work."""
         if self.users.get(sweep.user.name) is sweep.user:
-            self.shares.charge(sweep.user.name, cpu_seconds, max_credit)
+            self.shares.charge(sweep.user.name, cpu_seconds)
         if sweep.sweep_id in sweep.user.sweeps:
-            sweep.user.shares.charge(sweep.sweep_id, cpu_seconds, max_credit)
+            sweep.user.shares.charge(sweep.sweep_id, cpu_seconds)
 
-    def record_usage(self, usage: Usage, max_credit: float) -> None:
+    def limit_credit(self, sweep: SweepQueue, max_credit: float) -> None:
+        """Apply `FairShare.limit_credit` to the users, and to the sweeps of the user of `sweep`."""
+        self.shares.limit_credit(sweep.user.name, max_credit)
+        sweep.user.shares.limit_credit(sweep.sweep_id, max_credit)
+
+    def record_usage(self, usage: Usage) -> None:
         """Charge `usage`, and refine the estimates of its configuration and sweep.
 
         A compilation that began among fewer users is charged in proportion. Otherwise filling an
@@ -213,10 +218,10 @@ class WorkQueue:
             weight = 1.0
             if not usage.shot_count and usage.key in self.works:
                 weight = min(self.works[usage.key].compile_user_count / len(self.users), 1.0)
-            self.shares.charge(usage.user, weight * usage.cpu_seconds, max_credit)
+            self.shares.charge(usage.user, weight * usage.cpu_seconds)
         if (sweep := self.sweeps.get(usage.key.sweep_id)) is None:
             return
-        sweep.user.shares.charge(sweep.sweep_id, usage.cpu_seconds, max_credit)
+        sweep.user.shares.charge(sweep.sweep_id, usage.cpu_seconds)
         if usage.compile_seconds:
             sweep.cpu_seconds += usage.compile_seconds
             sweep.compile_seconds = _smooth(sweep.compile_seconds, usage.compile_seconds)
