@@ -36,7 +36,7 @@ _FULL_DISK_GRACE_S = 1.5
 _UNPACED_HOST_COUNT = 9
 _PACING_PER_HOST_S = 0.0006
 _BATCH_PACING_FACTOR = 4
-"""A record costs every host a disk sync, so records of batches alone are this much rarer."""
+"""A record costs every host a disk sync, so those with no urgent entry are this much rarer."""
 
 _ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
@@ -241,7 +241,7 @@ class Leader:
         if not was_established:
             self.participant.publish(None)
         self._progressed.notify()
-        # If only batches wait, a large cluster learns the durable index with the next record.
+        # Unless it is urgent, a large cluster learns the durable index with the next record.
         if is_urgent or not (self.uses_relays and self._queue.proposals):
             self._announce_durable_index()
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from qpunet.cluster.control.concurrency import Notifier
 from qpunet.cluster.control.protocol import AppendResponse
-from qpunet.ledger.entries import CommitBatch, Entry
+from qpunet.ledger.entries import CommitBatch, CommitPlan, Entry
 from qpunet.ledger.errors import UnavailableError
 
 _GROUP_BYTES = 2 << 20
@@ -24,12 +24,12 @@ class Proposal(NamedTuple):
 
     @property
     def is_urgent(self) -> bool:
-        """Whether a client or a node waits for the entry. None waits for the commit of a batch."""
-        return not isinstance(self.entry, CommitBatch)
+        """Whether the entry is not a plan or a batch. Those come by the hundred from all hosts."""
+        return not isinstance(self.entry, CommitBatch | CommitPlan)
 
 
 class ProposalQueue:
-    """Groups proposals into records, in order. Batches alone may wait for a larger record."""
+    """Groups proposals into records, in order. Only urgent ones start a record early."""
 
     def __init__(self) -> None:
         self.proposals: deque[Proposal] = deque()
@@ -50,7 +50,7 @@ class ProposalQueue:
         return proposal
 
     async def wait_for_group(self, batch_deadline: float) -> None:
-        """Wait for an urgent entry, or for a batch and the monotonic time `batch_deadline`."""
+        """Wait for an urgent entry, or for any entry and the monotonic time `batch_deadline`."""
         await self._changed.wait_until(lambda: self.proposals)
         if (timeout := batch_deadline - time.monotonic()) > 0:
             await self._changed.wait_until(lambda: self._urgent_count, timeout)
