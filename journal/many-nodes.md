@@ -63,7 +63,7 @@ They also delay a sweep's first commit, from 5.4-5.8 s to 6.4-7.3 s, apart from 
 | A minimum of one batch per agent instead of two, as the fix for item 3 | It changed nothing, because the count of coordinators was the fault. The minimum of one stayed. |
 | `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 130 and 137 CPU s against 128 and 133. |
 | Admission by the coordinator | It bounds nothing with 16 agents. Not built. |
-| Admission by count alone | Circuits with thousands of exchanges need many runs at once to fill the cores, so small phases are exempt. Not measured without the exemption. |
+| Admission by count alone | Circuits with thousands of exchanges need many runs at once to fill the cores, and in a chain of QPUs a run uses one core. So small phases are exempt, and idle cores admit more. Neither case was timed without its exemption. |
 | Shared memory between nodes | System time is 3% of the quiet run. Not built. |
 
 ## 1,000 QPUs

@@ -1,7 +1,7 @@
 import itertools
 import random
 
-from qpunet.nodes.admission import AdmissionQueue
+from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.messages import TaskHeader
 from qpunet.nodes.task import Task
 
@@ -17,8 +17,8 @@ class IdleTask(Task):
         pass
 
 
-def create_queue(tasks):
-    queue = AdmissionQueue()
+def create_queue(tasks, overload=1.0):
+    queue = AdmissionQueue(lambda: overload)
     for task in tasks:
         queue.add(task)
     return queue
@@ -38,17 +38,24 @@ def test_stalled_tasks_lose_their_slots():
     tasks = [IdleTask(start_ns) for start_ns in range(3)]
     queue = create_queue(tasks)
     queue.admit_tasks(10.0)
-    timeout_s = queue.get_timeout_s(10.0)
-    assert 0 < timeout_s <= 1
-    assert queue.admit_tasks(10.0 + timeout_s) == [tasks[2]]
+    assert queue.admit_tasks(10.9) == []
+    assert queue.admit_tasks(11.0) == [tasks[2]]
     assert not queue
+
+
+def test_idle_cores_admit_one_more_task_per_interval():
+    tasks = [IdleTask(start_ns) for start_ns in range(5)]
+    queue = create_queue(tasks, overload=0.5)
+    assert queue.admit_tasks(0.0) == tasks[:3]
+    assert queue.admit_tasks(POLL_INTERVAL_S / 2) == []
+    assert queue.admit_tasks(POLL_INTERVAL_S) == [tasks[3]]
 
 
 def test_nodes_that_see_batches_in_different_orders_need_no_timeout():
     """A batch finishes only once all three nodes have admitted it. The clock stands still."""
     generator = random.Random(0)
     for _ in range(200):
-        queues = [AdmissionQueue() for _ in range(3)]
+        queues = [create_queue([]) for _ in range(3)]
         tasks = [IdleTask(start_ns) for start_ns in range(6)]
         arrivals = list(itertools.product(queues, tasks))
         generator.shuffle(arrivals)

@@ -5,7 +5,6 @@ import bisect
 import contextlib
 import errno
 import logging
-import os
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
@@ -18,6 +17,7 @@ from qpunet.cluster import stragglers
 from qpunet.cluster.node_handle import NodeHandle
 from qpunet.cluster.node_options import NodeOptions
 from qpunet.nodes.messages import ROLES, Crash, Hello, NodeAddress, Probe, Role
+from qpunet.nodes.process import measure_overload
 from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_tls_context
 
 RemoteNodeLister = Callable[[], Awaitable[list[NodeAddress]]]
@@ -44,12 +44,6 @@ def sample_process(pid: int) -> stragglers.ProcessSample | None:
         )
     except OSError:
         return None
-
-
-def measure_overload() -> float:
-    """Return the number of runnable threads per core at this instant."""
-    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
-    return runnable_count / (os.cpu_count() or 1)
 
 
 class NodeDirectory:

@@ -10,13 +10,13 @@ from dataclasses import dataclass, field
 from qpunet.arrays import Array
 from qpunet.engine.streams import ENGINE_VERSION
 from qpunet.nodes import messages
-from qpunet.nodes.admission import AdmissionQueue
+from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
 from qpunet.nodes.link_task import LinkTask
 from qpunet.nodes.messages import Crash, Label, NodeAddress, Role, TaskFailure
-from qpunet.nodes.process import release_free_memory
+from qpunet.nodes.process import measure_overload, release_free_memory
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
@@ -97,7 +97,7 @@ class Node:
         self._clock = BusyClock()
         self._programs = ProgramCache()
         self._queue = FairQueue()
-        self._admission = AdmissionQueue()
+        self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}
         self._probes: list[tuple[_Coordinator, messages.Probe]] = []
         self._tasks: dict[int, Task] = {}
@@ -135,7 +135,7 @@ class Node:
         if self._queue or self._probes:
             self._transport.poll(0)
         elif self._admission:
-            self._sleep(self._admission.get_timeout_s(time.monotonic()))
+            self._sleep(POLL_INTERVAL_S)
         else:
             self._sleep(None if self._cleanup_time_s is None else _CLEANUP_INTERVAL_S)
 

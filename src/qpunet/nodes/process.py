@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import resource
 from pathlib import Path
 
@@ -49,6 +50,12 @@ def limit_memory(limit_bytes: int) -> None:
         resource.setrlimit(resource.RLIMIT_DATA, (data_size + limit_bytes, hard_limit))
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(str(_OOM_SCORE_ADJUSTMENT))
+
+
+def measure_overload() -> float:
+    """Return the number of runnable threads per core at this instant."""
+    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+    return runnable_count / (os.cpu_count() or 1)
 
 
 def release_free_memory() -> None:
