@@ -126,11 +126,35 @@ The penalty became a limit: no worse on the measured observables than the best f
 additions followed from results:
 
 - Stripes won a Z memory by 70x. The worst class now has a limit too, from the same fixed strategy.
-  That case still picks stripes, whose worst class is level with that strategy's.
+  That case still picks stripes, whose worst class is level with that strategy's. The folded model rates plain
+  visits too well, which excluded a refined plan with a fifth of their errors, so the limit is no stricter
+  than the worst class with unshared copies.
 - At fidelity 0.99 the limit chose plain visits, with twice the duration, for errors that no run could see.
   Estimates below 1e-20 now count as equal.
 - Large circuits first pilot copies and visits on the graph cut. Only if visits are better do they pay for
   the hypergraph cut, and they then refine from visits.
+
+### Results
+
+On 40 drawn cases that nothing was fitted on (`random --seed 2`), against the best of five fixed plans:
+
+| Planner | Gain in geometric mean | Significantly worse | By at most |
+|---|---|---|---|
+| Before | 0.90 | 12 | 154x |
+| After | 1.47 | 5 | 1.7x |
+
+Another seed gave 1.36 and 3 cases. The five are two distance-3 colour codes and three small X memories.
+Reference circuit at fidelity 0.95, errors per million, from 65,000 to 205,000 shots of the new plans:
+
+| QPUs | 40 | 46 | 52 | 58 | 64 |
+|---|---|---|---|---|---|
+| X before | 1,918 | 2,356 | 3,292 | 5,155 | 8,955 |
+| X after | 990 | 1,350 | 3,470 | 6,200 | 13,300 |
+| Z before | 21 | 34 | 199 | 380 | 578 |
+| Z after | 0 seen | 10 | 0 seen | 0 seen | 240 |
+
+X on 58 and 64 QPUs got worse. The plan for 64 takes 12.6 s with prefetching where a neighbouring schedule
+gave 10.8 s, which suggests an extra wave (`refinement.md`). The Z plans take 16 to 31 s instead of 12 to 17 s.
 
 ### The same weights in refinement
 
