@@ -23,6 +23,8 @@ for many answers and keeping 32 applied records in memory, measured together, ga
 median commit rose from 190 ms to 245 ms, and the median read from 77 ms to 191 ms. A longer pause would lower the
 CPU use further at the same kind of cost.
 
+With real batches that was not enough. [Scaling](scaling.md) has the relays that followed.
+
 A follower answers within 0.25 s even if its disk has not synced yet. Otherwise a majority of slow disks
 would look like a lost majority, and the election that follows needs those disks too.
 

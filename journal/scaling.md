@@ -39,7 +39,7 @@ Now an append offers its blobs until a majority has them and not again, never wi
 distributes two at a time. The three changes were measured together: the same backlog ran with one leader
 throughout, while the hosts copied up to 767 MB a second.
 
-## The leader's CPU: missed
+## The leader's CPU: the first attempt missed
 
 The scheduler was sized for 100 batches a second. The engine delivers 238.
 
@@ -62,24 +62,110 @@ share. Neither change did that alone; the two were not tried together.
 The profile is flat: TLS and socket writes 23%, decoding each entry twice 9%, reports 6%, encoding 6%, and
 applying 5%.
 
+## The leader's CPU: relays, and six smaller changes
+
+### A cheap measurement
+
+`python -m benchmarks.ledger leader --hosts 128` runs the real ledger, scheduler and executors, with batches
+that only sleep. On one machine of 8 cores it collapsed, because the followers alone need 13 cores. The figures
+below spread the same 128 hosts over nine machines. The leader's machine also ran a real sweep, since cold
+caches decide the result: a decode of 45 us in a loop took about 300 us beside memory-bound processes. The
+old code then gave what the real cluster had: followers at 0.18 cores, and reads of 0.7 s.
+
+One run each, at about 240 batches and 4 reads a second. Each row adds to the previous one.
+
+| Change | Leader, cores | Follower beside it | Read, median | Leader sends |
+|---|---|---|---|---|
+| Before (only 201 batches a second) | 0.67, saturated | 0.18 | 737 ms | 86 MB/s |
+| Replication through 11 relays | 0.71, saturated | 0.22 | 273 ms | 8.1 MB/s |
+| No read for each lease, no report after a commit | 0.66, saturated | 0.19 | 159 ms | 8.6 MB/s |
+| Entries decoded once, four records a second | 0.52 | 0.17 | 125 ms | 8.5 MB/s |
+| Checkpoints up to 15 s apart | 0.56 | 0.17 | 109 ms | 8.5 MB/s |
+| Packed counters | 0.44 | 0.08 | 76 ms | 9.1 MB/s |
+| Calls combined by 6 relays, rarer searches for hosts to wake | 0.35 | 0.09 to 0.10 | 62 ms | 5.0 MB/s |
+
+- **The first guess, bytes, was a tenth of the story.** Relays cut the leader's bytes tenfold and left it
+  saturated. They bought latency, and let later savings show.
+- **Every lease caused a read.** A grant carried the leader's position, the host was nearly always behind it,
+  and so each batch waited for a confirmation round. A prepared configuration needs no position.
+- **Checkpoints gained nothing at the leader** within the noise. Followers on their own machines went from 0.18
+  to 0.15 cores, so the change stayed.
+- **Python integers were the followers' cost**: about 650 a batch, decoded, added and freed. In a loop,
+  decoding went from 46 to 22 us and adding from 55 to 11 us. An entry grew from 9.6 to 10.9 KB, and from 3.2
+  to 3.4 KB compressed.
+- **Raising the garbage collector's threshold to 50,000 gained nothing**: 0.432 against 0.437, and 0.354
+  against 0.349. It was dropped.
+- With 40 users the last two rows gave 0.62 and 0.47 cores. One scan in the scheduler, `_get_max_load`, was 9%
+  of the first, and now runs only for new sweeps.
+
+Three later changes were measured only on real machines, together with others: rarer upkeep of etcd, the
+durable index travelling with the next record, and a small cache of what a commit needs from its plan. Two
+clusters before and after the last two gave 0.33 and 0.38 cores, so their gain is below the difference between
+machines. The aim of 0.3 cores was missed, and the target of 0.5 met.
+
+### Why a relay keeps no state
+
+| Option | Verdict |
+|---|---|
+| Forward the request, and return every host's report | Chosen. The leader's counting, admission and fencing are unchanged. The price is that a group moves at the pace of its slowest host, so a slow or silent one is sent back to its direct link. |
+| Relays replicate from their own logs, and aggregate acknowledgements | Not built. It adds a disk sync to the path, and confirmation rounds and incarnations would have to be tracked at two levels. |
+| Carry commits in the answers to heartbeats | Not built. A lease would wait for one and a half rounds. |
+| Fold a batch's QPU records before committing | Not built. Every host checks that a batch is complete, and that check needs them. |
+
+Three hosts are not slower. `benchmarks.ledger latency`, old and new alternately on three busy cores: a commit's
+median was 27.6, 28.8 and 30.4 ms against 22.1, 28.1 and 22.4 ms, and concurrent commits 514, 445 and 561 a
+second against 608, 721 and 713. Reads took 1.2, 3.0 and 3.8 ms against 2.3, 3.4 and 4.3 ms; the new code also
+asks its peers.
+
+The collapse on one machine showed another weakness. While commits were slow, hosts kept taking leases, and each
+new leader was sent every waiting commit at once and stalled in turn. All hosts together now have about 1,024
+commits open at most. That overload was not run again.
+
+### Decoder models
+
+P1 needs a model on a majority, so sending it to fewer hosts saves at most half. Making it smaller saved more.
+
+| Encoding of 3.2 MB | Size |
+|---|---|
+| Zstandard, level 3 | 506 KB |
+| Level 19, in 0.55 s | 304 KB |
+| Bytes grouped by significance, then level 3 (chosen; it needs no knowledge of the format) | 100 KB |
+
+A receiver also compares a checksum of the file that the sender verified, instead of decompressing and hashing
+it for 5 ms. Before the smaller encoding, requests took over 2 s while 1,024 plans committed; with it, the
+slowest progress request of three backlogs took 1.1 s. The peak fell from 767 to 155 MB a second.
+
+In a backlog's first 20 s the leader still used 0.53 cores, because each round had a record of plans. With plans
+sharing the records of batches it used 0.40. That leader was on another machine, whose later periods were also
+0.1 lower, so most of the difference may be the machine.
+
+## Shares at 128 hosts
+
+`cluster status` now shows the users' CPU seconds under the backlog, and they revealed a regression.
+
+| Commit | Lowest, median and highest total after 120 s | The same in the last 20 s |
+|---|---|---|
+| a7c4b7f | 2,828, 3,300, 3,421 | 472, 537, 611 |
+| d7ee44e | 401, 1,255, 15,412 | 0, 211, 2,196 |
+
+The scheduler's only change between them is 96ea564, which divides a user's credit by the number of users. The
+likely cause, from reading and not from a run: a sweep gets another machine only when it lags by its share times
+its compile horizon, about 435 s here, and the credit now caps every lag at 262 s. The first users then keep the
+machines that hold their programs. One machine cannot show this.
+
 ## What would break first at 10,000 nodes
 
-Not measured. At 8 QPU nodes a host that is 1,250 hosts, and about 2,300 batches a second.
+Not measured. At 8 QPU nodes a host that is 1,250 hosts, and about 2,600 batches a second.
 
-1. **Replication from one leader.** Its bytes grow with batches times hosts: 76 MB a second at 128 hosts,
-   300 MB at 256, and 7 GB at 1,250. The leader is already saturated at 128. Records are hash-chained, so
-   followers could fetch them from each other and verify them against the head that the leader sends.
-2. **Every host stores every decoder model**, over connections between all pairs of hosts. A full backlog
-   would bring each host about 25 plans a second. Only the hosts that run a configuration need its model,
-   apart from durability.
-3. **Every host applies every commit.** From 1 to 128 hosts an agent grew from 0.06 to 0.18 cores, which
-   extrapolates to more than its one event loop. Hosts would have to fold many batches into one entry, or
-   the ledger would have to live on a few hosts.
-4. **Fixed timeouts.** The pause between rounds is 0.6 ms a host, so with the heartbeat it reaches the
-   leader timeout of 1.25 s near 1,700 hosts. An election's poll allows 0.5 s for all hosts.
+1. **The leader's work for each batch.** An eighth of the batches took 0.22 cores against 0.38, so a batch costs
+   about 0.7 ms: scheduling, decoding, compressing and applying. That fills its one event loop near 1,200 batches
+   a second, or 550 hosts. Leases and entries would have to cover many batches.
+2. **Every host applies every commit**, at about 0.3 ms each, which would be 0.8 cores on every machine. The
+   ledger would have to live on a few hosts, and P1 would have to name those.
+3. **Fixed timeouts.** The pause between rounds is 0.6 ms a host: 0.75 s at 1,250 hosts. A paused relay would
+   then cost its group the leader timeout of 1.25 s. An election's poll allows 0.5 s for all hosts.
+4. **A relay's bytes**: 71 hosts at 7 MB a second each. That needs a third level.
+5. **Every host stores every decoder model**, over connections between all pairs of hosts: about 25 a second in a
+   steady backlog, and 10,000 at its start.
 
 Shot data never leaves a machine at default settings, so the data plane is not on this list.
-
-Under the 40-user load `cluster status` showed 0 CPU seconds for every user. It shared the 0.1 s that
-reads of results wait for the leader, which is the likely cause, and now waits 1 s. That was not run again
-at this size.
