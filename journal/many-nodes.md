@@ -32,6 +32,11 @@ The guesses beforehand were cold nodes, connections and duplicate compilation. C
 on both clusters, and retries were not on the list. The benchmark's own monitor also listed all processes once
 per agent for every sample.
 
+The fixes at commit bd97612 gave 78.6, 73.4 and 72.0 s for the default cluster and 77.0, 73.5 and 72.0 s for the
+large one, against 91.3, 74.3 and 72.5 s and 107.4, 89.5 and 89.2 s. The default cluster's peak memory went from
+15.1-16.7 to 13.8-14.7 GiB, and the large one's from 42-43 to 28 GiB. Fixing item 3 and the matcher's array came
+later, and gave 11.7 and 18.6 GiB in single runs on a busy machine.
+
 ## Each change by itself
 
 Small set-up. Except where stated, the row removes one change from the finished code.
@@ -57,6 +62,11 @@ Small set-up. Except where stated, the row removes one change from the finished 
 Short link steps first made memory worse, from 4.6 to 8.4 GiB in QPU nodes. Configurations now share a link node
 evenly, so their batches finish together and reach the QPUs together. That is what the admission queue is for.
 They also delay a sweep's first commit, from 5.4-5.8 s to 6.4-7.3 s, apart from one cold run of the old code.
+
+One case may have become slower. A chain of 2,000 dependent remote gates on 8 QPUs took 12.6 and 20.4 s for 16
+batches against 8.7 and 9.2 s, with equal CPU time, on 8 cores of a busy machine. Without the ledger the order was
+reversed, 18.6 s against 24.8. Such a batch uses one core, while the cost model expects a third of its gang to
+work, so 9 in flight are too few; item 3 had hidden that in short runs by starting all 16. Not fixed.
 
 | Rejected | Why |
 |---|---|
