@@ -130,7 +130,7 @@ additions followed from results:
   visits too well, which excluded a refined plan with a fifth of their errors, so the limit is no stricter
   than the worst class with unshared copies.
 - At fidelity 0.99 the limit chose plain visits, with twice the duration, for errors that no run could see.
-  Estimates below 1e-20 now count as equal.
+  Estimates below 1e-11 now count as equal; 1e-20 still gave the default Z memory 19.1 s instead of 13.4 s.
 - Large circuits first pilot copies and visits on the graph cut. Only if visits are better do they pay for
   the hypergraph cut, and they then refine from visits.
 

@@ -21,8 +21,8 @@ _DISTANCE_LOSS = 1.3
 _TOLERANCES = {"measured": 150, "worst": 1024}
 """By how much a plan's scores may exceed a fixed strategy's: about 7% and 50% in errors."""
 _MIN_SUM, _MAX_SUM = 1e-300, 1e300
-_NEGLIGIBLE_ESTIMATE = 1e-20
-"""Below this no number of shots shows an error, so the measured observables get no preference."""
+_NEGLIGIBLE_ESTIMATE = 1e-11
+"""Below this, errors are too rare to sample, so the measured observables get no preference."""
 
 
 @dataclass(frozen=True, eq=False)
