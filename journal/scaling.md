@@ -153,6 +153,18 @@ likely cause, from reading and not from a run: a sweep gets another machine only
 its compile horizon, about 435 s here, and the credit now caps every lag at 262 s. The first users then keep the
 machines that hold their programs. One machine cannot show this.
 
+The scheduler's simulation reproduced it, with 40 users arriving 0.3 s apart on 128 machines:
+
+| Policy | Lowest, median and highest CPU seconds, from 92 to 132 s | Compilations |
+|---|---|---|
+| Unchanged | 140, 622, 5,238 | 1,346 |
+| The earlier, undivided credit | 482, 1,081, 1,130 | 1,934 |
+| Credit raised by twice the threshold | 826, 1,021, 1,220 | 1,774 |
+| Threshold at most half of the credit (kept) | 976, 1,019, 1,112 | 1,810 |
+
+On 32 machines each user's share is less than one machine, and after the same time the first user still had
+three times the median under the last three policies.
+
 ## What would break first at 10,000 nodes
 
 Not measured. At 8 QPU nodes a host that is 1,250 hosts, and about 2,600 batches a second.

@@ -225,6 +225,18 @@ def test_using_cores_while_the_others_compile_leaves_no_long_debt():
     assert simulation.cpu_seconds["first"] > 0.8 * simulation.cpu_seconds.total() / 40
 
 
+def test_later_users_take_over_machines_that_hold_the_first_users_programs():
+    simulation = Simulation(machine_count=32, hosts_per_machine=1)
+    for index in range(10):
+        simulation.submit(f"user-{index}", 300, 62, batch_seconds=4, compile_seconds=8)
+        simulation.run(0.3)
+    simulation.run(80)
+    simulation.cpu_seconds.clear()
+    simulation.run(40)
+    assert len(simulation.cpu_seconds) == 10
+    assert max(simulation.cpu_seconds.values()) < 1.5 * min(simulation.cpu_seconds.values())
+
+
 def test_very_long_batches_get_their_share_of_a_small_machine():
     simulation = Simulation(hosts_per_machine=1, core_count=2)
     simulation.submit("short", 1, 10**5, batch_seconds=1, compile_seconds=1)

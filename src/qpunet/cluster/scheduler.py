@@ -332,7 +332,8 @@ class Scheduler:
         supplies = accumulate(work.estimate_pending_seconds() for work in sweep.active.values())
         if not any(supply * active_sweep_count >= lead for supply in supplies):
             return lag + lead > 0
-        if sweep in machine.work_counts or lag < lead:
+        # The credit bounds every lag, so a higher threshold would never be reached.
+        if sweep in machine.work_counts or lag < min(lead, self._get_max_credit() / 2):
             return False
         compile_count = sum(len(work.compilers) for work in sweep.active.values())
         return compile_count * machine.core_count < share
