@@ -19,27 +19,29 @@ from qpunet.cluster.control.protocol import HEARTBEAT_INTERVAL_S, RELAY_SYNC
 
 _ROLES = ("relays", "members", "leader and relays")
 _FAULT_KINDS = (
+    *((direction, "partition") for direction in DIRECTIONS),
     ("kill", "host"),
     ("pause", "host"),
-    *((direction, "partition") for direction in DIRECTIONS),
     ("wipe", "disk"),
     ("roll back", "disk"),
 )
 
 
 class _Topology(NamedTuple):
-    """`members` are the other followers, in a random order."""
+    """`members` are the other followers, in a random order, and `etcd_hosts` run etcd."""
 
     leader: Host
     relays: list[Host]
     members: list[Host]
+    etcd_hosts: list[Host]
 
     def select_minority(self, role: str) -> list[Host]:
-        """With the leader come members too, so that a cut-off relay still has a group."""
+        """With etcd's quorum, a cut-off leader lacks nothing but its relays' acknowledgements."""
+        etcd_first = sorted(self.members, key=lambda host: host not in self.etcd_hosts)
         hosts = {
             "relays": self.relays,
             "members": self.members,
-            "leader and relays": [self.leader, *self.relays, *self.members],
+            "leader and relays": [self.leader, *self.relays, *etcd_first],
         }[role]
         return hosts[: (len(self.relays) + len(self.members)) // 2]
 
@@ -56,10 +58,12 @@ def _wait_for_topology(deployment: Deployment, generator: random.Random) -> _Top
         followers = [host for host in deployment.hosts if host is not leader]
         generator.shuffle(followers)
         relays = [h for h in followers if h in before and after.get(h, 0) > before[h]]
-        topologies.append(_Topology(leader, relays, [h for h in followers if h not in relays]))
+        members = [host for host in followers if host not in relays]
+        topologies.append(_Topology(leader, relays, members, deployment.list_etcd_hosts()))
         return bool(relays)
 
     deployment.wait_until_caught_up()
+    deployment.wait_for_etcd_members()
     wait_until(poll_relays, "no host is a relay")
     return topologies[-1]
 

@@ -70,3 +70,36 @@ sweeps. When the others resumed, its higher epoch stopped them for good: 380 vio
 
 It does not help if the identity is rolled back too. Nothing on that machine can then know of the other
 hosts: see [forks](forks.md).
+
+## Relays, and a second reading of the promises
+
+No scenario had more than 9 hosts, and relays start at 11. `relays-12` finds the relays before each fault,
+from the growth of `qpunet_control_sent_bytes_total{method="ledger.relay_sync"}`, because a random minority
+often misses them. `random-12` adds overlapping faults and lost majorities. Their first complete runs had 223
+and 102 faults and no violation.
+
+To see that `relays-12` can fail, a planted relay answers for the hosts that it cannot reach. The first version
+went unnoticed for a whole run. Two changes followed:
+
+- The cut-off minority now takes etcd's members first, so that the old leader can still order records. This
+  alone found nothing.
+- The planted reports now carry the silent hosts' names. With the relay's own name, the leader's quorum check
+  counted them once and the leader resigned. The checker then found 29 violations after five partitions.
+
+The review of relays, reads confirmed by peers, packed counters, fork fencing, revocation, program fetching,
+resumable link tasks, batches that span machines and the agents' sessions found no wrong count, lost
+acknowledgement or stale read. It found these:
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A batch that needs another machine's memory failed its configuration for good after 30 s, if that machine had been down since the coordinator first looked for it. | Reading; a test reproduced it | Members that have never answered count as possibly large enough, so the batch waits. |
+| The planted `clock-seeded-link` wrapped a method that link nodes no longer call, and `double-count` had an old signature. | Reading | Both follow the code again, and their tests pass. |
+| A campaign in a used directory printed the earlier reports as its own, because each run's failure to create its directory was ignored. | Reading | It requires an empty directory. |
+
+Not fixed: a QPU node that is paused while it holds the lock of the reservation table, a few system calls
+long, keeps its machine from granting reservations until it resumes. Only batches that reserve memory wait.
+This comes from reading and was not reproduced.
+
+Twelve hosts need more than the campaign's two cores for each cluster. On 5 cores that a test run and a kernel
+compilation shared, the leader lost its majority five times in 36 s, and three faults of hosts took 110 s. That
+run was stopped, with no violation in its history.

@@ -74,11 +74,14 @@ def _plant_missing_read_barrier() -> None:
 
 def _plant_false_relay_reports() -> None:
     """A relay returns its own report for each host that does not answer. It takes a partition."""
+    from msgspec.structs import replace
+
     from qpunet.cluster.control.participant import Participant
 
     async def serve_relay_sync(original: Any, participant: Any, relay: Any) -> Any:
         reports = await original(participant, relay)
-        return {host.name: participant.get_report() for host in relay.hosts} | reports
+        own_report = participant.get_report()
+        return {host.name: replace(own_report, member=host) for host in relay.hosts} | reports
 
     _wrap_function(Participant, "_serve_relay_sync", serve_relay_sync)
 
