@@ -66,6 +66,9 @@ class SimulatedMachine:
     def get_target_batch_count(self, _: object) -> int:
         return CORE_COUNT
 
+    def count_decoded_shots(self, _: object) -> int:
+        return 0
+
     async def run_batch(self, *_: object, **__: object) -> BatchResult:
         seconds = random.uniform(0.8, 1.2) * CORE_COUNT / self._simulation.batch_rate
         await asyncio.sleep(seconds)
