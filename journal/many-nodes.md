@@ -108,3 +108,10 @@ batch over all k, every machine holds as much as before. So a coordinator reserv
 
 Three machines on loopback with a limit of 700 MiB ran four batches of 2^20 distance-9 shots in 25 s, with the
 digest of one unlimited machine, which took 15 s.
+
+## A paused node held the reservation lock
+
+Reservations were first one file under `flock`. The test that pauses remote nodes then hung in one full run:
+its batch retried for minutes while two healthy nodes answered. The pause follows a release at once, so the
+likely holder was a paused node. A new test pauses a node that reserves in a loop, and fails with the lock.
+Entries are now files whose names hold their values, so creating one is atomic and nothing is locked.

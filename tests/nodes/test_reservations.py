@@ -1,6 +1,9 @@
+import os
+import signal
+import subprocess
+import sys
 import time
 
-import msgspec
 import pytest
 
 from qpunet.nodes.messages import RESERVATION_TIMEOUT_S
@@ -31,13 +34,29 @@ def test_reservations_add_up_to_the_limit_across_nodes(tables):
     ("age_s", "is_granted"), [(0, False), (RESERVATION_TIMEOUT_S + 1, True), (-1000, True)]
 )
 def test_a_reservation_expires(tables, tmp_path, age_s, is_granted):
-    content = msgspec.msgpack.encode({1: (100, time.monotonic() - age_s)})
-    (tmp_path / "reservations").write_bytes(content)
+    assert tables[0].reserve(1, 100)
+    (path,) = (tmp_path / "reservations").iterdir()
+    path.rename(path.with_name(f"1_100_{time.monotonic_ns() - int(age_s * 1e9)}"))
     assert tables[0].reserve(2, 100) == is_granted
 
 
-def test_a_truncated_table_counts_as_empty(tables, tmp_path):
-    assert tables[0].reserve(1, 100)
-    path = tmp_path / "reservations"
-    path.write_bytes(path.read_bytes()[:-3])
-    assert tables[1].reserve(2, 100)
+def test_a_paused_node_blocks_no_reservation(tables, tmp_path):
+    script = """
+import sys
+from qpunet.nodes.reservations import ReservationTable, SocketDirectory
+table = ReservationTable(SocketDirectory(sys.argv[1]), 100)
+print(flush=True)
+while True:
+    table.reserve(1, 40)
+"""
+    with subprocess.Popen([sys.executable, "-c", script, tmp_path], stdout=subprocess.PIPE) as node:
+        try:
+            node.stdout.readline()
+            for _ in range(30):
+                time.sleep(0.002)
+                node.send_signal(signal.SIGSTOP)
+                os.waitpid(node.pid, os.WUNTRACED)
+                assert tables[0].reserve(2, 60)
+                node.send_signal(signal.SIGCONT)
+        finally:
+            node.kill()
