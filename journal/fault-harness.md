@@ -96,9 +96,8 @@ acknowledgement or stale read. It found these:
 | The planted `clock-seeded-link` wrapped a method that link nodes no longer call, and `double-count` had an old signature. | Reading | Both follow the code again, and their tests pass. |
 | A campaign in a used directory printed the earlier reports as its own, because each run's failure to create its directory was ignored. | Reading | It requires an empty directory. |
 
-Not fixed: a QPU node that is paused while it holds the lock of the reservation table, a few system calls
-long, keeps its machine from granting reservations until it resumes. Only batches that reserve memory wait.
-This comes from reading and was not reproduced.
+A QPU node that was paused while it held the lock of the reservation table kept its machine from granting
+reservations. Reading found it, a test then hung on it, and [the lock is gone](many-nodes.md).
 
 Twelve hosts need more than the campaign's two cores for each cluster. On 5 cores that a test run and a kernel
 compilation shared, the leader lost its majority five times in 36 s, and three faults of hosts took 110 s. That
