@@ -82,4 +82,36 @@ The load differs between the rows, so the latencies do not isolate either change
 first user filled the idle cluster with compilations of 16 s each, and paid for them at a fortieth of the
 cores: no batch at all for minutes. That was fair in total and useless in practice. A compilation that
 began among fewer users is now charged in that proportion. The remaining spread, 36 to 52 CPU seconds,
-is about what whole batches allow in so short a period; a longer run has not been made.
+is about what whole batches allow in so short a period.
+
+## Forty users on 32 cores
+
+The first runs on a whole machine showed a user with no batch at all between 50 and 95 s after the start. The
+simulated hosts reproduced it. The first user whose plan commits has every core while 39 others compile, and
+took 160 to 540 CPU seconds. Each of the others kept up to 10 s of the whole cluster as credit, 320 CPU
+seconds, so at a share of 0.8 cores the first user then waited for minutes. That limit was meant for one user
+who falls behind. It is now divided by the number of other users, with a minimum of 30 CPU seconds.
+
+- Reading the limit showed a worse fault. Batches were ordered by virtual finish time, and a user whose batch
+  cost more than the credit could never have the lowest. On two simulated cores, a user with batches of 100 s
+  got 101 of 2,000 CPU seconds. The offset is now half a batch, and at most half the minimum credit.
+- Any charge used to move the limit. With a small credit, one long compilation would level everybody else. Only
+  a batch granted in the normal order moves it now.
+- The smaller credit broke sharing at 128 hosts, where no lag reached the threshold for compiling on a further
+  machine: see [scaling](scaling.md#shares-at-128-hosts). The tests then had at most five machines with several users.
+- A simulated first user still waits for up to about a minute: 30 s of credit, and a part of its compilations.
+
+Compilations were charged when they finished, so a cancelled one was free, and usage in a report that found no
+leader was dropped. Hosts now report a compilation's CPU time as it grows, and repeat usage until it is
+answered. A lost reply can charge it twice, which costs one user a few seconds once.
+
+| Period | CPU seconds a user | Highest over lowest |
+|---|---|---|
+| 70 s with a leader's death, before these changes, three runs | 16-65, 22-61, 21-54 | 2.6 to 4.0 |
+| The same, after them, two runs | 26-56, 23-56 | 2.2, 2.5 |
+| 220 s: healthy, a follower dies, the leader dies | 132-147, 132-147, 128-156 | 1.11, 1.11, 1.23 |
+| All 660 s | 408-432 | 1.058 |
+
+The spread stays at 15 to 30 CPU seconds however long the period is. That is one or two batches: the reference
+sweep's cost 6 s on average and up to 25 s. A new leader also starts all users level. Smaller batches would
+narrow it, but `batch_size` determines the shots, so the scheduler cannot choose it.

@@ -27,6 +27,7 @@ between tasks; the stage cache on disk covers that.
   deposes a leader, so bodies over 1 MiB now go to a worker.
 - With 58 compilations at normal priority on a saturated machine, a follower lost its leader and small
   jobs waited up to 10 s. Workers now drop to the nodes' priority after 0.5 s of CPU time.
+  [Later](load.md#latency) a backlog's compilations got it from the start, and a few first ones not at all.
 - The launcher waited its whole timeout for an agent that died on import, and for a cluster that needed
   `cluster recover`. Both are now reported within seconds.
 
