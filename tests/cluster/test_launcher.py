@@ -80,7 +80,13 @@ def test_an_interrupted_run_leaves_no_process(tmp_path, stop_signal):
     command = [sys.executable, "-m", "qpunet", "run", "sweep.toml", "--output", "out", "--hosts=1"]
     environment = os.environ | {"QPUNET_CONFIG": "", "XDG_CONFIG_HOME": str(tmp_path)}
     with subprocess.Popen(
-        command, cwd=tmp_path, env=environment, stderr=subprocess.PIPE, start_new_session=True
+        command,
+        cwd=tmp_path,
+        env=environment,
+        stderr=subprocess.PIPE,
+        start_new_session=True,
+        # A shell's background job ignores SIGINT, and so would its children.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     ) as run:
         assert any(b"Running sweep" in line for line in run.stderr)
         processes = psutil.Process(run.pid).children(recursive=True)
