@@ -165,6 +165,32 @@ The scheduler's simulation reproduced it, with 40 users arriving 0.3 s apart on 
 On 32 machines each user's share is less than one machine, and after the same time the first user still had
 three times the median under the last three policies.
 
+The kept policy then ran on 128 new machines, at d4f90d5. Unlike the run of d7ee44e, no sweep preceded the backlog.
+
+| Period of 22 s | Before | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| Lowest CPU seconds | 1 | 52 | 342 | 457 | 505 | 459 | 474 |
+| Median | 9 | 152 | 547 | 539 | 543 | 552 | 535 |
+| Highest | 3,734 | 1,905 | 666 | 710 | 608 | 590 | 614 |
+| Users within 10% of the mean | | 1 | 19 | 18 | 38 | 38 | 35 |
+| Cores charged to these users | | 771 | 935 | 985 | 960 | 956 | 946 |
+
+The regression is gone: over periods 2 to 6 the users got 2,573 to 2,807 s, which is 9% apart. No single period
+meets the target of 10%, nor do periods 3 to 6 together (15%). The leader used 0.47 cores in the first period and
+0.33 to 0.39 afterwards. The mean rate was 2.61 million shots a second, against 2.60 at d7ee44e.
+
+Two things remain:
+
+- **The totals are 2,794 to 11,033 s**, with a median of 3,056. That is worse than a7c4b7f, probably because its
+  larger credit let later users catch up. Seven users had over 1,000 s each before the first period, in which the
+  highest took 1,905 s and the median 152. The gap between the lowest and highest total of the 39 listed users
+  then stayed at 3,000 to 3,200 s.
+- **The periods cover 39 users.** `read_cpu_seconds` in the benchmark drops a user without queued configurations,
+  and all 300 of the first user's had started by the end of period 1. `cluster status` showed 3,734 s for that user
+  before the periods and 11,033 s after them, so 7,300 s against about 2,900 for a median user. The last row above
+  is about 200 cores short in period 1, which would explain the difference. That is an inference: the user's time by
+  period was not recorded.
+
 ## What would break first at 10,000 nodes
 
 Not measured. At 8 QPU nodes a host that is 1,250 hosts, and about 2,600 batches a second.
