@@ -68,6 +68,10 @@ alternations of the whole kernel gave 511 / 169, 423 / 262 and 537 / 301 ns a de
 100 / 112, 94 / 87 and 83 / 98 at distance 31, whose shots keep their order and their results. Part of
 the remaining factor of 2 is the graph: 4.0 candidates a vertex against 3.4, and 30% more blossoms.
 
+On a cluster the large circuit still costs 21 times the reference's decoder time for 12.6 times the defects, and
+23 times its link time for 13.6 times the pairs ([scaling](../docs/scaling.md#ten-times-the-circuit)). Ordering
+link requests in tiles across waves would keep their clocks in the cache, but changes the bits, and was not built.
+
 Running the trees directly behind the candidate scan would fetch the state once instead of three times.
 It was not built: the safe lag is about 12 rounds, or 1 MB, which is no longer in the cache either.
 
