@@ -50,3 +50,7 @@ not separate those causes.
 **One exact rate check is close to its limit.** With `pymatching-correlated` on X, gate at distance 5, qpunet's
 fixed seed gives 16,265 errors. sinter, which has no fixed seed, gave 15,547, 15,787 and 15,932. The first differs
 by 4.0 standard deviations, and the [check](rate-check.md) fails at 4.3.
+Four other seeds gave 15,803 to 16,121, which suggested a bias of 2%. A larger, independent sample did not confirm
+it: in 4,000,000 shots qpunet had 63,512 errors, and Stim with correlated PyMatching 63,697. Their detection events
+per shot were 7.964 and 7.962, each with a standard error of 0.002. The fixed seed's count is high, so this check
+can fail by chance far more often than its significance of 1e-5 suggests.
