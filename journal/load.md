@@ -79,3 +79,10 @@ The [one-hour soak](../docs/scaling.md#one-hour-soak) after these changes still 
 minute after the first ten, against 20. The cause was not found. One guess is that the result cache, whose limit
 counts 2 KiB an entry, holds more real bytes as completed results replace queued ones; that would end at 64 MiB an
 agent. The other is heap fragmentation. A soak of several hours with `tracemalloc` would tell them apart.
+
+A soak of 17 minutes at d4f90d5 had smaller caches: 2 MiB of results, 1,000 ended rows and 4 MiB a table. The agents
+grew from 318 to 401 MiB in 12.5 minutes, and then stayed between 399 and 401 for the last four, while the ledger
+kept growing. That favours bounded caches over a leak, but four minutes prove little.
+
+`tracemalloc` cannot be used under this load. With it and caches of 0.5 MiB the agents fell behind the arrivals, and
+unfinished reads of results piled up to 1 GiB an agent. So only the users' rate limits bound the reads in progress.
