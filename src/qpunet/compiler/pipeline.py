@@ -23,7 +23,11 @@ from qpunet.compiler.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.link_sites import lower_link_program
 from qpunet.compiler.planning.planner import Plan, choose_plan
-from qpunet.compiler.program_files import compute_program_digest, hash_sampling_files
+from qpunet.compiler.program_files import (
+    compute_program_digest,
+    hash_sampling_files,
+    list_program_files,
+)
 from qpunet.compiler.recipe import decode_recipe, encode_recipe
 from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
@@ -100,7 +104,8 @@ class CompiledConfiguration:
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
         directory.mkdir(parents=True, exist_ok=True)
-        for name, content in {**self._sampling_files, "readout.bin": self._readout_file}.items():
+        contents = [*self._sampling_files, self._readout_file]
+        for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)
 
     def build_decoder_model(self) -> bytes:
@@ -130,15 +135,15 @@ class CompiledConfiguration:
         return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
 
     @cached_property
-    def _sampling_files(self) -> dict[str, bytes]:
+    def _sampling_files(self) -> list[bytes]:
+        """The contents of all but the last of `list_program_files`."""
         link_program, link_sites = lower_link_program(self.plan.evaluation)
         programs = lower_frames(self.plan.evaluation.distributed, link_sites)
-        files = {f"qpu-{qpu}.bin": pack_arrays(program) for qpu, program in enumerate(programs)}
-        return {"link.bin": pack_arrays(link_program), **files}
+        return [pack_arrays(program) for program in (link_program, *programs)]
 
     @cached_property
     def _sampling_digest(self) -> bytes:
-        return hash_sampling_files(self._sampling_files.values())
+        return hash_sampling_files(self._sampling_files)
 
     @cached_property
     def _readout_file(self) -> bytes:
