@@ -86,3 +86,7 @@ kept growing. That favours bounded caches over a leak, but four minutes prove li
 
 `tracemalloc` cannot be used under this load. With it and caches of 0.5 MiB the agents fell behind the arrivals, and
 unfinished reads of results piled up to 1 GiB an agent. So only the users' rate limits bound the reads in progress.
+
+## Not traced
+
+In one run with two users at reference size on two contended cores, one user got 2 CPU seconds and the other 54.

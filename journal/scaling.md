@@ -139,6 +139,8 @@ In a backlog's first 20 s the leader still used 0.53 cores, because each round h
 sharing the records of batches it used 0.40. That leader was on another machine, whose later periods were also
 0.1 lower, so most of the difference may be the machine.
 
+In the backlog's first period, three runs before d4f90d5 had leaders at 0.37, 0.40 and 0.53 cores. That commit has 0.47.
+
 ## Shares at 128 hosts
 
 `cluster status` now shows the users' CPU seconds under the backlog, and they revealed a regression.
