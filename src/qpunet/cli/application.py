@@ -13,7 +13,7 @@ from typing import Annotated
 
 import typer
 
-from qpunet.cli import cluster, file_commands, sweep_commands, user
+from qpunet.cli import cluster, file_commands, run_command, sweep_commands, user
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
@@ -25,7 +25,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
-app.command("run")(file_commands.run_sweep)
+app.command("run")(run_command.run_sweep)
 app.command("plan")(file_commands.plan_sweep)
 app.command("export")(file_commands.export_circuit)
 app.command("submit")(file_commands.submit_sweep)
