@@ -3,7 +3,7 @@
 A Pauli is two bits, `x | z << 1`. The input circuit and the distributed circuit share this form.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -90,6 +90,19 @@ PROTOCOL = 4
 LINK_SAMPLED = 8
 """Link nodes sample this `NOISE1` from each shot's timeline. Its channel holds the mean."""
 
+WAIT = np.dtype([("kind", "i4"), ("start", "i4"), ("stop", "i4"), ("duration_s", "f8")], align=True)
+"""A wait that the input requests after `operations[:start]`.
+
+Its qubits are the `a` of `operations[start:stop]`, which are `INSTANT` identity gates.
+"""
+
+DELAY = 0
+"""Each identity gate takes `duration_s`, during which its qubit decoheres as an idle qubit."""
+BARRIER = 1
+"""The qubits wait until all of them have finished their earlier operations. One may repeat."""
+TICK = 2
+"""`start` equals `stop`. The setting `qpu.tick_barrier` says which qubits wait for each other."""
+
 
 @dataclass(frozen=True)
 class Parities:
@@ -126,6 +139,8 @@ class Circuit:
         record_count: `output_record_count` plus the number of protocol records.
         detectors: the records of each detector.
         observables: the records of each observable, `PROBE` records included.
+        waits: `WAIT`, in the input's order. They index the operations of the input circuit, also
+            in a circuit derived from it.
     """
 
     operations: Array
@@ -138,6 +153,7 @@ class Circuit:
     record_count: int
     detectors: Parities
     observables: Parities
+    waits: Array = field(default_factory=lambda: np.zeros(0, WAIT))
 
     @property
     def qubit_count(self) -> int:

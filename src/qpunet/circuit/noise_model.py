@@ -9,6 +9,7 @@ import stim
 from qpunet.circuit.gates import GATE_DATA
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, iterate_lines, scan_text
+from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 
 _COMBINER = re.compile(r"\s*\*\s*")
@@ -64,6 +65,7 @@ def add_standard_noise(text: str | bytes, probability: float) -> str:
 
     Each unitary gate is followed by depolarization, each single-qubit measurement is preceded by a
     flip, and each reset is followed by one. The result of a product measurement is flipped.
+    Delays and barriers are not gates, and get no noise.
 
     Raises:
         InvalidInputError: `text` is malformed or has noise, or `probability` is not from 0 to 1.
@@ -81,7 +83,8 @@ def add_standard_noise(text: str | bytes, probability: float) -> str:
             continue
         gate = stim.gate_data(name)
         is_measurement = gate.produces_measurements and not gate.name.startswith(("MPAD", "HERALD"))
-        if gate.is_unitary or gate.is_reset or is_measurement:
+        is_wait = gate.name == "I" and parse_wait_tag(tag)
+        if (gate.is_unitary and not is_wait) or gate.is_reset or is_measurement:
             lines += _add_instruction_noise(gate, tag, targets.lower(), float(probability))
         else:
             lines.append(gate.name + tag + (arguments + targets).lower())

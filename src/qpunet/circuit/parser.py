@@ -11,6 +11,7 @@ from qpunet.circuit.primitives import (
     DETECTOR_RECORD,
     DETECTOR_START,
     OBSERVABLE_RECORD,
+    WAIT_START,
     FoldedCircuit,
     translate_instructions,
 )
@@ -126,6 +127,19 @@ def _build_parities(set_count: int, sets: Array, records: Array) -> Parities:
     return Parities(offsets.astype(np.int64), keys.astype(np.int32))
 
 
+def _build_waits(operations: Array, kinds: Array, scanned: ScannedText) -> Array:
+    """Return the `WAIT` of each `WAIT_START`, with positions that omit the parser's own kinds."""
+    positions = np.flatnonzero(kinds == WAIT_START)
+    markers = operations[positions]
+    durations = np.zeros(len(scanned.instructions))
+    durations[list(scanned.waits)] = [duration_s for _, duration_s in scanned.waits.values()]
+    waits = np.zeros(len(markers), model.WAIT)
+    waits["kind"], waits["duration_s"] = markers["code"], durations[markers["argument"]]
+    waits["start"] = positions - np.searchsorted(np.flatnonzero(kinds >= DETECTOR_START), positions)
+    waits["stop"] = waits["start"] + markers["b"]
+    return waits
+
+
 def parse_circuit(text: str | bytes) -> Circuit:
     """Parse Stim `text`, with its blocks expanded and its qubits numbered without gaps.
 
@@ -158,4 +172,5 @@ def parse_circuit(text: str | bytes) -> Circuit:
         observables=_build_parities(
             observable_count, observable_terms["b"], observable_terms["argument"]
         ),
+        waits=_build_waits(operations, kinds, scanned),
     )

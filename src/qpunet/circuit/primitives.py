@@ -25,8 +25,10 @@ from qpunet.circuit.scanner import (
     ScannedText,
 )
 
-# Kinds that the parser moves from the operations to `Circuit.detectors` and `.observables`.
-DETECTOR_START = 253
+# Kinds that the parser moves from the operations to other fields of `Circuit`.
+DETECTOR_START = 252
+WAIT_START = 253
+"""`code` is the wait's kind, `b` its number of qubits and `argument` its instruction."""
 DETECTOR_RECORD = 254
 OBSERVABLE_RECORD = 255
 """`b` is the observable."""
@@ -117,12 +119,28 @@ class _Translator:
     def _find_instructions(self, name: str) -> Array:
         return np.flatnonzero(self.scanned.instructions["gate"] == GATE_NAMES.index(name))
 
+    def mark_waits(self) -> None:
+        """Add a `WAIT_START` for each wait. Call this first, so that it precedes its gates."""
+        ticks, waits = self._find_instructions("TICK"), self.scanned.waits
+        instructions = np.concatenate([ticks, np.fromiter(waits, np.int64)])
+        starts, stops = np.searchsorted(self.owners, [instructions, instructions + 1])
+        markers = _build_operations(
+            len(instructions),
+            kind=WAIT_START,
+            code=np.array([model.TICK] * len(ticks) + [kind for kind, _ in waits.values()]),
+            b=stops - starts,
+            argument=instructions,
+        )
+        is_kept = (stops > starts) | (markers["code"] == model.TICK)
+        self._append(markers[is_kept], instructions[is_kept], 0)
+
     def add_single_qubit_gates(self, name: str, targets: Array) -> None:
+        is_wait = name == "I" and np.isin(self.owners[targets], list(self.scanned.waits))
         self._emit(
             targets,
             kind=model.GATE1,
             code=SINGLE_QUBIT_CODES[name],
-            duration=model.ONE_QUBIT_GATE_TIME,
+            duration=np.where(is_wait, model.INSTANT, model.ONE_QUBIT_GATE_TIME),
             a=self.values[targets],
         )
 
@@ -328,6 +346,7 @@ class _Translator:
 def translate_instructions(scanned: ScannedText) -> FoldedCircuit:
     """Return the primitive operations of `scanned`, without expanding its blocks."""
     translator = _Translator(scanned)
+    translator.mark_waits()
     gates = scanned.instructions["gate"].astype(np.uint8)
     target_gates = gates[translator.owners]
     for gate in np.flatnonzero(np.bincount(gates)).tolist():

@@ -24,6 +24,7 @@ from qpunet.circuit.text import (
     split_chunks,
 )
 from qpunet.circuit.text_size import check_text_size
+from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import decode_lines
 
@@ -43,6 +44,7 @@ QUBIT_TARGET, RECORD_TARGET, SWEEP_TARGET = 0, 4, 5
 WITHOUT_EFFECT = ("TICK", "QUBIT_COORDS", "SHIFT_COORDS", "I_ERROR", "II_ERROR", "II")
 
 _USES_QUBITS = ~np.isin(GATE_NAMES, [*WITHOUT_EFFECT, "MPAD"])
+_IS_IDENTITY = np.isin(GATE_NAMES, ["I", "II", "I_ERROR", "II_ERROR", "TICK"])
 _GATE_INDICES = {
     alias.lower(): index for index, gate in enumerate(GATE_DATA.values()) for alias in gate.aliases
 }
@@ -88,6 +90,7 @@ class ScannedText:
         targets: `TARGET`, in text order.
         arguments: the distinct argument lists. Entry 0 is empty.
         delimiters: balanced, in text order.
+        waits: the `parse_wait_tag` of each `I` instruction that has one, by instruction.
     """
 
     text: bytes
@@ -95,6 +98,7 @@ class ScannedText:
     targets: Array
     arguments: list[tuple[float, ...]]
     delimiters: list[BlockDelimiter]
+    waits: dict[int, tuple[int, float]]
 
     def build_error(self, instruction: int, problem: str) -> InvalidInputError:
         """Return an error that quotes the line of the instruction with index `instruction`."""
@@ -173,13 +177,14 @@ class _Scanner:
         self.targets: list[Array] = []
         self.argument_indices = {"": 0}
         self.delimiters: list[BlockDelimiter] = []
+        self.waits: dict[int, tuple[int, float]] = {}
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
         self.qubit_flags = np.zeros((2, 0), np.bool_)
 
     def scan_chunk(self, chunk: str) -> None:
-        delimiters, names, _, arguments, targets = split_columns(chunk)
+        delimiters, names, tags, arguments, targets = split_columns(chunk)
         self._check_syntax(names, arguments, targets)
         gates = np.array([_GATE_INDICES.get(name, -1) for name in names])
         rows = np.flatnonzero(gates >= 0)
@@ -197,12 +202,25 @@ class _Scanner:
             for row in rows[uses_arguments].tolist()
         ]
         self.instructions.append(instructions)
+        for index in np.flatnonzero(_IS_IDENTITY[gates[rows]]).tolist():
+            if tag := tags[row := int(rows[index])]:
+                self._scan_wait(names[row], tag, self.instruction_count + index, row)
         target_lists = [targets[row] for row in rows.tolist()]
         scanned = _scan_targets(target_lists, self.instruction_count)
         self.targets.append(scanned)
         self._count_qubits(scanned, gates[rows][scanned["instruction"] - self.instruction_count])
         self.next_line += len(names)
         self.instruction_count += len(rows)
+
+    def _scan_wait(self, name: str, tag: str, instruction: int, row: int) -> None:
+        try:
+            wait = parse_wait_tag(tag)
+            if wait and name != "i":
+                raise ValueError(f"only I takes a delay or barrier tag, as in I{tag} 0 1")
+        except ValueError as error:
+            raise build_line_error(self.text, self.next_line + row, str(error)) from error
+        if wait:
+            self.waits[instruction] = wait
 
     def _count_qubits(self, targets: Array, gates: Array) -> None:
         """Check the limits on qubits after each chunk. `gates` has the gate of each target."""
@@ -248,7 +266,7 @@ class _Scanner:
             for source in self.argument_indices
         ]
         instructions, targets = np.concatenate(self.instructions), np.concatenate(self.targets)
-        return ScannedText(self.text, instructions, targets, arguments, self.delimiters)
+        return ScannedText(self.text, instructions, targets, arguments, self.delimiters, self.waits)
 
 
 def scan_text(text: str | bytes) -> ScannedText:
