@@ -1,0 +1,225 @@
+"""What one estimation run commits, and how a prefix of runs becomes the `estimate` document.
+
+Runs are independent and unbiased, so the estimate is their mean. The stop decision rounds whatever
+comes from libm, so that every host finds the same prefix.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+from scipy.special import pdtr, pdtrc
+
+from qpunet.spec.aliases import Document
+from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
+
+ESTIMATOR_VERSION = 1
+"""Raised by every change that alters a run's bits."""
+
+MIN_RUN_COUNT = 12
+MAX_RUN_COUNT = 512
+"""The work limit of one configuration."""
+RATE_FLOOR = 1e-15
+"""An interval that ends below this rate is final, however wide it is."""
+MAX_PREDICTION_RATIO = 1000.0
+"""A prediction this many times above the interval is a conflict."""
+
+QUEUED, RUNNING = "queued", "running"
+COMPLETED, LIMITED, CONFLICT = "completed", "limited", "conflict"
+REFUSED, FAILED, CANCELLED = "refused", "failed", "cancelled"
+
+_NORMAL_QUANTILE = 1.959964
+_CONFLICT_PROBABILITY = 1e-4
+"""Sampled counts that are less likely than this at every rate of the interval are a conflict."""
+
+
+class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One run, which is bit-identical on every machine.
+
+    Attributes:
+        rate: an unbiased estimate of the logical error rate.
+        path_rate: the part of `rate` that came from shots with a planted logical path.
+        variance: a lower estimate of the variance of `rate`, from within the run.
+        decode_count: the shots that the run decoded.
+    """
+
+    rate: float
+    path_rate: float
+    variance: float
+    decode_count: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class EstimateInputs:
+    """What a configuration's runs are judged against. `kept_shots` excludes discarded shots."""
+
+    precision: float
+    errors: int = 0
+    kept_shots: int = 0
+    predicted_error_rate: float | None = None
+    round_count: int | None = None
+    observable_count: int = 1
+
+
+class EstimateDecision(NamedTuple):
+    """The outcome of a prefix of runs.
+
+    Attributes:
+        is_finished: whether later runs are ignored.
+        target_run_count: the final prefix's length, or else how many runs are worth starting.
+        document: the `estimate` of the results.
+    """
+
+    is_finished: bool
+    target_run_count: int
+    document: Document
+
+
+class _Interval(NamedTuple):
+    """The 95% interval from `rate / factor` to `rate * factor`."""
+
+    rate: float
+    factor: float
+
+    @property
+    def bounds(self) -> tuple[float, float]:
+        return self.rate / self.factor, min(self.rate * self.factor, 1.0)
+
+
+def needs_estimate(errors: int, kept_shots: int, precision: float) -> bool:
+    """Return whether the sampled interval reaches beyond the factor `precision` on either side."""
+    if not errors:
+        return True
+    low, high = compute_confidence_interval(errors, kept_shots)
+    rate = errors / kept_shots
+    return round(max(rate / low, high / rate), 6) > precision
+
+
+def build_empty_estimate(state: str, reason: str | None, precision: float) -> Document:
+    """Return an `estimate` without figures, such as that of a refused model."""
+    return {
+        "state": state,
+        "reason": reason,
+        "precision": precision,
+        "run_count": 0,
+        "logical_error_rate": None,
+        "confidence_interval": None,
+        "logical_error_rate_per_round": None,
+        "confidence_interval_per_round": None,
+    }
+
+
+def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> EstimateDecision:
+    """Judge the runs with the indices from 0, in linear time.
+
+    The decision is that of the shortest final prefix, so further runs never change it.
+    """
+    if not runs:
+        document = build_empty_estimate(QUEUED, None, inputs.precision)
+        return EstimateDecision(False, MIN_RUN_COUNT, document)
+    mean = square_sum = variance_sum = 0.0
+    for run_count, run in enumerate(runs, 1):
+        deviation = run.rate - mean
+        mean += deviation / run_count
+        square_sum += deviation * (run.rate - mean)
+        variance_sum += run.variance
+        variance = max(square_sum / max(run_count - 1, 1), variance_sum / run_count)
+        interval = _compute_interval(mean, variance, run_count)
+        state, reason = _choose_state(interval, run_count, inputs.precision)
+        if state != RUNNING:
+            break
+    if state != RUNNING and (conflict := _find_conflict(interval, inputs)):
+        state, reason = CONFLICT, conflict
+    document = build_empty_estimate(state, reason, inputs.precision) | {"run_count": run_count}
+    if state != CONFLICT and interval.factor < math.inf:
+        document |= _build_figures(interval, run_count >= MIN_RUN_COUNT, inputs)
+    if state != RUNNING:
+        return EstimateDecision(True, run_count, document)
+    return EstimateDecision(False, _choose_target(interval, run_count, inputs.precision), document)
+
+
+def predict_estimate_seconds(precision: float, fault_count: float, rate: float | None) -> float:
+    """Return roughly how many core-seconds an estimate takes with the `matching` decoder.
+
+    Args:
+        fault_count: the mean number of faults in a shot: the sum of the plan's `expected_faults`.
+        rate: the best available guess of the logical error rate, or None.
+    """
+    decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
+    run_seconds = 0.3 + decades * fault_count / 2500
+    relative_variance = decades * decades / 400 * min(fault_count / 1000, 1.0)
+    run_count = relative_variance * (_NORMAL_QUANTILE / math.log(precision)) ** 2
+    return run_seconds * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
+
+
+def _compute_student_quantile(degrees: int) -> float:
+    """Return the 97.5% quantile by Fisher's expansion, within 0.1% from 7 degrees of freedom."""
+    return _NORMAL_QUANTILE + (2.372272 + (2.822499 + 2.555850 / degrees) / degrees) / degrees
+
+
+def _compute_interval(mean: float, variance: float, run_count: int) -> _Interval:
+    """Student's interval for the logarithm of the mean, which allows for the runs' skew."""
+    if mean <= 0:
+        return _Interval(0.0, math.inf)
+    relative_error = math.sqrt(variance / run_count) / mean
+    half_width = _compute_student_quantile(max(run_count - 1, 1)) * relative_error
+    return _Interval(min(mean, 1.0), round(math.exp(min(half_width, 100.0)), 6))
+
+
+def _choose_state(interval: _Interval, run_count: int, precision: float) -> tuple[str, str | None]:
+    if run_count < MIN_RUN_COUNT:
+        return RUNNING, None
+    if not interval.rate:
+        return LIMITED, f"{run_count} runs found no failing shot, even at raised noise"
+    if interval.factor <= precision:
+        return COMPLETED, None
+    if interval.bounds[1] < RATE_FLOOR:
+        return COMPLETED, f"the rate is below {RATE_FLOOR:g}"
+    if run_count >= MAX_RUN_COUNT:
+        return LIMITED, (
+            f"the work limit of {MAX_RUN_COUNT} runs gave a factor of {interval.factor:.3f}, "
+            f"not precision = {precision:g}"
+        )
+    return RUNNING, None
+
+
+def _choose_target(interval: _Interval, run_count: int, precision: float) -> int:
+    if run_count < MIN_RUN_COUNT:
+        return MIN_RUN_COUNT
+    ratio = round(math.log(interval.factor) / math.log(precision), 6)
+    return min(int(run_count * min(ratio * ratio, 2.0)) + 1, MAX_RUN_COUNT)
+
+
+def _find_conflict(interval: _Interval, inputs: EstimateInputs) -> str | None:
+    low, high = interval.bounds if interval.rate else (0.0, 0.0)
+    tails = (
+        pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
+        pdtr(inputs.errors, inputs.kept_shots * low),
+    )
+    if round(float(min(tails)), 10) < _CONFLICT_PROBABILITY:
+        return (
+            f"the runs give {interval.rate:.2e}, which conflicts with {inputs.errors:,} errors in "
+            f"{inputs.kept_shots:,} sampled shots"
+        )
+    prediction = inputs.predicted_error_rate or 0.0
+    if prediction > MAX_PREDICTION_RATIO * max(high, RATE_FLOOR):
+        return (
+            f"the runs give {interval.rate:.2e}, far below predicted_error_rate = "
+            f"{prediction:.2e}, so they may have missed a failure mode"
+        )
+    return None
+
+
+def _build_figures(interval: _Interval, has_bounds: bool, inputs: EstimateInputs) -> Document:
+    rates = [interval.rate, *(interval.bounds if has_bounds else ())]
+    figures = {"logical_error_rate": rates[0], "confidence_interval": rates[1:] or None}
+    if inputs.round_count:
+        rates = [
+            convert_to_round_rate(rate, inputs.round_count, inputs.observable_count)
+            for rate in rates
+        ]
+        figures["logical_error_rate_per_round"] = rates[0]
+        figures["confidence_interval_per_round"] = rates[1:] or None
+    return figures
