@@ -29,13 +29,19 @@ _PLAN_DETAIL_KEYS = ("partition", "qubit_coordinates", "alternatives", "timeline
 
 @dataclass(frozen=True)
 class CommittedTotals:
-    """Sums over a configuration's committed batches. `costs` is as in `BatchResult`."""
+    """Sums over a configuration's committed batches.
+
+    Attributes:
+        costs: as in `BatchResult`.
+        reused_shots: the shots that came from identical batches committed elsewhere.
+    """
 
     tally: Tally = field(default_factory=Tally)
     link_statistics: LinkStatistics = field(default_factory=LinkStatistics)
     costs: Mapping[str, int] = field(default_factory=dict)
     batch_count: int = 0
     outcome_digest: str | None = None
+    reused_shots: int = 0
 
 
 def _divide(numerator: float, denominator: float) -> float | None:
@@ -54,28 +60,41 @@ def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[
     return [count / denominator for count in (*counts, *[0] * (length - len(counts)))]
 
 
-def _build_accuracy(tally: Tally, observable_count: int, round_count: int | None) -> Document:
+def _add_round_figures(
+    figures: Mapping[str, Any], observable_count: int, round_count: int | None
+) -> Document:
+    """Return `figures` with its rate and its interval per round."""
+
+    def convert_rate(rate: float | None) -> float | None:
+        if rate is None or not round_count:
+            return None
+        return convert_to_round_rate(rate, round_count, observable_count)
+
+    interval = figures["confidence_interval"] if round_count else None
+    return {
+        **figures,
+        "logical_error_rate_per_round": convert_rate(figures["logical_error_rate"]),
+        "confidence_interval_per_round": interval and [*map(convert_rate, interval)],
+    }
+
+
+def build_accuracy(tally: Tally, observable_count: int, round_count: int | None) -> Document:
+    """Return a result's error counts, rates and intervals."""
     kept_shots = tally.shot_count - tally.discards
-    rate = interval = round_rate = round_interval = None
+    rate = interval = None
     if kept_shots and observable_count:
         rate = tally.errors / kept_shots
         interval = list(compute_confidence_interval(tally.errors, kept_shots))
-        if round_count:
-            round_rate, *round_interval = (
-                convert_to_round_rate(value, round_count, observable_count)
-                for value in (rate, *interval)
-            )
-    return {
+    figures = {
         "discards": tally.discards,
+        "detection_events": sum(tally.qpu_detection_events),
         "errors": tally.errors,
         "observable_errors": tally.observable_errors or [0] * observable_count,
         "logical_error_rate": rate,
         "confidence_interval": interval,
         "rounds": round_count,
-        "logical_error_rate_per_round": round_rate,
-        "confidence_interval_per_round": round_interval,
-        "detection_events": sum(tally.qpu_detection_events),
     }
+    return _add_round_figures(figures, observable_count, round_count)
 
 
 def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Document:
@@ -162,6 +181,7 @@ def build_configuration_result(
     plan: Mapping[str, Any] | None = None,
     decoder: str | None = None,
     totals: CommittedTotals | None = None,
+    estimate: Mapping[str, Any] | None = None,
     is_detailed: bool = True,
 ) -> Document:
     """Return one entry of the results' `configurations`.
@@ -170,6 +190,7 @@ def build_configuration_result(
         configuration: as for `get_parameters`.
         plan: the compiler's summary, once there is one.
         decoder: the decoder that `configuration.decoder` resolved to, once that is known.
+        estimate: the result's `estimate`, without its figures per round.
         is_detailed: whether to include the parts that grow with the network and the circuit.
     """
     plan, totals = plan or {}, totals or CommittedTotals()
@@ -183,9 +204,12 @@ def build_configuration_result(
         "reason": reason,
         "requested_shots": parameters["shots"],
         "committed_shots": totals.tally.shot_count,
+        "reused_shots": totals.reused_shots,
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
-        **_build_accuracy(totals.tally, observable_count, round_count),
+        **build_accuracy(totals.tally, observable_count, round_count),
+        "predicted_error_rate": plan.get("predicted_error_rate"),
+        "estimate": estimate and _add_round_figures(estimate, observable_count, round_count),
         **_build_communication(totals, plan),
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
