@@ -1,0 +1,96 @@
+"""The decoders' names, and the table `[decoder_options]`. An option has its library's name."""
+
+from typing import Annotated, Any, Literal, get_args
+
+from pydantic import AfterValidator, Field, SerializerFunctionWrapHandler, model_serializer
+
+from qpunet.spec.validation import NOT_BOOLEAN, FrozenModel, build_choice_validator
+
+PLUGIN_PREFIX = "plugin:"
+"""Starts the name of a decoder that the operator has installed as an entry point."""
+
+_BP_DEFAULTS = {
+    "detectors": "auto",
+    "bp_method": "minimum_sum",
+    "ms_scaling_factor": 0.625,
+    "schedule": "serial",
+    "max_iter": 10,
+}
+DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
+    "auto": {},
+    "matching": {},
+    "pymatching": {},
+    "pymatching-correlated": {},
+    "bposd": _BP_DEFAULTS | {"osd_method": "auto", "osd_order": 7},
+    "none": {},
+}
+"""By decoder, the options that it takes."""
+
+DECODER_NAMES = tuple(DEFAULT_OPTIONS)
+
+
+def _check_interval(interval: tuple[float, float]) -> tuple[float, float]:
+    if interval[0] >= interval[1]:
+        raise ValueError("expected [low, high] with low < high")
+    return interval
+
+
+def _match_literal(literal: Any) -> Any:
+    return build_choice_validator(get_args(literal))
+
+
+_Detectors = Literal["auto", "all", "connected"]
+_BpMethod = Literal["minimum_sum", "product_sum"]
+_Schedule = Literal["serial", "parallel"]
+_OsdMethod = Literal["auto", "osd_0", "osd_e", "osd_cs"]
+_LsdMethod = Literal["lsd_e", "lsd_cs"]
+_Count = Annotated[int, Field(ge=1, le=100_000), NOT_BOOLEAN]
+_Order = Annotated[int, Field(ge=0, le=100), NOT_BOOLEAN]
+_MemoryStrength = Annotated[float, Field(gt=-1, lt=1), NOT_BOOLEAN]
+_Flag = Annotated[bool, Field(strict=True)]
+
+
+class DecoderOptions(FrozenModel):
+    """The options of every decoder. None keeps the decoder's default, and is not serialized."""
+
+    detectors: Annotated[_Detectors, _match_literal(_Detectors)] | None = None
+    bp_method: Annotated[_BpMethod, _match_literal(_BpMethod)] | None = None
+    ms_scaling_factor: Annotated[float, Field(ge=0, le=1), NOT_BOOLEAN] | None = None
+    schedule: Annotated[_Schedule, _match_literal(_Schedule)] | None = None
+    max_iter: _Count | None = None
+    osd_method: Annotated[_OsdMethod, _match_literal(_OsdMethod)] | None = None
+    osd_order: _Order | None = None
+    lsd_method: Annotated[_LsdMethod, _match_literal(_LsdMethod)] | None = None
+    lsd_order: _Order | None = None
+    gamma0: _MemoryStrength | None = None
+    gamma_dist_interval: (
+        Annotated[tuple[_MemoryStrength, _MemoryStrength], AfterValidator(_check_interval)] | None
+    ) = None
+    pre_iter: _Count | None = None
+    num_sets: Annotated[int, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
+    set_max_iter: _Count | None = None
+    stop_nconv: _Count | None = None
+    det_beam: Annotated[int, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
+    beam_climbing: _Flag | None = None
+    no_revisit_dets: _Flag | None = None
+    pqlimit: Annotated[int, Field(ge=1, le=10_000_000), NOT_BOOLEAN] | None = None
+    num_det_orders: Annotated[int, Field(ge=1, le=100), NOT_BOOLEAN] | None = None
+    det_penalty: Annotated[float, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
+
+    @model_serializer(mode="wrap")
+    def _omit_defaults(self, serialize: SerializerFunctionWrapHandler) -> dict[str, Any]:
+        return {key: value for key, value in serialize(self).items() if value is not None}
+
+    def check_decoder(self, decoder_name: str) -> None:
+        """Raise `ValueError` unless `decoder_name` takes every option that is set."""
+        known_keys = DEFAULT_OPTIONS.get(decoder_name, {})
+        for key, value in self.model_dump().items():
+            if key not in known_keys:
+                raise ValueError(
+                    f'decoder_options.{key} = {value!r} is no option of decoder "{decoder_name}", '
+                    f"which takes {', '.join(known_keys) or 'none'}"
+                )
+
+    def resolve_values(self, decoder_name: str) -> dict[str, Any]:
+        """Return the value of every option of `decoder_name`."""
+        return DEFAULT_OPTIONS.get(decoder_name, {}) | self.model_dump()
