@@ -5,15 +5,15 @@ comes from libm, so that every host finds the same prefix.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from scipy.special import pdtr, pdtrc
 
 from qpunet.spec.aliases import Document
-from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
+from qpunet.spec.rates import compute_confidence_interval
 
 ESTIMATOR_VERSION = 1
 """Raised by every change that alters a run's bits."""
@@ -59,8 +59,6 @@ class EstimateInputs:
     errors: int = 0
     kept_shots: int = 0
     predicted_error_rate: float | None = None
-    round_count: int | None = None
-    observable_count: int = 1
 
 
 class EstimateDecision(NamedTuple):
@@ -106,8 +104,6 @@ def build_empty_estimate(state: str, reason: str | None, precision: float) -> Do
         "run_count": 0,
         "logical_error_rate": None,
         "confidence_interval": None,
-        "logical_error_rate_per_round": None,
-        "confidence_interval_per_round": None,
     }
 
 
@@ -134,19 +130,23 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
         state, reason = CONFLICT, conflict
     document = build_empty_estimate(state, reason, inputs.precision) | {"run_count": run_count}
     if state != CONFLICT and interval.factor < math.inf:
-        document |= _build_figures(interval, run_count >= MIN_RUN_COUNT, inputs)
+        document["logical_error_rate"] = interval.rate
+        if run_count >= MIN_RUN_COUNT:
+            document["confidence_interval"] = list(interval.bounds)
     if state != RUNNING:
         return EstimateDecision(True, run_count, document)
     return EstimateDecision(False, _choose_target(interval, run_count, inputs.precision), document)
 
 
-def predict_estimate_seconds(precision: float, fault_count: float, rate: float | None) -> float:
+def predict_estimate_cpu_seconds(
+    plan_summary: Mapping[str, Any], rate: float | None, precision: float
+) -> float:
     """Return roughly how many core-seconds an estimate takes with the `matching` decoder.
 
     Args:
-        fault_count: the mean number of faults in a shot: the sum of the plan's `expected_faults`.
         rate: the best available guess of the logical error rate, or None.
     """
+    fault_count: float = sum(plan_summary["expected_faults"].values())
     decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
     run_seconds = 0.3 + decades * fault_count / 2500
     relative_variance = decades * decades / 400 * min(fault_count / 1000, 1.0)
@@ -210,16 +210,3 @@ def _find_conflict(interval: _Interval, inputs: EstimateInputs) -> str | None:
             f"{prediction:.2e}, so they may have missed a failure mode"
         )
     return None
-
-
-def _build_figures(interval: _Interval, has_bounds: bool, inputs: EstimateInputs) -> Document:
-    rates = [interval.rate, *(interval.bounds if has_bounds else ())]
-    figures = {"logical_error_rate": rates[0], "confidence_interval": rates[1:] or None}
-    if inputs.round_count:
-        rates = [
-            convert_to_round_rate(rate, inputs.round_count, inputs.observable_count)
-            for rate in rates
-        ]
-        figures["logical_error_rate_per_round"] = rates[0]
-        figures["confidence_interval_per_round"] = rates[1:] or None
-    return figures
