@@ -4,8 +4,6 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
-import numpy as np
-
 _BICYCLE_LAYERS = {"X": (None, 1, 4, 3, 5, 0, 2), "Z": (3, 5, 0, 1, 2, 4, None)}
 """The neighbour that a check touches in each layer: Bravyi et al., arXiv:2308.07915."""
 _BICYCLE_A = ((3, 0), (0, 1), (0, 2))
@@ -87,14 +85,18 @@ def build_color_code(distance: int) -> CssCode:
 
 def _find_logical_operators(code: CssCode, basis: str) -> list[list[int]]:
     """Return the supports of independent logical operators of `basis`."""
-    from ldpc import mod2
-
-    matrix = np.zeros((len(code.checks), code.data_count), np.uint8)
-    for row, check in zip(matrix, code.checks, strict=True):
-        row[check.support] = 1
-    has_basis = np.array([check.basis == basis for check in code.checks])
-    rows = np.vstack((matrix[has_basis], mod2.nullspace(matrix[~has_basis]).toarray()))
-    return [np.flatnonzero(rows[i]).tolist() for i in mod2.pivot_rows(rows) if i >= has_basis.sum()]
+    operators = [{qubit} for qubit in range(code.data_count)]
+    for check in code.checks:  # Restrict the span to operators that commute with each check.
+        if check.basis != basis:
+            odd = [support for support in operators if len(support.intersection(check.support)) % 2]
+            for support in reversed(odd):
+                support ^= odd[0]
+    stabilizers = [set(check.support) for check in code.checks if check.basis == basis]
+    pivots: dict[int, set[int]] = {}
+    for support in stabilizers + operators:
+        while support and pivots.setdefault(max(support), support) is not support:
+            support ^= pivots[max(support)]
+    return [sorted(support) for support in operators if support]
 
 
 class _Experiment:
