@@ -1,5 +1,8 @@
-# Needs Python 3.11 or later. Installs uv into .tools/ and the locked dependencies into .venv/.
-PYTHON ?= python3
+# Needs Python 3.11 to 3.14. Installs uv into .tools/ and the locked dependencies into .venv/.
+IS_SUPPORTED := import sys, sysconfig; sys.exit(not (3, 11) <= sys.version_info < (3, 15) \
+    or bool(sysconfig.get_config_var("Py_GIL_DISABLED")))
+PYTHON ?= $(shell for name in python3 python3.14 python3.13 python3.12 python3.11 python3; do \
+    $$name -c '$(IS_SUPPORTED)' 2>/dev/null && break; done; echo $$name)
 SWEEP ?= examples/compare_cuts.toml
 OUTPUT ?= output
 # A cluster test starts many processes, so there is about one test worker for every two cores.
@@ -13,7 +16,7 @@ BIN := .venv/bin
 export UV_SYSTEM_CERTS := 1
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: run test check format install clean
+.PHONY: run test check format install clean check-python
 
 run: install
 	$(BIN)/qpunet run $(SWEEP) --output $(OUTPUT)
@@ -38,7 +41,7 @@ install: .venv/.installed
 clean:
 	rm -rf .venv .tools
 
-.venv/.installed: pyproject.toml uv.lock | $(UV)
+.venv/.installed: pyproject.toml uv.lock | check-python $(UV)
 	$(UV) sync --locked --inexact --compile-bytecode --python $(PYTHON) --no-dev
 	touch $@
 
@@ -46,9 +49,13 @@ clean:
 	$(UV) sync --locked --inexact --compile-bytecode --python $(PYTHON) --all-extras
 	touch $@
 
+check-python:
+	@$(PYTHON) -c '$(IS_SUPPORTED)' || { \
+	    echo "PYTHON = $(PYTHON) is not supported. qpunet needs Python 3.11 to 3.14 with the GIL," \
+	        "for which Stim has wheels. Install one, then: make run PYTHON=python3.14" >&2; exit 1; }
+
 # Debian packages pip and venv apart from Python, and either one is enough.
-$(UV):
-	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "qpunet needs Python 3.11 or later: set PYTHON")'
+$(UV): | check-python
 	if $(PYTHON) -c 'import ensurepip' 2>/dev/null; then \
 	    $(PYTHON) -m venv $(UV_DIRECTORY) && $(UV_DIRECTORY)/bin/pip install --quiet uv==$(UV_VERSION); \
 	else \
