@@ -86,7 +86,6 @@ def test_a_pandas_series_is_a_list():
     [
         ("study.toml", "use Sweep.from_file"),
         ({"circuit": "H 0\nM 0"}, "pass Stim text as a stim.Circuit"),
-        ({"circuit": BELL, "plan.partition": {0: 0, 1: 1}}, "a list of QPU indices"),
     ],
 )
 def test_a_likely_mistake_gets_its_remedy(settings, message):

@@ -170,7 +170,7 @@ def test_submission_rejects_a_circuit_that_differs_from_its_digest(read_sweep):
         (MINIMAL + "[sweep]\ncase = [{name = 'a'}]", "name applies to the whole sweep"),
         (MINIMAL + "link.cutoff = 100 ms", "'link.cutoff = 100 ms'"),
         (MINIMAL.replace("= 3", "= 5000"), "distance = 5000"),
-        ('circuit = { path = "a.stim", distance = 3 }', "circuit.distance needs circuit.generator"),
+        ('circuit = { path = "a.stim", rounds = 3 }', "circuit.rounds needs circuit.generator"),
         ("circuit = 7\nnetwork.qpu_count = 2", "circuit: found 7"),
     ],
 )

@@ -10,8 +10,10 @@ import numpy as np
 from qpunet.analysis.results import Results
 from qpunet.api.circuits import check_circuits, load_circuit
 from qpunet.arrays import Array
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import InvalidInputError
-from qpunet.spec.configuration import Configuration
+from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT, expand_sweep
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
@@ -40,12 +42,17 @@ def _convert_to_plain_values(value: Any) -> Any:
     return os.fspath(value) if isinstance(value, os.PathLike) else value
 
 
+def _count_qubits(circuit: bytes | GeneratedCircuit) -> int:
+    text = circuit if isinstance(circuit, bytes) else generate_circuit_text(**circuit.model_dump())
+    return len(parse_circuit(text).qubit_labels)
+
+
 class Sweep:
     """The configurations that a sweep file, or the same keys as Python values, describe.
 
     `settings` and the keyword arguments are the file's top-level keys; a table is a dictionary,
     and keys may be dotted. `circuit` may also be a Stim, Qiskit or Cirq circuit, and
-    `plan.partition` a list of QPU indices by qubit index.
+    `plan.partition` a list or a dictionary of QPU indices by qubit index.
 
     Raises:
         InvalidInputError: a key, a value, or a file that one names is invalid.
@@ -77,7 +84,7 @@ class Sweep:
         return sweep
 
     def _expand(self, tables: Mapping[str, Any], path: Path | None) -> None:
-        self.submission = expand_sweep(tables, path, load_circuit, check_circuits)
+        self.submission = expand_sweep(tables, path, load_circuit, _count_qubits, check_circuits)
 
     @property
     def name(self) -> str:

@@ -5,7 +5,7 @@ import math
 import re
 from typing import Annotated, Any, Literal, Self, get_args
 
-from pydantic import BeforeValidator, Discriminator, Field, Tag, model_validator
+from pydantic import AfterValidator, BeforeValidator, Discriminator, Field, Tag, model_validator
 
 from qpunet.spec.units import format_time
 from qpunet.spec.validation import (
@@ -26,8 +26,21 @@ MAX_SHOTS = 10**12
 MAX_BATCH_SIZE = 1 << 24
 MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
+DEFAULT_DATA_QUBITS = 50
+DEFAULT_PRECISION = 1.3
 
-DECODER_NAMES = ("auto", "matching", "pymatching", "pymatching-correlated", "bposd", "none")
+DECODER_NAMES = (
+    "auto",
+    "matching",
+    "pymatching",
+    "pymatching-correlated",
+    "bposd",
+    "bplsd",
+    "relay-bp",
+    "tesseract",
+    "chromobius",
+    "none",
+)
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""
 
@@ -43,7 +56,8 @@ TopologyName = Literal["all_to_all", "grid", "ring", "line"]
 PartitionName = Literal["auto", "graph", "hypergraph", "contiguous", "random"]
 RemoteGateName = Literal["auto", "gate", "state"]
 PackingName = Literal["auto", "none", "full"]
-ObjectiveName = Literal["accuracy", "ebits", "duration"]
+ObjectiveName = Literal["accuracy", "measured", "ebits", "duration"]
+TickBarrierName = Literal["none", "qpu", "global"]
 
 
 def _match_decoder(value: object) -> str:
@@ -54,6 +68,16 @@ def _match_decoder(value: object) -> str:
 
 def _classify_list(value: object) -> str:
     return "@list" if isinstance(value, list | tuple) else "@scalar"
+
+
+def _classify_automatic(value: object) -> str:
+    return "@auto" if isinstance(value, str) and not value.strip().isdigit() else "@scalar"
+
+
+def _check_pair_bias(weights: tuple[float, float, float]) -> tuple[float, float, float]:
+    if not any(weights):
+        raise ValueError("expected a positive weight for at least one of X, Y and Z")
+    return weights
 
 
 def _classify_circuit(value: object) -> str:
@@ -72,10 +96,15 @@ _QubitCounts = Annotated[
 ]
 _SuccessProbability = Annotated[float, Field(ge=1e-12, le=1), NOT_BOOLEAN]
 _Fidelity = Annotated[float, Field(ge=0.25, le=1), NOT_BOOLEAN]
+Distance = Annotated[int, Field(ge=2, le=100_000), NOT_BOOLEAN]
+_Weight = Annotated[float, Field(ge=0, le=1e12), NOT_BOOLEAN]
+_PairBias = Annotated[tuple[_Weight, _Weight, _Weight], AfterValidator(_check_pair_bias)]
+_ProtocolError = Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN]
+_Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 
 
 def hash_circuit_text(text: str | bytes) -> str:
-    """Return the digest that identifies a stored circuit."""
+    """Return the digest that identifies a stored circuit or plan file."""
     return hashlib.sha256(text.encode() if isinstance(text, str) else text).hexdigest()
 
 
@@ -106,18 +135,20 @@ class StoredCircuit(FrozenModel):
         digest: `hash_circuit_text` of the text.
         name: a label for results.
         noise: a label for results: the strength of the noise that the client added to the text.
+        distance: a label for results and fits: the distance of the code.
     """
 
-    digest: Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
+    digest: _Digest
     name: Label
     noise: Probability | None = None
+    distance: Distance | None = None
 
 
 class GeneratedCircuit(FrozenModel):
     """A circuit from Stim's generator. `rounds` defaults to `distance`."""
 
     generator: Annotated[str, build_choice_validator(GENERATOR_NAMES)]
-    distance: Annotated[int, Field(ge=2, le=100_000), NOT_BOOLEAN]
+    distance: Distance
     rounds: _Count
     noise: Annotated[float, Field(ge=0, le=0.75), NOT_BOOLEAN] = 0.0
 
@@ -133,7 +164,7 @@ class Network(FrozenModel):
     """The QPUs, their sizes and which of them are linked."""
 
     qpu_count: Annotated[int, Field(ge=1, le=MAX_QPU_COUNT), NOT_BOOLEAN]
-    data_qubits: _QubitCounts = 50
+    data_qubits: _QubitCounts = DEFAULT_DATA_QUBITS
     comm_qubits: _QubitCounts = 4
     topology: Annotated[
         Annotated[TopologyName, build_choice_validator(get_args(TopologyName)), _SCALAR]
@@ -160,18 +191,24 @@ class LinkOverride(FrozenModel):
     success_probability: _SuccessProbability | None = None
     attempt_time: Duration | None = None
     fidelity: _Fidelity | None = None
+    pair_bias: _PairBias | None = None
 
 
 class Link(FrozenModel):
-    """Pair generation and storage."""
+    """Pair generation and storage. `pair_bias` weighs a fresh pair's X, Y and Z errors."""
 
     success_probability: _SuccessProbability = 0.05
     attempt_time: Duration = 1e-3
     fidelity: _Fidelity = 0.97
+    pair_bias: _PairBias = (1.0, 1.0, 1.0)
     memory_t1: TimeLimit = math.inf
     memory_t2: TimeLimit = 2.0
     cutoff: TimeLimit = 0.1
-    purification_rounds: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 0
+    purification_rounds: Annotated[
+        Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN, _SCALAR]
+        | Annotated[Literal["auto"], build_choice_validator(["auto"]), Tag("@auto")],
+        Discriminator(_classify_automatic),
+    ] = 0
     max_parallel_attempts: Annotated[int, Field(ge=1, le=MAX_QPU_SIZE), NOT_BOOLEAN] | None = None
     override: Annotated[tuple[LinkOverride, ...], _FAIL_FAST] = ()
 
@@ -179,6 +216,15 @@ class Link(FrozenModel):
     def _check_memory(self) -> Self:
         _check_coherence_times("memory_", self.memory_t1, self.memory_t2)
         return self
+
+
+class QpuOverride(FrozenModel):
+    """Values for some QPUs. None keeps the value of `Qpu`."""
+
+    qpus: Annotated[tuple[_Index, ...], Field(min_length=1, fail_fast=True)]
+    t1: TimeLimit | None = None
+    t2: TimeLimit | None = None
+    protocol_error: _ProtocolError | None = None
 
 
 class Qpu(FrozenModel):
@@ -190,12 +236,25 @@ class Qpu(FrozenModel):
     two_qubit_gate_time: Duration = 200e-6
     measurement_time: Duration = 500e-6
     reset_time: Duration = 50e-6
-    protocol_error: Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN] = 0.001
+    protocol_error: _ProtocolError = 0.001
+    tick_barrier: Annotated[TickBarrierName, build_choice_validator(get_args(TickBarrierName))] = (
+        "none"
+    )
+    override: Annotated[tuple[QpuOverride, ...], _FAIL_FAST] = ()
 
     @model_validator(mode="after")
     def _check_coherence(self) -> Self:
         _check_coherence_times("", self.t1, self.t2)
+        for index, entry in enumerate(self.override):
+            _check_coherence_times(f"override[{index}].", entry.t1 or self.t1, entry.t2 or self.t2)
         return self
+
+
+class StoredPlanFile(FrozenModel):
+    """A plan file whose text travels separately. `name` is a label for results."""
+
+    digest: _Digest
+    name: Label
 
 
 class PlanOptions(FrozenModel):
@@ -204,6 +263,8 @@ class PlanOptions(FrozenModel):
     Attributes:
         partition: a strategy, or the initial QPU by Stim qubit index (None for an unused index).
         partition_name: a label for results: the file that an explicit partition came from.
+        file: a plan that replaces the search, so that the other options have no effect.
+        effort: a factor on the work of the search.
     """
 
     partition: Annotated[
@@ -220,6 +281,23 @@ class PlanOptions(FrozenModel):
         "accuracy"
     )
     max_imbalance: UnboundedRatio = 0.1
+    effort: Annotated[float, Field(ge=0.1, le=100), NOT_BOOLEAN] = 1.0
+    file: StoredPlanFile | None = None
+
+    @model_validator(mode="after")
+    def _check_file_alone(self) -> Self:
+        if self.file:
+            for key in self.model_dump(exclude_defaults=True, exclude={"file"}):
+                raise ValueError(
+                    f"file = {self.file.name!r} fixes the plan, so {key} cannot be set"
+                )
+        return self
+
+
+class EstimateOptions(FrozenModel):
+    """An estimate ends once its 95% interval is within a factor of `precision` on each side."""
+
+    precision: Annotated[float, Field(ge=1.01, le=100), NOT_BOOLEAN] = DEFAULT_PRECISION
 
 
 class Budget(FrozenModel):
@@ -230,6 +308,20 @@ class Budget(FrozenModel):
     max_duration: TimeLimit | None = None
 
 
+def _check_overridden_qpus(overrides: tuple[QpuOverride, ...], qpu_count: int) -> None:
+    seen: set[tuple[int, str]] = set()
+    for entry in overrides:
+        if max(entry.qpus) >= qpu_count:
+            raise ValueError(
+                f"qpu.override has QPU {max(entry.qpus)}, but network.qpu_count = {qpu_count}"
+            )
+        keys = entry.model_dump(exclude_none=True, exclude={"qpus"})
+        assignments = {(qpu, key) for qpu in entry.qpus for key in keys}
+        if repeated := assignments & seen:
+            raise ValueError("qpu.override sets QPU {}'s {} twice".format(*min(repeated)))
+        seen |= assignments
+
+
 class Configuration(FrozenModel):
     """One circuit on one network with one set of plan options."""
 
@@ -237,9 +329,11 @@ class Configuration(FrozenModel):
         Annotated[StoredCircuit, Tag("@stored")] | Annotated[GeneratedCircuit, Tag("@generated")],
         Discriminator(_classify_circuit),
     ]
+    label: Label | None = None
     shots: _Count = 1_000_000
     seed: Annotated[int, Field(ge=0, le=(1 << 63) - 1), NOT_BOOLEAN] = 0
     decoder: Annotated[str, BeforeValidator(_match_decoder)] = "auto"
+    decoder_options: dict[str, bool | int | float | str] = Field(default_factory=dict)
     max_errors: _Count | None = None
     batch_size: Annotated[int, Field(ge=1, le=MAX_BATCH_SIZE), NOT_BOOLEAN] | None = None
     rounds: _Count | None = None
@@ -253,6 +347,11 @@ class Configuration(FrozenModel):
     qpu: Qpu = Qpu()
     plan: PlanOptions = PlanOptions()
     budget: Budget = Budget()
+    estimate: EstimateOptions | None = None
+
+    def __hash__(self) -> int:
+        """`decoder_options` is a dictionary, which has no hash."""
+        return hash(tuple(value for key, value in self if key != "decoder_options"))
 
     @property
     def round_count(self) -> int | None:
@@ -274,6 +373,7 @@ class Configuration(FrozenModel):
     def _check_qpu_indices(self) -> Self:
         qpu_count = self.network.qpu_count
         _check_qpu_pairs("link.override", [entry.qpus for entry in self.link.override], qpu_count)
+        _check_overridden_qpus(self.qpu.override, qpu_count)
         if isinstance(self.plan.partition, tuple):
             highest_qpu = max(filter(None, self.plan.partition), default=0)
             if highest_qpu >= qpu_count:

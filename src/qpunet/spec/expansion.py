@@ -12,16 +12,24 @@ from pydantic import Field, ValidationError
 
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import (
+    DEFAULT_DATA_QUBITS,
     MAX_QPU_SIZE,
     Budget,
     Configuration,
+    Distance,
+    GeneratedCircuit,
     Link,
     Network,
     PlanOptions,
     StoredCircuit,
+    StoredPlanFile,
     hash_circuit_text,
 )
-from qpunet.spec.partition_files import PARTITION_SUFFIXES, read_partition_file
+from qpunet.spec.partition_files import (
+    PARTITION_SUFFIXES,
+    convert_partition_table,
+    read_partition_file,
+)
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.sweep_keys import (
     CONFIGURATION_KEYS,
@@ -32,6 +40,7 @@ from qpunet.spec.sweep_keys import (
     nest_settings,
     normalize_key,
 )
+from qpunet.spec.text_files import read_text_file
 from qpunet.spec.validation import (
     CONTROL_CHARACTER,
     MAX_LABEL_LENGTH,
@@ -44,7 +53,10 @@ from qpunet.spec.validation import (
 
 MAX_LIST_ENTRY_COUNT = 8_000_000
 """Entries of partitions, topologies and other lists, summed over a sweep's configurations."""
+MAX_PLAN_FILE_BYTES = 128 << 20
 
+QubitCounter = Callable[[bytes | GeneratedCircuit], int]
+"""Returns the number of qubits that Stim text or a generated circuit uses."""
 CircuitLoader = Callable[[object, float | None], bytes]
 """Returns the Stim text of a `Path` or a circuit object, with noise of a given strength added."""
 
@@ -105,15 +117,21 @@ def _list_swept_keys(axes: list[list[Settings]]) -> tuple[str, ...]:
 
 def _build_uncut_reference(configuration: Configuration) -> Configuration:
     network = Network(qpu_count=1, data_qubits=MAX_QPU_SIZE)
-    defaults = {"link": Link(), "plan": PlanOptions(), "budget": Budget()}
-    return configuration.model_copy(update={"network": network, **defaults})
+    defaults = {"link": Link(), "plan": PlanOptions(), "budget": Budget(), "label": None}
+    qpu = configuration.qpu.model_copy(update={"override": ()})
+    return configuration.model_copy(update={"network": network, "qpu": qpu, **defaults})
 
 
 class _ConfigurationBuilder:
     """Validates settings, and reads each file that they name once."""
 
-    def __init__(self, base_directory: Path, load_circuit: CircuitLoader) -> None:
+    def __init__(
+        self, base_directory: Path, load_circuit: CircuitLoader, count_qubits: QubitCounter
+    ) -> None:
         self.circuit_texts: dict[str, bytes] = {}
+        self.plan_file_texts: dict[str, bytes] = {}
+        self._plan_files: dict[str, StoredPlanFile] = {}
+        self._count_qubits = functools.cache(count_qubits)
         self._base_directory = base_directory
         self._load_circuit = load_circuit
         self._read_partition = functools.cache(read_partition_file)
@@ -133,12 +151,39 @@ class _ConfigurationBuilder:
             entries = self._read_partition(self._resolve_path(partition))
             tables["plan"] |= {"partition": entries, "partition_name": partition}
         elif isinstance(partition, Mapping):
-            raise InvalidInputError(
-                f"plan.partition = {format_value(partition)}: expected a strategy, a file name "
-                "or a list of QPU indices by qubit index"
-            )
+            tables["plan"]["partition"] = convert_partition_table(partition)
+        if tables["plan"].get("file") is not None:
+            tables["plan"]["file"] = self._store_plan_file(tables["plan"]["file"])
+        qpu_count = tables["network"].get("qpu_count")
+        if isinstance(qpu_count, str) and qpu_count.strip().lower() == "auto":
+            tables["network"]["qpu_count"] = self._count_required_qpus(tables)
         self._count_list_entries([*settings.values(), tables["plan"].get("partition")])
         return Configuration.model_validate(tables)
+
+    def _count_required_qpus(self, tables: Mapping[str, Any]) -> int:
+        capacity = tables["network"].get("data_qubits", DEFAULT_DATA_QUBITS)
+        if not isinstance(capacity, int | float) or not capacity >= 1:
+            raise InvalidInputError(
+                f"network.data_qubits = {format_value(capacity)}: expected one positive number, "
+                "since network.qpu_count = 'auto'"
+            )
+        circuit = tables["circuit"]
+        if isinstance(circuit, StoredCircuit):
+            qubit_count = self._count_qubits(self.circuit_texts[circuit.digest])
+        else:
+            qubit_count = self._count_qubits(_GeneratorTable(circuit=circuit).circuit)
+        return max(1, math.ceil(qubit_count / capacity))
+
+    def _store_plan_file(self, path: object) -> StoredPlanFile:
+        if not isinstance(path, str):
+            raise InvalidInputError(f"plan.file = {format_value(path)}: expected a file name")
+        if path not in self._plan_files:
+            text = read_text_file(self._resolve_path(path), MAX_PLAN_FILE_BYTES).encode()
+            digest = hash_circuit_text(text)
+            self.plan_file_texts[digest] = text
+            self._check_total_size()
+            self._plan_files[path] = StoredPlanFile(digest=digest, name=path[-MAX_LABEL_LENGTH:])
+        return self._plan_files[path]
 
     def _count_list_entries(self, values: list[object]) -> None:
         lists = {id(value): value for value in values if isinstance(value, list)}
@@ -149,9 +194,11 @@ class _ConfigurationBuilder:
             )
 
     def _check_total_size(self) -> None:
-        if sum(map(len, self.circuit_texts.values())) > MAX_SUBMISSION_BYTES:
+        texts = (*self.circuit_texts.values(), *self.plan_file_texts.values())
+        if sum(map(len, texts)) > MAX_SUBMISSION_BYTES:
             raise InvalidInputError(
-                f"the sweep's circuits exceed the limit of {MAX_SUBMISSION_BYTES:,} bytes in all"
+                "the sweep's plan files and circuits exceed the limit of "
+                f"{MAX_SUBMISSION_BYTES:,} bytes in all"
             )
 
     def _resolve_path(self, path: str) -> Path:
@@ -163,13 +210,20 @@ class _ConfigurationBuilder:
         return self._base_directory / os.path.expanduser(path)
 
     def _store_circuit(
-        self, path: object = None, name: Any = None, noise: Any = None, **generator_values: object
+        self,
+        path: object = None,
+        name: Any = None,
+        noise: Any = None,
+        distance: Any = None,
+        **generator_values: object,
     ) -> StoredCircuit:
         if path is None:
             raise InvalidInputError("circuit is required: a path, or a table with a generator")
         if generator_values:
             raise InvalidInputError(f"circuit.{min(generator_values)} needs circuit.generator")
-        labels = _CircuitLabels.model_validate({"circuit.name": name, "circuit.noise": noise})
+        labels = _CircuitLabels.model_validate(
+            {"circuit.name": name, "circuit.noise": noise, "circuit.distance": distance}
+        )
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
         if (identity, labels.noise) not in self._digests:
@@ -182,12 +236,22 @@ class _ConfigurationBuilder:
             identity,
             path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{len(self._names)}",
         )
-        return StoredCircuit(digest=digest, name=labels.name or default_name, noise=labels.noise)
+        return StoredCircuit(
+            digest=digest,
+            name=labels.name or default_name,
+            noise=labels.noise,
+            distance=labels.distance,
+        )
+
+
+class _GeneratorTable(FrozenModel):
+    circuit: GeneratedCircuit
 
 
 class _CircuitLabels(FrozenModel):
     name: Label | None = Field(alias="circuit.name")
     noise: Probability | None = Field(alias="circuit.noise")
+    distance: Distance | None = Field(alias="circuit.distance")
 
 
 def _expand_tables(
@@ -213,6 +277,7 @@ def _expand_tables(
         name=name,
         configurations=tuple(configurations),
         circuits=builder.circuit_texts,
+        plan_files=builder.plan_file_texts,
         swept_keys=_list_swept_keys(axes),
     )
 
@@ -221,6 +286,7 @@ def expand_sweep(
     tables: Mapping[str, Any],
     path: Path | None,
     load_circuit: CircuitLoader,
+    count_qubits: QubitCounter,
     check_circuits: Callable[[Submission], None],
 ) -> Submission:
     """Return the submission that a sweep file's `tables` describe.
@@ -230,7 +296,7 @@ def expand_sweep(
             relative paths. With None, paths are relative to the working directory.
         check_circuits: makes the checks that need a parsed circuit.
     """
-    builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit)
+    builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit, count_qubits)
     prefix = f"{path}: " if path else ""
     try:
         submission = _expand_tables(tables, path.stem if path else "sweep", builder)

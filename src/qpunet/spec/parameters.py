@@ -26,4 +26,8 @@ def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str
     parameters["circuit"] = parameters.pop("circuit.name", parameters.get("circuit.generator"))
     if partition_name := parameters.pop("plan.partition_name"):
         parameters["plan.partition"] = partition_name
+    if plan_file := parameters.get("plan.file"):
+        parameters |= {"plan.file": plan_file["name"], "plan.file_digest": plan_file["digest"]}
+    if "estimate" in parameters:
+        parameters["estimate.precision"] = parameters.pop("estimate")
     return parameters

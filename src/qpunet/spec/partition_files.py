@@ -5,9 +5,10 @@ import io
 import json
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import islice
 from pathlib import Path
+from typing import Any
 
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import read_text_file
@@ -93,7 +94,22 @@ def _parse_csv(text: str) -> list[int | None]:
                     raise ValueError(f"qubit {qubit} has qpu = {qpu}, and {qpus[qubit]} earlier")
     except (ValueError, csv.Error) as error:
         raise ValueError(f"line {header_line_number + reader.line_num}: {error}") from error
+    return _list_by_qubit(qpus)
+
+
+def _list_by_qubit(qpus: Mapping[int, Any]) -> list[Any]:
     return [qpus.get(qubit) for qubit in range(max(qpus, default=-1) + 1)]
+
+
+def convert_partition_table(table: Mapping[Any, Any]) -> list[Any]:
+    """Return the QPU of each qubit index from a dictionary. TOML's keys are strings."""
+    try:
+        qpus = {_parse_index(str(qubit), "qubit"): qpu for qubit, qpu in table.items()}
+    except ValueError as error:
+        raise InvalidInputError(f"plan.partition has {error}") from error
+    if len(qpus) < len(table):
+        raise InvalidInputError(f"plan.partition = {format_value(table)} has a qubit twice")
+    return _list_by_qubit(qpus)
 
 
 def _get_suffix(path: Path) -> str:

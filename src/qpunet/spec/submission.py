@@ -10,12 +10,25 @@ from qpunet.spec.validation import FrozenModel, Label
 MAX_CONFIGURATION_COUNT = 10_000
 MAX_SUBMISSION_BYTES = 256 << 20
 
+_Texts = dict[str, Annotated[bytes, WithJsonSchema({"type": "string"})]]
+
+
+def _check_texts(key: str, texts: _Texts, expected_digests: set[str]) -> None:
+    if mismatched := expected_digests.symmetric_difference(texts):
+        raise ValueError(
+            f"digest {min(mismatched)[:64]!r} must be in both {key} and a configuration"
+        )
+    for digest, text in texts.items():
+        if hash_circuit_text(text) != digest:
+            raise ValueError(f"{key}[{digest!r}] does not have that SHA-256 digest")
+
 
 class Submission(FrozenModel):
     """A sweep with everything that it refers to.
 
     Attributes:
         circuits: the Stim text of every `StoredCircuit` in UTF-8, by digest.
+        plan_files: the text of every `StoredPlanFile` likewise.
         swept_keys: the keys of the results' `parameters` that vary, slowest first.
         idempotency_key: submissions of one user with the same key are one sweep.
     """
@@ -26,9 +39,8 @@ class Submission(FrozenModel):
         tuple[Configuration, ...],
         Field(min_length=1, max_length=MAX_CONFIGURATION_COUNT, fail_fast=True),
     ]
-    circuits: dict[str, Annotated[bytes, WithJsonSchema({"type": "string"})]] = Field(
-        default_factory=dict
-    )
+    circuits: _Texts = Field(default_factory=dict)
+    plan_files: _Texts = Field(default_factory=dict)
     swept_keys: Annotated[tuple[Label, ...], Field(max_length=100)] = ()
     idempotency_key: Label | None = None
 
@@ -37,19 +49,19 @@ class Submission(FrozenModel):
         circuit = configuration.circuit
         return self.circuits[circuit.digest] if isinstance(circuit, StoredCircuit) else None
 
+    def get_plan_file_text(self, configuration: Configuration) -> bytes | None:
+        """Return the text of the plan file of `configuration`, if it has one."""
+        return self.plan_files[configuration.plan.file.digest] if configuration.plan.file else None
+
     def encode_json(self) -> bytes:
         """Return the body of the HTTP request."""
         return TypeAdapter(Submission).dump_json(self)
 
     @model_validator(mode="after")
-    def _check_circuits(self) -> Self:
+    def _check_digests(self) -> Self:
         circuits = (configuration.circuit for configuration in self.configurations)
         digests = {circuit.digest for circuit in circuits if isinstance(circuit, StoredCircuit)}
-        if mismatched := digests.symmetric_difference(self.circuits):
-            raise ValueError(
-                f"digest {min(mismatched)[:64]!r} must be in both circuits and a configuration"
-            )
-        for digest, text in self.circuits.items():
-            if hash_circuit_text(text) != digest:
-                raise ValueError(f"circuits[{digest!r}] does not have that SHA-256 digest")
+        _check_texts("circuits", self.circuits, digests)
+        files = (configuration.plan.file for configuration in self.configurations)
+        _check_texts("plan_files", self.plan_files, {file.digest for file in files if file})
         return self

@@ -1,19 +1,23 @@
 """The keys of a sweep file, and conversion between nested tables and dotted keys."""
 
 import difflib
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import (
+    DEFAULT_PRECISION,
     Budget,
     Configuration,
+    EstimateOptions,
     GeneratedCircuit,
     Link,
     LinkOverride,
     Network,
     PlanOptions,
     Qpu,
+    QpuOverride,
 )
 from qpunet.spec.validation import FrozenModel, format_value, suggest_nearest
 
@@ -27,7 +31,15 @@ _TABLES: dict[str, type[FrozenModel]] = {
     "qpu": Qpu,
     "plan": PlanOptions,
     "budget": Budget,
+    "estimate": EstimateOptions,
+    "decoder_options": FrozenModel,
 }
+_OVERRIDES: dict[str, type[FrozenModel]] = {
+    "link.override": LinkOverride,
+    "qpu.override": QpuOverride,
+}
+_DECODER_OPTION = re.compile(r"decoder_options\.\w+")
+"""The known options depend on the decoder, so `Configuration` checks them."""
 CONFIGURATION_KEYS = tuple(
     key
     for key in (
@@ -48,7 +60,7 @@ def normalize_key(key: object) -> str:
 
 def check_key(key: str, known_keys: Collection[str]) -> None:
     """Raise an error that suggests the nearest of `known_keys`, unless `key` is one of them."""
-    if key in known_keys:
+    if key in known_keys or _DECODER_OPTION.fullmatch(key):
         return
     # A key under the wrong table header has the right last part, but may differ much as a whole.
     last_parts = {known: known.rpartition(".")[2] for known in known_keys}
@@ -57,13 +69,13 @@ def check_key(key: str, known_keys: Collection[str]) -> None:
     raise InvalidInputError(f"unknown key {format_value(key)}; {suggest_nearest(key, candidates)}")
 
 
-def _normalize_override(entry: object) -> object:
+def _normalize_override(table: str, entry: object) -> object:
     if not isinstance(entry, Mapping):
         return entry
-    known_keys = [f"link.override.{key}" for key in LinkOverride.model_fields]
+    known_keys = [f"{table}.{key}" for key in _OVERRIDES[table].model_fields]
     items = [(normalize_key(key), value) for key, value in entry.items()]
     for key, _ in items:
-        check_key(f"link.override.{key}", known_keys)
+        check_key(f"{table}.{key}", known_keys)
     return merge_uniquely(items)
 
 
@@ -73,14 +85,16 @@ def _iterate_settings(table: Mapping[str, Any], prefix: str) -> Iterator[tuple[s
         if key in SWEEP_WIDE_KEYS:
             raise InvalidInputError(f"{key} applies to the whole sweep and cannot be swept")
         check_key(key, CONFIGURATION_KEYS + SWEEP_WIDE_KEYS)
-        if key in _TABLES and isinstance(value, Mapping):
+        if key == "estimate" and value == {}:
+            yield "estimate.precision", DEFAULT_PRECISION
+        elif key in _TABLES and isinstance(value, Mapping):
             yield from _iterate_settings(value, f"{key}.")
         elif key == "circuit":
             yield "circuit.path", value
         elif key in _TABLES:
             raise InvalidInputError(f"{key} = {format_value(value)}: expected a table")
-        elif key == "link.override" and isinstance(value, list):
-            yield key, [_normalize_override(entry) for entry in value]
+        elif key in _OVERRIDES and isinstance(value, list):
+            yield key, [_normalize_override(key, entry) for entry in value]
         else:
             yield key, value
 
@@ -101,9 +115,9 @@ def flatten_settings(table: Mapping[str, Any]) -> Settings:
 
 
 def nest_settings(settings: Settings) -> dict[str, Any]:
-    """Return `settings` as nested tables. Every table is present."""
-    tables: dict[str, Any] = {table: {} for table in _TABLES}
+    """Return `settings` as nested tables. Every table but `estimate` is always present."""
+    tables: dict[str, Any] = {table: {} for table in _TABLES if table != "estimate"}
     for key, value in settings.items():
         table, _, name = key.rpartition(".")
-        (tables[table] if table else tables)[name] = value
+        (tables.setdefault(table, {}) if table else tables)[name] = value
     return tables
