@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal, Self, get_args
 
 from pydantic import AfterValidator, BeforeValidator, Discriminator, Field, Tag, model_validator
 
+from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 from qpunet.spec.units import format_time
 from qpunet.spec.validation import (
     NOT_BOOLEAN,
@@ -28,21 +29,6 @@ MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
 DEFAULT_DATA_QUBITS = 50
 DEFAULT_PRECISION = 1.3
-
-DECODER_NAMES = (
-    "auto",
-    "matching",
-    "pymatching",
-    "pymatching-correlated",
-    "bposd",
-    "bplsd",
-    "relay-bp",
-    "tesseract",
-    "chromobius",
-    "none",
-)
-PLUGIN_PREFIX = "plugin:"
-"""Starts the name of a decoder that the operator has installed as an entry point."""
 
 GENERATOR_NAMES = (
     "surface_code:rotated_memory_x",
@@ -286,11 +272,8 @@ class PlanOptions(FrozenModel):
 
     @model_validator(mode="after")
     def _check_file_alone(self) -> Self:
-        if self.file:
-            for key in self.model_dump(exclude_defaults=True, exclude={"file"}):
-                raise ValueError(
-                    f"file = {self.file.name!r} fixes the plan, so {key} cannot be set"
-                )
+        if self.file and (keys := self.model_dump(exclude_defaults=True, exclude={"file"})):
+            raise ValueError(f"file = {self.file.name!r} fixes the plan, so remove {min(keys)}")
         return self
 
 
@@ -333,7 +316,7 @@ class Configuration(FrozenModel):
     shots: _Count = 1_000_000
     seed: Annotated[int, Field(ge=0, le=(1 << 63) - 1), NOT_BOOLEAN] = 0
     decoder: Annotated[str, BeforeValidator(_match_decoder)] = "auto"
-    decoder_options: dict[str, bool | int | float | str] = Field(default_factory=dict)
+    decoder_options: DecoderOptions = DecoderOptions()
     max_errors: _Count | None = None
     batch_size: Annotated[int, Field(ge=1, le=MAX_BATCH_SIZE), NOT_BOOLEAN] | None = None
     rounds: _Count | None = None
@@ -349,10 +332,6 @@ class Configuration(FrozenModel):
     budget: Budget = Budget()
     estimate: EstimateOptions | None = None
 
-    def __hash__(self) -> int:
-        """`decoder_options` is a dictionary, which has no hash."""
-        return hash(tuple(value for key, value in self if key != "decoder_options"))
-
     @property
     def round_count(self) -> int | None:
         """The number of rounds for per-round rates, where it is known."""
@@ -367,6 +346,11 @@ class Configuration(FrozenModel):
                 f"shots = {self.shots} at batch_size = {self.batch_size} exceeds the limit of "
                 f"{MAX_BATCH_COUNT:,} batches"
             )
+        return self
+
+    @model_validator(mode="after")
+    def _check_decoder_options(self) -> Self:
+        self.decoder_options.check_decoder(self.decoder)
         return self
 
     @model_validator(mode="after")

@@ -1,7 +1,6 @@
 """The keys of a sweep file, and conversion between nested tables and dotted keys."""
 
 import difflib
-import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -19,6 +18,7 @@ from qpunet.spec.configuration import (
     Qpu,
     QpuOverride,
 )
+from qpunet.spec.decoder_options import DecoderOptions
 from qpunet.spec.validation import FrozenModel, format_value, suggest_nearest
 
 Settings = dict[str, Any]
@@ -32,14 +32,12 @@ _TABLES: dict[str, type[FrozenModel]] = {
     "plan": PlanOptions,
     "budget": Budget,
     "estimate": EstimateOptions,
-    "decoder_options": FrozenModel,
+    "decoder_options": DecoderOptions,
 }
 _OVERRIDES: dict[str, type[FrozenModel]] = {
     "link.override": LinkOverride,
     "qpu.override": QpuOverride,
 }
-_DECODER_OPTION = re.compile(r"decoder_options\.\w+")
-"""The known options depend on the decoder, so `Configuration` checks them."""
 CONFIGURATION_KEYS = tuple(
     key
     for key in (
@@ -60,7 +58,7 @@ def normalize_key(key: object) -> str:
 
 def check_key(key: str, known_keys: Collection[str]) -> None:
     """Raise an error that suggests the nearest of `known_keys`, unless `key` is one of them."""
-    if key in known_keys or _DECODER_OPTION.fullmatch(key):
+    if key in known_keys:
         return
     # A key under the wrong table header has the right last part, but may differ much as a whole.
     last_parts = {known: known.rpartition(".")[2] for known in known_keys}
