@@ -1,9 +1,12 @@
+import re
+
 import numpy as np
 import pytest
 from rich.console import Console
 
 from qpunet import Sweep
-from qpunet.analysis.comparison import are_distinguishable
+from qpunet.analysis.ranking import are_distinguishable
+from qpunet.analysis.rows import Point
 from qpunet.analysis.tables import build_comparison
 from qpunet.spec.rates import compute_confidence_interval
 from tests.support.results import SURFACE_CODE, build_results
@@ -24,11 +27,80 @@ def test_ranking_ties_and_pareto_front():
     assert group["verdict"] == "#1 cannot be told apart from #0 at the shots taken."
 
 
-def test_zero_errors_are_ranked_by_expected_faults():
-    outcomes = [(0, 8, 3.0), (0, 8, 2.0), "over budget", (90, 8, 1.0)]
-    (group,) = build_results(build_sweep(PARTITIONS), outcomes).compare()["groups"]
-    assert (group["ranking"], group["unranked"]) == ([1, 0, 3], [2])
-    assert "ordered by expected faults" in group["verdict"]
+def compare_partitions(*outcomes):
+    results = build_results(build_sweep(PARTITIONS), outcomes)
+    (group,) = results.compare()["groups"]
+    return group, str(results)
+
+
+def test_zero_errors_are_ranked_by_prediction_and_never_below_a_count():
+    group, text = compare_partitions(
+        {"faults": 2.0, "predicted": 0.1},
+        {"faults": 3.0, "predicted": 1e-9},
+        "over budget",
+        {"errors": 1, "faults": 1.0, "predicted": 1e-12},
+    )
+    assert (group["ranking"], group["unranked"], group["winner"]) == ([1, 0, 3], [2], None)
+    assert "ordered by their predicted error rate" in group["verdict"]
+    assert re.search(r"`qpunet estimate 0123abcd` \(about [\d.]+ core-", text)
+    assert "1.00e-9" in text
+
+
+def test_zero_errors_without_predictions_share_a_rank():
+    group, _ = compare_partitions(*({"faults": faults} for faults in (4.0, 3.0, 2.0, 1.0)))
+    assert (group["ranks"], group["winner"]) == ([1, 1, 1, 1], None)
+
+
+@pytest.mark.parametrize(
+    ("predictions", "winner", "verdict"),
+    [
+        ([1e-4, 1e-30, 1e-20, 1e-5], 1, "#1 has the lowest predicted error rate"),
+        ([1e-4, 1.1e-5, 1e-3, 1e-5], None, "#3, #1 are too close"),
+        ([1e-4, None, 1e-3, 1e-5], None, "no reliable prediction for #1."),
+        ([None] * 4, None, "no reliable prediction for #0, #1, #2, #3."),
+    ],
+)
+def test_plans_are_ranked_only_by_predictions(predictions, winner, verdict):
+    plans = ({"shots": 0, "faults": i + 1, "predicted": p} for i, p in enumerate(predictions))
+    group, _ = compare_partitions(*plans)
+    assert group["winner"] == winner
+    assert verdict in group["verdict"]
+    assert len(group["unranked"]) == predictions.count(None)
+
+
+@pytest.mark.parametrize("state", ["queued", "running", "cancelled", "failed"])
+def test_no_winner_while_a_rival_has_no_shots(state):
+    group, _ = compare_partitions((1,), (500,), {"shots": 0, "state": state}, (900,))
+    assert group["winner"] is None
+    assert group["verdict"] == "No winner: there are no shots of #2."
+
+
+def test_refused_cut_is_no_rival():
+    group, _ = compare_partitions((1,), (500,), "over budget", (900,))
+    assert group["winner"] == 0
+
+
+def test_each_quantity_has_its_own_pareto_front():
+    group, _ = compare_partitions(
+        {"errors": 90, "ebits": 10, "faults": 1.0, "predicted": 1e-3},
+        {"ebits": 20, "faults": 2.0, "predicted": 1e-6},
+        {"ebits": 30, "faults": 3.0, "predicted": 1e-9},
+        {"errors": 500, "ebits": 40, "faults": 0.5, "predicted": 1e-2},
+    )
+    fronts = {k: v["ebits_per_shot"] for k, v in group["pareto_fronts_by_metric"].items()}
+    assert (fronts["rate"], fronts["predicted"], fronts["faults"]) == ([0, 1], [0, 1, 2], [0, 3])
+
+
+def test_the_tighter_of_sample_and_estimate_is_ranked():
+    group, text = compare_partitions(
+        {"estimated": 1e-9, "predicted": 1e-15},
+        {"estimated": 1e-12, "predicted": 1e-10},
+        {"errors": 1000, "estimated": 0.3},
+        {"errors": 2000},
+    )
+    assert (group["ranking"], group["winner"]) == ([1, 0, 2, 3], 1)
+    assert "lowest estimated error rate" in group["verdict"]
+    assert "est. 1.00e-12" in text and "est. 3.33e-13" in text and "3.00e-1 " not in text
 
 
 def test_cuts_are_compared_on_equal_hardware_with_their_own_reference():
@@ -50,8 +122,7 @@ def test_different_circuits_are_never_ranked_together():
 @pytest.mark.parametrize("mean_errors", [2, 30, 3000])
 def test_equal_rates_are_rarely_called_different(mean_errors):
     def build_estimate(errors):
-        interval = compute_confidence_interval(errors, 10_000)
-        return {"logical_error_rate": errors / 10_000, "confidence_interval": interval}
+        return Point(errors / 10_000, *compute_confidence_interval(errors, 10_000))
 
     pairs = np.random.default_rng(0).binomial(10_000, mean_errors / 10_000, (4000, 2)).tolist()
     assert np.mean([are_distinguishable(*map(build_estimate, pair)) for pair in pairs]) < 0.06

@@ -1,3 +1,4 @@
+import io
 import math
 import subprocess
 import sys
@@ -8,7 +9,9 @@ import sinter
 
 from qpunet import Results, Sweep
 from qpunet.analysis.output_files import open_output_file
-from tests.support.results import SURFACE_CODE, build_results
+from qpunet.spec.batches import Tally
+from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
+from tests.support.results import SURFACE_CODE, build_plan, build_results
 
 
 @pytest.fixture(scope="module")
@@ -45,6 +48,47 @@ def test_repeated_configuration_is_not_counted_twice():
     sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"seed": [1, 1, 2]})
     rows = build_results(sweep, [(1, 8, 1, 500), (3,), (4,)]).to_task_stats()
     assert [(row.shots, row.errors) for row in rows] == [(10_000, 3), (10_000, 4)]
+
+
+def test_sinter_never_adds_the_same_shots_twice(tmp_path):
+    def write_csv(name, sweep_id, shot_counts):
+        axes = {"link.fidelity": [0.96, 0.98][: len(shot_counts)]}
+        sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+        results = build_results(sweep, [{"shots": count} for count in shot_counts], sweep_id)
+        (tmp_path / name).write_text(results.to_csv())
+        return tmp_path / name
+
+    paths = [
+        write_csv("small.csv", "a", [1000]),
+        write_csv("repeated.csv", "b", [1000]),
+        write_csv("partial.csv", "c", [1000, 500]),
+        write_csv("final.csv", "c", [1000, 1000]),
+    ]
+    assert max(row.shots for row in sinter.read_stats_from_csv_files(*paths)) == 1000
+
+
+@pytest.mark.parametrize("outcome_count", [2, 1 << 16])
+def test_csv_without_observables_counts_impossible_shots(outcome_count):
+    (configuration,) = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}).configurations
+    outcomes = dict.fromkeys(range(outcome_count), 500)
+    totals = CommittedTotals(
+        Tally(500 * outcome_count, outcome_counts=outcomes, impossible_shots=96)
+    )
+    plan = build_plan(observable_count=0, measurement_count=16)
+    result = build_configuration_result(0, configuration, "completed", plan=plan, totals=totals)
+    text = Results(build_sweep_results("a", "ghz", [], [result])).to_csv()
+    (row,) = sinter.read_stats_from_csv_files(io.StringIO(text))
+    assert row.errors == row.custom_counts["impossible_shots"] == 96
+    assert row.custom_counts["outcome_1" + "0" * 15] == (500 if outcome_count == 2 else 0)
+
+
+def test_dataframe_keeps_sampled_and_estimated_rates_apart():
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"seed": [1, 2]})
+    frame = build_results(sweep, [{"estimated": 1e-9}, (100,)]).to_dataframe()
+    assert frame["logical_error_rate"].tolist() == [0, 0.01]
+    assert frame["rate"].tolist() == [1e-9, 0.01]
+    assert frame["rate_is_estimated"].tolist() == [True, False]
+    assert frame.loc[0, "estimate_run_count"] == 12
 
 
 def test_dataframes(results):

@@ -40,7 +40,7 @@ def test_report_compares_cuts_and_exports_plots(page, tmp_path):
     assert along_fidelity["marker"]["symbol"] == ["circle", "triangle-down-open"]
 
     page.select_option("#group", label="fidelity=0.99")
-    expect(page.locator("#verdict")).to_contain_text("#4 cannot be told apart from #3")
+    expect(page.locator("#verdict")).to_contain_text("#3 cannot be told apart from #4")
     page.locator("#ranking tbody tr").nth(2).click()
     expect(page.locator("#detail h2")).to_contain_text("#5")
 

@@ -22,25 +22,51 @@ def build_plan(**changes):
     } | changes
 
 
-def build_results(sweep, outcomes):
-    """Each outcome is the reason of a refusal, or the last arguments of `build_result`."""
-    configurations = [
-        build_configuration_result(index, configuration, "refused", outcome)
-        if isinstance(outcome, str)
-        else build_result(index, configuration, *outcome)
-        for index, (configuration, outcome) in enumerate(
-            zip(sweep.configurations, outcomes, strict=True)
-        )
-    ]
+def build_results(sweep, outcomes, sweep_id="0123abcd"):
+    """Each outcome is a refusal's reason, or a tuple or dictionary of `build_result` arguments."""
+    configurations = []
+    for index, (configuration, outcome) in enumerate(
+        zip(sweep.configurations, outcomes, strict=True)
+    ):
+        if isinstance(outcome, str):
+            result = build_configuration_result(index, configuration, "refused", outcome)
+        elif isinstance(outcome, dict):
+            result = build_result(index, configuration, **outcome)
+        else:
+            result = build_result(index, configuration, *outcome)
+        configurations.append(result)
     swept_keys = sweep.submission.swept_keys
-    return Results(build_sweep_results("0123abcd", sweep.name, swept_keys, configurations))
+    return Results(build_sweep_results(sweep_id, sweep.name, swept_keys, configurations))
 
 
-def build_result(index, configuration, errors, ebits=8, faults=1.0, shots=10_000):
+def build_estimate(rate):
+    """Return a completed estimate with an interval of factor 1.3."""
+    interval = [rate / 1.3, rate * 1.3]
+    figures = {"logical_error_rate": rate, "confidence_interval": interval}
+    return {"state": "completed", "reason": None, "run_count": 12, **figures}
+
+
+def build_result(
+    index,
+    configuration,
+    errors=0,
+    ebits=8,
+    faults=1.0,
+    shots=10_000,
+    *,
+    predicted=None,
+    estimated=None,
+    state="completed",
+):
     totals = CommittedTotals(
         Tally(shots, errors=errors, observable_errors=[errors]),
         LinkStatistics(duration=shots * 1000, link_ebit_count=[shots * ebits]),
         {"decoder_cpu_ns": 2 * 10**9, "link_bytes": 7},
     )
-    plan = build_plan(expected_faults={"circuit": faults})
-    return build_configuration_result(index, configuration, "completed", plan=plan, totals=totals)
+    plan = build_plan(
+        ebits_per_shot=ebits, expected_faults={"circuit": faults}, predicted_error_rate=predicted
+    )
+    estimate = estimated and build_estimate(estimated)
+    return build_configuration_result(
+        index, configuration, state, plan=plan, totals=totals, estimate=estimate
+    )

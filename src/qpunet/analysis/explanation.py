@@ -6,13 +6,14 @@ from typing import Any
 from rich.console import Group, RenderableType
 from rich.text import Text
 
-from qpunet.analysis.comparison import Result, sum_expected_faults
 from qpunet.analysis.formatting import (
     describe_parameters,
     format_figure,
     format_number,
+    format_rate,
     make_printable,
 )
+from qpunet.analysis.rows import Result, sum_expected_faults
 from qpunet.analysis.tables import build_table
 from qpunet.spec.units import format_time
 
@@ -40,6 +41,11 @@ def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
         mean, lowest = predicted["mean_pair_fidelity"], predicted["min_pair_fidelity"]
         yield "Pair fidelity", f"{mean:.4f} on average, {lowest:.4f} at the lowest"
     yield "Expected faults", f"{format_number(faults)} ({sources})"
+    rate = result["predicted_error_rate"]
+    yield (
+        "Error rate",
+        "no reliable prediction" if rate is None else f"{format_rate(rate)} (predicted)",
+    )
     if distance := plan.get("circuit_distance"):
         before, after = (distance[key] or "undefined" for key in ("before", "after"))
         yield "Circuit distance", f"{before} before the cut, {after} after it (graph-like faults)"

@@ -11,6 +11,7 @@ MISSING = "-"
 
 _TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "max_duration", "_s")
 _MAX_LIST_TEXT_LENGTH = 24
+_CPU_TIME_UNITS = ((3600, "hours"), (60, "minutes"), (1, "seconds"))
 
 
 def make_printable(text: str) -> str:
@@ -30,14 +31,22 @@ def format_rate(rate: float | None) -> str:
     return f"{rate:.2e}".replace("e-0", "e-") if 0 < rate < 1 else f"{rate:g}"
 
 
+def format_cpu_time(seconds: float) -> str:
+    """Format an expected cost to two significant digits."""
+    scale, unit = next(entry for entry in _CPU_TIME_UNITS if max(seconds, 2) >= 2 * entry[0])
+    return f"{float(f'{seconds / scale:.2g}'):g} core-{unit}"
+
+
 def format_figure(key: str, value: Any) -> str:
-    """Format a figure of the results. The suffix of `key` says whether it is a time."""
+    """Format a figure of the results. The suffix of `key` says whether it is a time or a rate."""
     if value is None:
         return MISSING
     if isinstance(value, Mapping):
         return ", ".join(f"{k.replace('_', ' ')} {format_figure(k, v)}" for k, v in value.items())
     if isinstance(value, bool) or not isinstance(value, int | float):
         return make_printable(str(value))
+    if key.endswith("error_rate"):
+        return format_rate(value)
     return format_time(value) if key.endswith(_TIME_SUFFIXES) else format_number(value)
 
 

@@ -1,4 +1,4 @@
-"""A sweep's results, and their conversions."""
+"""A sweep's results. Each method imports what it needs, so that a client starts quickly."""
 
 from __future__ import annotations
 
@@ -8,24 +8,11 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
-from qpunet.analysis.comparison import compare_configurations, sum_expected_faults
 from qpunet.analysis.output_files import write_output_file
-from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
     import pandas as pd
     import sinter
-
-
-def _flatten_result(result: Mapping[str, Any]) -> dict[str, Any]:
-    parameters = {k: float(v) if v == "inf" else v for k, v in result["parameters"].items()}
-    parameters["requested_decoder"] = parameters.pop("decoder")
-    figures = {key: value for key, value in result.items() if not isinstance(value, dict | list)}
-    for key in ("confidence_interval", "confidence_interval_per_round"):
-        figures.pop(key, None)
-        figures[f"{key}_low"], figures[f"{key}_high"] = result[key] or (None, None)
-    figures.pop("plan", None)
-    return {**parameters, **figures, "expected_faults": sum_expected_faults(result)}
 
 
 class Results(Mapping[str, Any]):
@@ -79,6 +66,8 @@ class Results(Mapping[str, Any]):
 
     def compare(self) -> dict[str, Any]:
         """Return the ranking of the cuts. See `compare_configurations`."""
+        from qpunet.analysis.comparison import compare_configurations
+
         return compare_configurations(self)
 
     def to_dataframe(
@@ -88,25 +77,15 @@ class Results(Mapping[str, Any]):
 
         The frame's index is the configuration's index. Parameters are columns with dotted names.
         """
-        import pandas as pd
+        from qpunet.analysis.data_frames import build_data_frame
 
-        if level == "configurations":
-            rows = [_flatten_result(result) for result in self.configurations]
-        elif level not in ("qpus", "links"):
-            raise InvalidInputError(f"level = {level!r}: expected configurations, qpus or links")
-        else:
-            rows = [
-                {"index": result["index"], "committed_shots": result["committed_shots"], **entry}
-                for result in self.configurations
-                for entry in result[level]
-            ]
-        return pd.DataFrame(rows, columns=None if rows else ["index"]).set_index("index")
+        return build_data_frame(self.configurations, level)
 
     def to_task_stats(self) -> list[sinter.TaskStats]:
         """Return sinter's statistics, with each configuration's parameters as `json_metadata`."""
         from qpunet.analysis.sinter_stats import build_task_stats
 
-        return build_task_stats(self.configurations)
+        return build_task_stats(self)
 
     def to_json(self) -> str:
         """Return the text of `results.json`."""
@@ -116,7 +95,7 @@ class Results(Mapping[str, Any]):
         """Return the text of `results.csv`, in sinter's format."""
         from qpunet.analysis.sinter_stats import format_csv
 
-        return format_csv(self.configurations)
+        return format_csv(self)
 
     def to_html(self) -> str:
         """Return the text of `report.html`, which needs no other file and no network."""

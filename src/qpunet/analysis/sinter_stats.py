@@ -3,13 +3,18 @@
 import hashlib
 import json
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import sinter
 
+from qpunet.analysis.rows import Result, count_impossible_shots
 
-def _build_custom_counts(result: Mapping[str, Any]) -> Counter[str]:
+_MAX_OUTCOME_COUNT = 1024
+"""sinter reads with Python's `csv`, which refuses a field of more than 128 KiB."""
+
+
+def _build_custom_counts(result: Result) -> Counter[str]:
     shot_count = result["committed_shots"]
     counts = Counter(
         detection_events=result["detection_events"],
@@ -19,40 +24,53 @@ def _build_custom_counts(result: Mapping[str, Any]) -> Counter[str]:
         duration_us=round((result["mean_duration_s"] or 0) * shot_count * 1e6),
     )
     counts.update({f"L{i}_errors": count for i, count in enumerate(result["observable_errors"])})
+    counts["impossible_shots"] = count_impossible_shots(result)
+    outcomes = {f"outcome_{bits}": n for bits, n in (result.get("outcome_counts") or {}).items()}
+    outcomes |= {f"M{i}_ones": n for i, n in enumerate(result.get("measurement_counts") or ())}
+    if len(outcomes) <= _MAX_OUTCOME_COUNT:
+        counts.update(outcomes)
     return +counts
 
 
-def _build_row(result: Mapping[str, Any]) -> sinter.TaskStats:
+def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
     metadata = dict(result["parameters"])
     if result["state"] in ("refused", "failed"):
         metadata |= {"state": result["state"], "reason": result["reason"]}
-    identity = json.dumps([metadata, result["decoder"]], sort_keys=True)
+    if "impossible_fraction" in result:
+        metadata["errors_are"] = "impossible_shots"
     cpu_ns = sum(cost for key, cost in result["costs"].items() if key.endswith("_cpu_ns"))
     return sinter.TaskStats(
-        strong_id=hashlib.sha256(identity.encode()).hexdigest(),
+        strong_id=_hash_json([snapshot_digest, metadata, result["decoder"]]),
         decoder=result["decoder"],
         json_metadata=metadata,
         shots=result["committed_shots"],
-        errors=result["errors"],
+        errors=result["errors"] + count_impossible_shots(result),
         discards=result["discards"],
         seconds=cpu_ns / 1e9,
         custom_counts=_build_custom_counts(result),
     )
 
 
-def build_task_stats(results: Iterable[Mapping[str, Any]]) -> list[sinter.TaskStats]:
-    """Return one row for each distinct configuration, with its parameters as metadata.
+def _hash_json(document: object) -> str:
+    return hashlib.sha256(json.dumps(document, sort_keys=True).encode()).hexdigest()
 
-    sinter adds rows that have one `strong_id`. Equal configurations have the same shots, so only
-    the one that has committed most gets a row. `shots` is part of the ID for the same reason.
+
+def build_task_stats(results: Mapping[str, Any]) -> list[sinter.TaskStats]:
+    """Return one row for each distinct configuration of a results document.
+
+    sinter adds rows that have one `strong_id`, but equal configurations have the same shots. So
+    only the one with most shots gets a row, and the ID covers the sweep and its progress.
     """
+    configurations = results["configurations"]
+    progress = [(result["committed_shots"], result["outcome_digest"]) for result in configurations]
+    snapshot_digest = _hash_json([results["sweep_id"], results["name"], progress])
     rows: dict[str, sinter.TaskStats] = {}
-    for row in map(_build_row, results):
+    for row in (_build_row(result, snapshot_digest) for result in configurations):
         rows[row.strong_id] = max(rows.get(row.strong_id, row), row, key=lambda stats: stats.shots)
     return list(rows.values())
 
 
-def format_csv(results: Iterable[Mapping[str, Any]]) -> str:
-    """Return the CSV that `sinter plot` and `sinter combine` read."""
+def format_csv(results: Mapping[str, Any]) -> str:
+    """Return a results document as the CSV that `sinter plot` and `sinter combine` read."""
     lines = [sinter.CSV_HEADER, *(row.to_csv_line() for row in build_task_stats(results))]
     return "\n".join(lines) + "\n"

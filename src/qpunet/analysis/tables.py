@@ -10,7 +10,7 @@ from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderR
 from rich.table import Table
 from rich.text import Text
 
-from qpunet.analysis.comparison import Result, compare_configurations
+from qpunet.analysis.comparison import compare_configurations
 from qpunet.analysis.formatting import (
     MISSING,
     format_figure,
@@ -18,6 +18,7 @@ from qpunet.analysis.formatting import (
     make_printable,
     shorten_key,
 )
+from qpunet.analysis.rows import Point, Result
 from qpunet.spec.aliases import Document
 
 UNLIMITED_WIDTH = 1000
@@ -25,7 +26,7 @@ UNLIMITED_WIDTH = 1000
 
 _MAX_OUTCOME_COUNT = 4
 _COLUMN_GAP = 2
-_OPTIONAL_COLUMNS = ("errors", "faults", "duration", "95% interval")
+_OPTIONAL_COLUMNS = ("faults", "errors", "duration", "per round", "95% interval")
 """In the order in which they are left out."""
 
 
@@ -58,34 +59,54 @@ class _FittedTable:
         yield build_table([*map(shorten_key, widths)], ([row[k] for k in widths] for row in rows))
 
 
-def _format_interval(interval: Sequence[float] | None) -> str:
-    if interval is None:
+def _format_interval(point: Point | None) -> str:
+    if point is None:
         return MISSING
-    low, high = (f"{bound:.1e}".replace("e-0", "e-") for bound in interval)
-    return f"{low}..{high}" if interval[0] else f"below {high}"
+    low, high = (f"{bound:.1e}".replace("e-0", "e-") for bound in (point.low, point.high))
+    return f"{low}..{high}" if point.low else f"below {high}"
 
 
-def _format_rank(index: int, group: Document) -> str:
-    if index not in group["ranking"]:
-        return ""
-    is_tied = group["tied_with_best"] and index in (group["ranking"][0], *group["tied_with_best"])
-    is_optimal = index in group["pareto_fronts"]["ebits_per_shot"]
-    return f"{group['ranking'].index(index) + 1}{'~' * bool(is_tied)}{'*' * is_optimal}"
+def format_point(point: Point | None) -> str:
+    """Format a rate, or its upper bound where no error was seen. An estimate is marked."""
+    if point is None:
+        return MISSING
+    text = "<" * (point.value < point.plotted_value) + format_rate(point.plotted_value)
+    return f"est. {text}" if point.is_estimated else text
 
 
-def _format_figures(result: Result, expected_faults: float | None) -> dict[str, str]:
-    has_rate = result["logical_error_rate"] is not None
+def _format_ranks(group: Document) -> dict[int | str, str]:
+    tied = {*group["ranking"][:1], *group["tied_with_best"]}
+    front = set(group["pareto_fronts"]["ebits_per_shot"])
+    ranks = {
+        index: f"{rank}{'~' * (index in tied and len(tied) > 1)}{'*' * (index in front)}"
+        for index, rank in zip(group["ranking"], group["ranks"], strict=True)
+        if len(group["ranking"]) > 1
+    }
+    return ranks | dict.fromkeys(group["references"], "uncut")
+
+
+def _format_counts(result: Result) -> dict[str, str]:
     return {
         "shots": f"{result['committed_shots']:,}" if result["committed_shots"] else MISSING,
         "discards": f"{result['discards']:,}" if result["discards"] else MISSING,
-        "errors": f"{result['errors']:,}" if has_rate else MISSING,
-        "error rate": format_rate(result["logical_error_rate"]),
-        "95% interval": _format_interval(result["confidence_interval"]),
-        "impossible": format_rate(result.get("impossible_fraction")),
-        "ebits": format_figure("ebits_per_shot", result["ebits_per_shot"]),
-        "duration": format_figure("mean_duration_s", result["mean_duration_s"]),
-        "faults": format_figure("expected_faults", expected_faults),
-        "state": MISSING if result["state"] == "completed" else result["state"],
+        "errors": f"{result['errors']:,}" if result["confidence_interval"] else MISSING,
+    }
+
+
+def _format_figures(points: Mapping[str, Point], result: Result | None) -> dict[str, str]:
+    """`result` is None for X plus Z. A prediction is shown where it decides the order."""
+    values = {metric: point.value for metric, point in points.items()}
+    return {
+        **(_format_counts(result) if result else {"shots": MISSING}),
+        "error rate": format_point(points.get("rate")),
+        "impossible": format_point(points.get("impossible")),
+        "95% interval": _format_interval(points.get("rate") or points.get("impossible")),
+        "per round": format_point(points.get("round_rate")),
+        "predicted": MISSING if values.get("rate") else format_rate(values.get("predicted")),
+        "ebits": format_figure("ebits_per_shot", values.get("ebits_per_shot")),
+        "duration": format_figure("mean_duration_s", values.get("mean_duration_s")),
+        "faults": format_figure("faults", values.get("faults")),
+        "state": result["state"] if result and result["state"] != "completed" else MISSING,
     }
 
 
@@ -95,56 +116,65 @@ def _describe_outcomes(result: Result) -> str:
     return f"#{result['index']} has {len(outcomes):,} outcomes, most often {counts}"
 
 
-def _build_group(
-    group: Document, comparison: Document, results: Mapping[int, Result]
+def list_notes(result: Result) -> Iterator[Text]:
+    """Yield a configuration's reasons and outcomes, which no table cell has room for."""
+    for name, part in (("", result), ("estimate ", result.get("estimate"))):
+        if part and part["reason"]:
+            note = f"#{result['index']} {name}{part['state']}: {part['reason']}"
+            yield Text(make_printable(note))
+    if result.get("outcome_counts"):
+        yield Text(_describe_outcomes(result))
+
+
+def _build_groups(
+    comparison: Document, row_keys: Sequence[str], results: Mapping[int | str, Result]
 ) -> Iterator[RenderableType]:
     entries = {entry["index"]: entry for entry in comparison["configurations"]}
-    indices = [*group["ranking"], *group["unranked"], *group["references"]]
-    rows = [
-        {
-            "rank": "uncut" if entries[index]["is_uncut"] else _format_rank(index, group),
-            "#": str(index),
-            **{
-                key: "" if entries[index]["is_uncut"] else entries[index]["values"][key]
-                for key in comparison["row_keys"]
-            },
-            **_format_figures(results[index], entries[index]["expected_faults"]),
-        }
-        for index in indices
-    ]
-    shot_counts = {row["shots"] for row in rows}
-    title = [group["label"]]
-    if len(shot_counts) == 1 and shot_counts != {MISSING}:
-        title.append(f"{shot_counts.pop()} committed shots{' each' * (len(rows) > 1)}")
-        rows = [row | {"shots": MISSING} for row in rows]
-    if any(title):
-        yield Text("; ".join(filter(None, title)), style="bold")
-    yield _FittedTable(rows)
-    for result in map(results.__getitem__, indices):
-        if result["reason"]:
-            yield Text(make_printable(f"#{result['index']} {result['state']}: {result['reason']}"))
-        if result.get("outcome_counts"):
-            yield Text(_describe_outcomes(result))
-    yield Text(group["verdict"] + "\n" if group["verdict"] else "")
+    for group in comparison["groups"]:
+        indices = [*group["ranking"], *group["unranked"], *group["references"]]
+        ranks = _format_ranks(group)
+        rows = [
+            {
+                "rank": ranks.get(entry["index"], ""),
+                "#": str(entry["index"]),
+                **{key: "" if entry["is_uncut"] else entry["values"][key] for key in row_keys},
+                **_format_figures(entry["points"], results.get(entry["index"])),
+            }
+            for entry in map(entries.__getitem__, indices)
+        ]
+        shot_counts = {row["shots"] for row in rows}
+        title = [group["label"]]
+        if len(shot_counts) == 1 and shot_counts != {MISSING}:
+            title.append(f"{shot_counts.pop()} committed shots{' each' * (len(rows) > 1)}")
+            rows = [row | {"shots": MISSING} for row in rows]
+        if any(title):
+            yield Text("; ".join(filter(None, title)), style="bold")
+        yield _FittedTable(rows)
+        for index in filter(results.__contains__, indices):
+            yield from list_notes(results[index])
+        yield Text(make_printable(group["verdict"]) + "\n" if group["verdict"] else "")
+
+
+def build_rankings(comparison: Document, results: Sequence[Result]) -> RenderableType:
+    """Return one ranked table for each group of comparable configurations, then for X plus Z."""
+    by_index = {result["index"]: result for result in results}
+    legend = (
+        "Figures are per shot. est.: estimated, not sampled. predicted: analytic, not measured."
+        "\n* no higher rank has fewer ebits   ~ not distinguishable from rank 1"
+    )
+    return Group(
+        *_build_groups(comparison, comparison["row_keys"], by_index),
+        *_build_groups(comparison["combined"], comparison["row_keys"], {}),
+        Text(legend, style="dim"),
+    )
 
 
 def build_comparison(results: Mapping[str, Any]) -> RenderableType:
-    """Return one ranked table for each group of comparable configurations."""
-    comparison = compare_configurations(results)
-    by_index = {result["index"]: result for result in results["configurations"]}
+    """Return a sweep's name and state, and its rankings."""
     status = f"{results['state']} (sweep {results['sweep_id']})" if results["sweep_id"] else "plans"
-    legend = (
-        "ebits, duration and expected faults are per shot.\n"
-        "* on the Pareto front against ebits   ~ not distinguishable from rank 1"
-    )
     return Group(
         Text(make_printable(f"{results['name']}: {status}") + "\n", style="bold"),
-        *(
-            part
-            for group in comparison["groups"]
-            for part in _build_group(group, comparison, by_index)
-        ),
-        Text(legend, style="dim"),
+        build_rankings(compare_configurations(results), results["configurations"]),
     )
 
 

@@ -12,13 +12,14 @@ const MAX_BAR_COUNT = 24;
 const METRICS = {
   rate: {
     title: "Logical error rate per shot",
-    getPoint: (row) => [row.logical_error_rate, row.confidence_interval],
+    getPoint: (row) => [row.points.rate?.[0], row.points.rate?.slice(1, 3)],
   },
   round_rate: {
     title: "Logical error rate per round",
-    getPoint: (row) => [row.logical_error_rate_per_round, row.confidence_interval_per_round],
+    getPoint: (row) => [row.points.round_rate?.[0], row.points.round_rate?.slice(1, 3)],
   },
-  faults: { title: "Expected faults per shot", getPoint: (row) => [row.expected_faults, null] },
+  predicted: { title: "Predicted error rate per shot", getPoint: (row) => [row.predicted_error_rate, null] },
+  faults: { title: "Expected faults per shot", getPoint: (row) => [row.points.faults?.[0], null] },
 };
 
 /** Plotly reads a subset of HTML in every label. */

@@ -224,10 +224,11 @@ class SweepView {
       { title: "Errors", getCell: (row) => formatNumber(row.confidence_interval && row.errors) },
       { title: "Error rate", getCell: (row) => formatRate(row.logical_error_rate) },
       { title: "95% interval", getCell: (row) => formatInterval(row.confidence_interval) },
+      { title: "Predicted", getCell: (row) => formatRate(row.predicted_error_rate) },
       { title: "Impossible", getCell: (row) => formatRate(row.impossible_fraction) },
       { title: "Ebits", getCell: (row) => formatNumber(row.ebits_per_shot) },
       { title: "Duration", getCell: (row) => formatTime(row.mean_duration_s) },
-      { title: "Faults", getCell: (row) => formatNumber(row.expected_faults) },
+      { title: "Faults", getCell: (row) => formatNumber(row.points.faults?.[0]) },
       { title: "Notes", getCell: (row) => row.notes, isText: true },
     ];
     const onSelect = (row) => this.selectConfiguration(row.index);
@@ -254,13 +255,13 @@ class SweepView {
     const rows = [...ranked].sort((a, b) => a.index - b.index); // A cut keeps its colour as ranks change.
     const references = this.getRows(groups.flatMap((group) => group.references));
     const describe = (members) => {
-      if (metric === METRICS.faults) return PILOT_CAPTION;
+      if (metric === METRICS.faults || metric === METRICS.predicted) return PILOT_CAPTION;
       const hasBound = members.some((row) => row.logical_error_rate === 0);
       return `${describeShots(members)}; 95% intervals${hasBound ? "; \u25bd upper bound at zero errors" : ""}`;
     };
     const getSeriesName = (row) => describeValues(row, this.comparison.row_keys) || "cut";
     for (const [costKey, costTitle] of Object.entries(COST_TITLES)) {
-      const fronts = groups.map((group) => this.getRows(group.pareto_fronts[costKey]));
+      const fronts = groups.map((group) => this.getRows(group.pareto_fronts_by_metric[this.metric.value]?.[costKey] ?? []));
       const figure = buildCostChart({ rows, references, fronts, metric, getSeriesName, costKey, costTitle });
       this.charts[costKey].draw(figure, describe(rows));
     }
