@@ -62,18 +62,22 @@ def main() -> None:
     add("--qpu-counts", nargs="+", type=int, choices=qpu_counts, default=qpu_counts)
     add("--plans", nargs="+", choices=PLANS, default=list(PLANS))
     add("--decoder", default="auto")
-    add("--seed", type=int, default=0)
+    add("--seed", type=int, default=0, help="of the first configuration; each has its own")
     add_comparison_options(parser)
     options = parser.parse_args()
 
     networks = [network for network in NETWORKS if network[0] in options.qpu_counts]
     points = list(itertools.product(options.bases, networks, options.plans))
-    cases = [build_case(*point, options.distance) for point in points]
+    # With equal seeds, configurations that compile to the same programs would share their shots.
+    cases = [
+        build_case(*point, options.distance) | {"seed": seed}
+        for seed, point in enumerate(points, options.seed)
+    ]
     labels = [
         f"d={options.distance} {basis} {case['network.qpu_count']} QPUs F={network[1]} {plan}"
         for (basis, network, plan), case in zip(points, cases, strict=True)
     ]
-    sweep = build_sweep(cases, options.shots, seed=options.seed, decoder=options.decoder)
+    sweep = build_sweep(cases, options.shots, decoder=options.decoder)
     compare_with_sinter(sweep, labels, options)
 
 
