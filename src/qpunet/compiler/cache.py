@@ -21,13 +21,22 @@ _SMALL_ENTRY_BYTES = 1 << 20
 """Only one in 16 entries up to this size triggers an eviction, which takes longer than they do."""
 
 _LOCK_POLL_INTERVAL_S = 0.01
+_HASHED_PACKAGES = (
+    "circuit",
+    "compiler",
+    "decoding",
+    "engine",
+    "error_model",
+    "estimation",
+    "planner",
+)
 
 
 @functools.cache
 def hash_source_code() -> str:
     """Identify the code that fills the cache, so that an upgrade never reads older stages."""
     digest, root = hashlib.sha256(), Path(__file__).parent.parent
-    for package in ("circuit", "compiler", "decoding", "engine"):
+    for package in _HASHED_PACKAGES:
         for path in sorted((root / package).rglob("*.py")):
             digest.update(path.read_bytes())
     return digest.hexdigest()

@@ -8,6 +8,7 @@ from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
+from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
 
@@ -168,6 +169,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "predicted": _summarize_pilot(evaluation, float(np.max([generation_times, busy_times]))),
         "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
         "expected_faults": evaluation.expected_faults,
+        "predicted_error_rate": predict_error_rate(evaluation.distributed.circuit, circuit),
         "qpus": [
             dict(zip(qpu_columns, row, strict=True))
             for row in zip(*qpu_columns.values(), strict=True)

@@ -1,0 +1,146 @@
+"""Predicts a circuit's logical error rate from its error model, without sampling."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit.model import HERALD, NOISE1, NOISE2, Circuit
+from qpunet.decoding.decomposition import split_hyperedges
+from qpunet.decoding.error_model import ErrorModel, merge_fault_sites, propagate_deterministic
+from qpunet.decoding.fault_sites import list_fault_sites
+from qpunet.decoding.sensitivities import Sensitivities, propagate_sensitivities
+from qpunet.decoding.set_table import SetTable
+from qpunet.errors import RefusalError
+from qpunet.estimation.prediction_walks import (
+    BOUNDARY,
+    EXPONENT,
+    LogicalClass,
+    build_logical_class,
+    compute_weight,
+    raise_to_exponent,
+)
+
+MAX_HYPEREDGE_SHARE = 0.1
+"""With a larger share of faults that flip over two detectors, walks miss the likely errors."""
+_RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
+"""They convert a walk sum to a rate, and were fitted to samples: see journal/prediction.md."""
+_MAX_SOURCE_WORK = 2_000_000
+
+
+def is_graphlike(detector_counts: Array) -> bool:
+    """Return whether walks describe the logical errors of faults with these `detector_counts`."""
+    return bool(np.count_nonzero(detector_counts > 2) <= MAX_HYPEREDGE_SHARE * detector_counts.size)
+
+
+def list_edge_ends(detectors: SetTable) -> Array:
+    """Return shape (2, set_count): the first two detectors of each set plus 1, or `BOUNDARY`."""
+    nodes = np.append(detectors.elements + 1, [BOUNDARY] * 2).astype(np.int64)
+    indices = np.arange(2)[:, None]
+    return np.where(detectors.sizes > indices, nodes[detectors.offsets[:-1] + indices], BOUNDARY)
+
+
+class DetectorGraph:
+    """The edges of an error model, with the logical class of each observable that has one.
+
+    Args:
+        ends: shape (2, edge_count): the nodes of each edge.
+        observables: uint64, shape (edge_count, word_count): the observables that each edge flips.
+        distances: by observable, from `measure_distances` on the uncut circuit. With equal
+            distances, all cuts of a circuit are ranked by their walk sums alone.
+        max_source_work: as in `build_logical_class`, for all observables together.
+    """
+
+    def __init__(
+        self,
+        ends: Array,
+        observables: Array,
+        distances: Mapping[int, int],
+        max_source_work: int = _MAX_SOURCE_WORK,
+    ) -> None:
+        words = np.bitwise_or.reduce(observables, axis=0)
+        flipped = np.flatnonzero(np.unpackbits(words.view(np.uint8), bitorder="little")).tolist()
+        self.classes: dict[int, LogicalClass] = {}
+        for index in flipped:
+            is_odd = observables[:, index // 64] >> index % 64 & 1 == 1
+            if item := build_logical_class(ends, is_odd, 1 + max_source_work // len(flipped)):
+                self.classes[index] = item._replace(distance=distances.get(index, item.distance))
+        self.is_undetectable = (ends == BOUNDARY).all(axis=0) & observables.any(axis=1)
+
+    def count_errors(self, weights: Array, gradient: Array | None = None) -> float:
+        """Return the predicted mean number of mispredicted observables in a shot.
+
+        Edges without a detector do not count.
+
+        Args:
+            weights: from `compute_weight`, one per edge.
+            gradient: if given, the derivative of the result by each weight is added to it.
+        """
+        error_count = 0.0
+        for item in self.classes.values():
+            derivatives = None if gradient is None else np.zeros(len(weights))
+            if walk_sum := item.sum_walks(weights, derivatives):
+                growth = math.prod([_DISTANCE_FACTOR] * item.distance)
+                class_count = _RATE_FACTOR * growth * float(raise_to_exponent(walk_sum))
+                error_count += class_count
+                if gradient is not None and derivatives is not None:
+                    gradient += derivatives / walk_sum * (EXPONENT * class_count)
+        return error_count
+
+
+def measure_distances(circuit: Circuit) -> dict[int, int]:
+    """Return the fewest graphlike faults that flip each observable and no detector.
+
+    The faults are record flips, and X and Z errors at each channel, or anywhere without channels.
+    """
+    sensitivities = propagate_sensitivities(circuit)
+    is_channel = np.isin(circuit.operations["kind"], (NOISE1, NOISE2))
+    sets = sensitivities.sets
+    model = ErrorModel(
+        len(circuit.detectors), len(circuit.observables), sets, np.zeros(sets.set_count)
+    )
+    model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
+    model.probabilities[sensitivities.record_sets] = 1
+    model = model.select(np.flatnonzero(model.probabilities * (model.list_detectors().sizes <= 2)))
+    graph = DetectorGraph(list_edge_ends(model.list_detectors()), model.pack_observables(), {})
+    return {index: item.distance for index, item in graph.classes.items()}
+
+
+def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> ErrorModel:
+    """Return the decomposed error model, computed alike on every processor."""
+    sites = list_fault_sites(circuit, sensitivities, should_factor=False)
+    return merge_fault_sites(circuit, *sites, should_decompose=True)
+
+
+def count_logical_errors(model: ErrorModel, distances: Mapping[int, int]) -> float:
+    """Return the predicted mean number of mispredicted observables in a shot.
+
+    Raises:
+        HyperedgeError: a fault of `model` does not split into edges.
+    """
+    model = split_hyperedges(model)
+    ends = list_edge_ends(model.list_detectors())
+    graph = DetectorGraph(ends, model.pack_observables(), distances)
+    # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
+    weights = compute_weight(np.minimum(model.probabilities, 1 - model.probabilities))
+    return graph.count_errors(weights) + math.fsum(model.probabilities[graph.is_undetectable])
+
+
+def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
+    """Return the probability that matching mispredicts an observable of a cut of `uncut`.
+
+    Returns None without a reliable prediction: the circuit has no observable or no error model, has
+    erasure heralds, or is far from a graph.
+    """
+    if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
+        return None
+    try:
+        model = build_prediction_model(distributed, propagate_deterministic(distributed))
+        if not is_graphlike(model.list_detectors().sizes):
+            return None
+        error_count = count_logical_errors(model, measure_distances(uncut))
+    except RefusalError:
+        return None
+    max_rate = 1 - 0.5**model.observable_count
+    return error_count / (1 + error_count / max_rate)

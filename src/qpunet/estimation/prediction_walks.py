@@ -1,0 +1,191 @@
+"""Sums over the non-backtracking walks through a detector graph that are logical errors.
+
+A closed walk with odd parity for an observable defeats a matching decoder with a probability that
+grows with the product of its edges' weights. The sum over all such walks is low if the noisy edges
+do not line up, which the number of faults does not show.
+
+Only the four basic operations and square roots are used, which IEEE 754 defines exactly.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from scipy.sparse import csgraph, csr_array
+
+from qpunet.arrays import Array
+from qpunet.jit import kernel, leaf_kernel
+
+BOUNDARY = 0
+"""The node at which the edges of a single detector end."""
+
+EXPONENT = 19 / 32
+"""The union bound has 1/2, but counts an error once for each of the walks that it defeats."""
+_WEIGHT_FACTOR = 1.39
+_MAX_SUM = 1e100
+"""Sums saturate here, so that the product of two is finite."""
+
+
+@kernel
+def raise_to_exponent(value: Any) -> Any:
+    """Return `value ** EXPONENT` for a float or an array, alike on every processor."""
+    square_root = np.sqrt(value)
+    sixteenth_root = np.sqrt(np.sqrt(np.sqrt(square_root)))
+    return square_root * sixteenth_root * np.sqrt(sixteenth_root)
+
+
+@kernel
+def compute_weight(probability: Any) -> Any:
+    """Return the weight of an edge with `probability`, a float or an array."""
+    bounded = np.minimum(np.maximum(probability, 0.0), 0.5)
+    return _WEIGHT_FACTOR * raise_to_exponent(bounded * (1 - bounded))
+
+
+@leaf_kernel
+def _extend_walks(
+    states: Array, weights: Array, source: int, max_length: int, messages: Array, sums: Array
+) -> float:
+    """Return the sum over the walks from node `source` that return to it with odd parity.
+
+    Args:
+        messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by
+            direction and parity.
+        sums: zeros of shape (row_count, state_count). Row `length % row_count` receives the walks
+            of that length that end in each state.
+    """
+    sums[0, 2 * source], total = 1.0, 0.0
+    for length in range(1, max_length + 1):
+        previous, extended = sums[(length - 1) % len(sums)], sums[length % len(sums)]
+        for state in range(len(extended)):
+            previous[state], extended[state] = min(previous[state], _MAX_SUM), 0.0
+        for edge in range(len(weights)):
+            for parity in range(2):
+                first = states[edge, 0] ^ np.uint32(parity)
+                second = states[edge, 1] ^ np.uint32(parity)
+                forward = weights[edge] * max(previous[first] - messages[edge, 2 + parity], 0.0)
+                backward = weights[edge] * max(previous[second] - messages[edge, parity], 0.0)
+                messages[edge, parity], messages[edge, 2 + parity] = forward, backward
+                extended[second] += forward
+                extended[first] += backward
+        total += extended[2 * source + 1]
+        for node in (source, BOUNDARY):
+            extended[2 * node] = extended[2 * node + 1] = 0.0
+    return total
+
+
+@leaf_kernel
+def _join_walks(states: Array, weights: Array, sums: Array, walks: Array, gradient: Array) -> None:
+    """Join the walks to the two ends of each edge, up to the longest total length that counts.
+
+    Args:
+        sums: shape (state_count, max_length): the transposed result of `_extend_walks`.
+        walks: scratch of shape (max_length, 4), for the walks that may continue along one edge.
+    """
+    for edge, weight in enumerate(weights):
+        for parity in range(2):
+            first = states[edge, 0] ^ np.uint32(parity)
+            second = states[edge, 1] ^ np.uint32(parity)
+            at_first = at_second = 0.0
+            for length in range(len(walks)):
+                at_first, at_second = (
+                    sums[first, length] - weight * at_second,
+                    sums[second, length] - weight * at_first,
+                )
+                at_first, at_second = max(at_first, 0.0), max(at_second, 0.0)
+                walks[length, parity], walks[length, 2 + parity] = at_first, at_second
+        even = odd = total = 0.0
+        for length in range(len(walks)):
+            even, odd = even + walks[length, 2], odd + walks[length, 3]
+            total += walks[-1 - length, 0] * odd + walks[-1 - length, 1] * even
+        gradient[edge] = total
+
+
+class LogicalClass(NamedTuple):
+    """The part of a graph in which walks can have odd parity. A state is `2 * node + parity`.
+
+    Attributes:
+        edges: the indices of its edges in the whole graph.
+        states: uint32, shape (edge_count, 2): two states that each edge joins.
+        sources: the nodes at which walks start and end, with the number that each one stands for.
+        distance: the length of the shortest odd walk. Walks count up to twice this plus 2.
+    """
+
+    edges: Array
+    states: Array
+    state_count: int
+    sources: dict[int, float]
+    distance: int
+
+    def sum_walks(self, weights: Array, gradient: Array | None = None) -> float:
+        """Return the sum over the walks.
+
+        Args:
+            weights: one for each edge of the whole graph.
+            gradient: if given, the derivative of the total by each weight is added to it.
+        """
+        total, weights, max_length = 0.0, weights[self.edges], 2 * self.distance + 2
+        for source, multiplicity in self.sources.items():
+            sums = np.zeros((2 if gradient is None else max_length + 1, self.state_count))
+            messages = np.zeros((len(weights), 4))
+            both_directions = _extend_walks(
+                self.states, weights, source, max_length, messages, sums
+            )
+            total += both_directions * multiplicity / 2
+            if gradient is not None:
+                derivatives = np.zeros(len(weights))
+                walks = np.zeros((max_length, 4))
+                _join_walks(self.states, weights, sums[:-1].T.copy(), walks, derivatives)
+                gradient[self.edges] += derivatives * multiplicity
+        return total
+
+
+def _build_adjacency(ends: Array, node_count: int) -> csr_array:
+    return csr_array((np.ones(ends.shape[1]), tuple(ends)), (node_count, node_count))
+
+
+def _compute_depths(nodes: Array, is_odd: Array, node_count: int, sources: Array) -> Array:
+    """Return the length of the shortest even and odd walk from `sources` to each node."""
+    states = np.stack([2 * nodes[0], 2 * nodes[1] + is_odd])
+    adjacency = _build_adjacency(np.hstack([states, states ^ 1]), 2 * node_count)
+    depths = csgraph.dijkstra(adjacency, False, 2 * sources, unweighted=True, min_only=True)
+    return np.asarray(depths.reshape(-1, 2))
+
+
+def build_logical_class(ends: Array, is_odd: Array, max_source_work: int) -> LogicalClass | None:
+    """Return the class of one observable, or None if no closed walk is odd.
+
+    Args:
+        ends: shape (2, edge_count): the nodes of each edge.
+        is_odd: bool per edge: whether it flips the observable.
+        max_source_work: the most edges times sources for walks that avoid the boundary, as on a
+            torus. Beyond it, the sources are an evenly spaced sample.
+    """
+    is_inner = (ends != BOUNDARY).all(axis=0)
+    adjacency = _build_adjacency(ends[:, is_inner], int(ends.max(initial=0)) + 1)
+    components = csgraph.connected_components(adjacency, directed=False)[1]
+    inner_nodes = ends.max(axis=0)
+    odd_components = components[inner_nodes[is_odd & (inner_nodes != BOUNDARY)]]
+    edges = np.flatnonzero(np.isin(components[inner_nodes], odd_components))
+    if not len(edges):
+        return None
+    is_used = np.isin(components, odd_components)
+    is_used[BOUNDARY] = True
+    nodes, node_count = (np.cumsum(is_used) - 1)[ends[:, edges]], int(is_used.sum())
+    is_odd, is_inner = is_odd[edges], is_inner[edges]
+
+    # Adding detectors to the observable leaves inner odd edges only on a thin cut of odd cycles.
+    roots = np.unique(components[is_used], return_index=True)[1]
+    depths = _compute_depths(nodes[:, is_inner], is_odd[is_inner], node_count, roots)
+    is_odd = is_odd ^ np.logical_xor(*(depths[:, 1] < depths[:, 0])[nodes])
+    cut_nodes = np.unique(nodes[:, is_odd & is_inner].min(axis=0))
+    sample = cut_nodes[:: 1 + len(cut_nodes) * len(edges) // max_source_work].tolist()
+    sources = dict.fromkeys(sample, len(cut_nodes) / max(len(sample), 1))
+    if not is_inner.all():
+        sources[BOUNDARY] = 1.0
+    distance = min(
+        _compute_depths(nodes, is_odd, node_count, np.array([node]))[node, 1]
+        for node in (BOUNDARY, *sample[:1])
+    )
+    if distance == np.inf:
+        return None
+    states = np.column_stack([2 * nodes[0], 2 * nodes[1] + is_odd]).astype(np.uint32)
+    return LogicalClass(edges, states, 2 * node_count, sources, int(distance))

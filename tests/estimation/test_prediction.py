@@ -1,0 +1,93 @@
+"""The analytic prediction, against enumerated walks and against Stim with PyMatching."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.estimation.prediction import DetectorGraph, measure_distances, predict_error_rate
+from qpunet.estimation.prediction_walks import build_logical_class
+from tests.support.plans import sample_error_rate
+from tests.support.simulation import compile_text
+
+# A ladder between two boundaries, with a diagonal and a parallel edge.
+LADDER = np.array([(0, 1), (0, 2), (1, 2), (1, 3), (2, 4), (1, 4), (3, 4), (3, 4), (3, 0), (4, 0)])
+IS_ODD = np.arange(len(LADDER)) < 2
+WEIGHTS = np.random.default_rng(0).uniform(0.05, 0.3, len(LADDER))
+
+
+def enumerate_walks(node, last_edge, parity, remaining_length):
+    if node == 0 and last_edge is not None:
+        return parity
+    return sum(
+        WEIGHTS[edge]
+        * enumerate_walks(sum(ends) - node, edge, parity ^ IS_ODD[edge], remaining_length - 1)
+        for edge, ends in enumerate(LADDER.tolist())
+        if remaining_length and node in ends and edge != last_edge
+    )
+
+
+@pytest.mark.parametrize("added_detector", [None, 3])
+def test_walk_sum_equals_the_enumeration_for_any_representative(added_detector):
+    is_odd = IS_ODD ^ np.equal(LADDER, added_detector).any(axis=1)
+    logical_class = build_logical_class(LADDER.T, is_odd, 1000)
+    assert logical_class.distance == 3
+    assert 2 * logical_class.sum_walks(WEIGHTS) == pytest.approx(enumerate_walks(0, None, False, 8))
+
+
+def test_cycle_without_a_boundary_counts_once():
+    ring = np.array([[1, 2, 3, 4], [2, 3, 4, 1]])
+    logical_class = build_logical_class(ring, np.array([True, True, True, False]), 1000)
+    assert logical_class.sum_walks(WEIGHTS[:4]) == pytest.approx(WEIGHTS[:4].prod())
+
+
+def test_gradient_equals_finite_differences():
+    graph = DetectorGraph(LADDER.T, IS_ODD[:, None].astype(np.uint64), {})
+    gradient = np.zeros(len(WEIGHTS))
+    error_count = graph.count_errors(WEIGHTS, gradient)
+    steps = np.eye(len(WEIGHTS)) * 1e-7
+    expected = [(graph.count_errors(WEIGHTS + step) - error_count) / 1e-7 for step in steps]
+    assert gradient == pytest.approx(expected, rel=1e-4)
+
+
+@pytest.mark.parametrize("noise", [0, 0.001])
+def test_distance_is_that_of_the_code(noise):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, noise)
+    assert measure_distances(parse_circuit(text)) == {0: 5}
+
+
+def test_prediction_orders_cuts_as_sampling_does_and_expected_faults_do_not():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 7, 7, 0.001)
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.97}, "qpu": {"t2": 60}}
+    rows = []
+    for partition, packing in [("graph", "none"), ("hypergraph", "full"), ("random", "none")]:
+        plan = {"partition": partition, "remote_gate": "gate", "packing": packing}
+        compiled = compile_text(text, sections, {"plan": plan})
+        sampled, predicted = sample_error_rate(compiled), compiled.summary["predicted_error_rate"]
+        assert sampled / 5 < predicted < sampled * 5
+        rows.append((sampled, predicted, sum(compiled.summary["expected_faults"].values())))
+    pairs = list(itertools.combinations(sorted(rows), 2))
+    assert all(better[1] < worse[1] for better, worse in pairs)
+    assert any(better[2] > worse[2] for better, worse in pairs)
+
+
+def test_fault_without_a_detector_counts_with_its_probability():
+    circuit = parse_circuit("X_ERROR(0.001) 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]")
+    assert predict_error_rate(circuit, circuit) == pytest.approx(0.001, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        generate_circuit_text("color_code:memory_xyz", 5, 3, 0.001),
+        "X_ERROR(0.1) 0\nM 0\nDETECTOR rec[-1]",
+        "H 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]",
+        "HERALDED_ERASE(0.1) 0\nM 0\nDETECTOR rec[-2]\nOBSERVABLE_INCLUDE(0) rec[-1]",
+    ],
+    ids=["hyperedges", "no observable", "random observable", "heralds"],
+)
+def test_no_prediction_where_walks_do_not_describe_the_errors(text):
+    circuit = parse_circuit(text)
+    assert predict_error_rate(circuit, circuit) is None
