@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from qpunet.compiler.pipeline import compile_configuration
-from qpunet.engine.streams import ENGINE_VERSION
+from qpunet.engine.version import ENGINE_VERSION
 from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"

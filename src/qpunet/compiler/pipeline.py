@@ -33,7 +33,8 @@ from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.readout import build_readout
-from qpunet.engine.streams import ENGINE_VERSION, TILE_SHOTS
+from qpunet.engine.streams import TILE_SHOTS
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 
 _MAX_DEFAULT_BATCH_SIZE = 1 << 20

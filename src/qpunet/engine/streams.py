@@ -21,9 +21,6 @@ from qpunet.engine.simd import (
 )
 from qpunet.jit import inline_kernel, leaf_kernel
 
-ENGINE_VERSION = 1
-"""Raised by every change that alters a batch's bits."""
-
 TILE_BITS = 12
 TILE_SHOTS = 1 << TILE_BITS
 """The shots that kernels process together. A batch's last tile is computed whole and cut."""

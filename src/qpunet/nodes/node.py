@@ -8,7 +8,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from qpunet.arrays import Array
-from qpunet.engine.streams import ENGINE_VERSION
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.nodes import messages
 from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns

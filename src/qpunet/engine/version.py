@@ -1,0 +1,4 @@
+"""The engine's version, which agents read without importing Numba."""
+
+ENGINE_VERSION = 1
+"""Raised by every change that alters a batch's bits."""
