@@ -48,3 +48,11 @@ def test_a_slow_plugin_shows_progress_and_blocks_no_other_user(cluster):
     assert {process["state"] for process in processes} == {"running"}
     assert cluster.client.cancel(sweep_id)["committed_shots"] == 0
     assert cluster.client.get_progress(sweep_id)["uncommitted_shots"] == 0
+
+
+@pytest.mark.parametrize("decoder", ["plugin:spinning", "bposd"])
+def test_max_errors_stops_a_slow_decoder_at_the_default_batch_size(cluster, decoder):
+    sweep = create_sweep(decoder=decoder, shots=1 << 20, batch_size=None, max_errors=20)
+    (result,) = cluster.client.run(sweep).configurations
+    assert result["state"] == "completed"
+    assert 20 <= result["errors"] < result["committed_shots"] < 20_000

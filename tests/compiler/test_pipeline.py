@@ -6,8 +6,9 @@ import pytest
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
+from qpunet.compiler.batch_size import choose_batch_size
 from qpunet.compiler.cache import StageCache
-from qpunet.compiler.pipeline import choose_batch_size, compile_configuration
+from qpunet.compiler.pipeline import compile_configuration
 from qpunet.errors import QpunetError, RefusalError
 from tests.support.simulation import build_configuration, compile_text, simulate_batch
 

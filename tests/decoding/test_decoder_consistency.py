@@ -72,12 +72,8 @@ def test_noiseless_circuit_has_no_errors(decoder_name):
 @pytest.mark.parametrize("probability", [0.2, 0.9])
 def test_undetectable_flips_are_errors(decoder_name, prefix, probability):
     text = f"{prefix}X_ERROR({probability}) 9\nM 9\nOBSERVABLE_INCLUDE(0) rec[-1]"
-    if decoder_name == "pymatching-correlated" and probability > 0.5:
-        with pytest.raises(RefusalError, match=r"greater than 0\.5"):
-            create_model(text, decoder_name)
-    else:
-        shots = sample_shots(text, 500)
-        assert tally_shots(text, decoder_name, shots).errors == np.sum(shots.observables) > 0
+    shots = sample_shots(text, 500)
+    assert tally_shots(text, decoder_name, shots).errors == np.sum(shots.observables) > 0
 
 
 @pytest.mark.parametrize(

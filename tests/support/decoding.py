@@ -3,10 +3,12 @@
 from typing import NamedTuple
 
 import numpy as np
+import pymatching
 import stim
 
 from qpunet.arrays import pack_arrays, unpack_arrays
 from qpunet.circuit.parser import parse_circuit
+from qpunet.decoding.decoders import check_installed
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.readout import build_readout
 from qpunet.decoding.tally import Tallier
@@ -14,12 +16,15 @@ from qpunet.decoding.tally import Tallier
 QPU_COUNT = 3
 
 HYPEREDGE_CIRCUIT = """
-X_ERROR(0.1) 0
-CX 0 1 0 2
-M 0 1 2
+E(0.1) X0 X1 X2
+E(0.1) X0 X1 X3
+E(0.1) X0 X2 X3
+E(0.1) X1 X2 X3
+M 0 1 2 3
 DETECTOR rec[-1]
 DETECTOR rec[-2]
 DETECTOR rec[-3]
+DETECTOR rec[-4]
 OBSERVABLE_INCLUDE(0) rec[-1]
 """
 
@@ -71,6 +76,16 @@ def sample_shots(text, shot_count, seed=0):
     return Shots(records, measurements, detectors, observables)
 
 
+def count_correlated_errors(text, shots):
+    """Return the errors of PyMatching's correlated matching on Stim's model."""
+    model = stim.Circuit(text).detector_error_model(
+        decompose_errors=True, approximate_disjoint_errors=True
+    )
+    matching = pymatching.Matching.from_detector_error_model(model, enable_correlations=True)
+    predictions = matching.decode_batch(shots.detectors, enable_correlations=True)
+    return (predictions != shots.observables).any(axis=1).sum()
+
+
 def store_and_load(arrays):
     return unpack_arrays(bytearray(pack_arrays(arrays)))
 
@@ -91,7 +106,8 @@ def create_readout(text, postselected_detectors=()):
 
 def create_model(text, decoder_name):
     circuit = parse_circuit(text)
-    model = build_decoder_model(decoder_name, circuit, lambda: text, circuit)
+    model = build_decoder_model(decoder_name, circuit, lambda: text, circuit, input_text=text)
+    check_installed(model)
     return store_and_load(add_lookup_tables(model))
 
 

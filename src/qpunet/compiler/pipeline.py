@@ -16,6 +16,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
+from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.export import export_circuit, format_circuit
@@ -31,25 +32,13 @@ from qpunet.compiler.program_files import (
 from qpunet.compiler.recipe import decode_recipe, encode_recipe
 from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
+from qpunet.decoding.decoders import check_installed
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
 from qpunet.decoding.readout import build_readout
-from qpunet.engine.streams import TILE_SHOTS
 from qpunet.engine.version import ENGINE_VERSION
+from qpunet.errors import RefusalError
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
-
-_MAX_DEFAULT_BATCH_SIZE = 1 << 20
-_BATCH_WORK = 1 << 48
-
-
-def choose_batch_size(circuit: Circuit) -> int:
-    """Return the largest power of two whose square times the operation count is within a limit.
-
-    Small circuits thus commit few, large batches, and large ones stay within memory.
-    """
-    batch_size = _MAX_DEFAULT_BATCH_SIZE
-    while batch_size > TILE_SHOTS and batch_size**2 * len(circuit.operations) > _BATCH_WORK:
-        batch_size //= 2
-    return batch_size
 
 
 @dataclass(frozen=True)
@@ -68,7 +57,7 @@ class CompiledConfiguration:
 
     @property
     def batch_size(self) -> int:
-        return self.configuration.batch_size or choose_batch_size(self.circuit)
+        return self.configuration.batch_size or choose_batch_size(self.circuit, self._decoder_cost)
 
     @property
     def qpu_record_counts(self) -> tuple[int, ...]:
@@ -77,8 +66,11 @@ class CompiledConfiguration:
     @cached_property
     def summary(self) -> dict[str, Any]:
         """The plan's cost and predictions, as JSON values."""
-        return summarize_plan(self.circuit, self.plan.evaluation) | {
+        evaluation, cost = self.plan.evaluation, self._decoder_cost
+        return summarize_plan(self.circuit, evaluation) | {
             "decoder_requested": self.configuration.decoder,
+            "decoder": get_decoder_name(self.decoder_model) if cost else None,
+            "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
             "batch_size": self.batch_size,
             "alternatives": self.plan.alternatives,
             "qubit_coordinates": find_qubit_coordinates(
@@ -99,7 +91,8 @@ class CompiledConfiguration:
     @property
     def stream_key(self) -> int:
         """The key of all random streams. Decoder, postselection and shot count do not affect it."""
-        parameters = f"{self.engine_version} {self.configuration.seed} {self.batch_size}"
+        batch_size = self.configuration.batch_size or choose_batch_size(self.circuit)
+        parameters = f"{self.engine_version} {self.configuration.seed} {batch_size}"
         return xxhash.xxh3_64_intdigest(self._sampling_digest + parameters.encode()) >> 1
 
     def write_programs(self, directory: Path) -> None:
@@ -109,17 +102,30 @@ class CompiledConfiguration:
         for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)
 
-    def build_decoder_model(self) -> bytes:
-        """Return the decoder model, which may not rebuild bit for bit on another machine.
+    @cached_property
+    def decoder_model(self) -> dict[str, Array]:
+        """The decoder's arrays, which may not rebuild bit for bit on another machine.
 
         Raises:
             RefusalError: the decoder cannot represent the circuit's errors.
         """
         distributed = self.plan.evaluation.distributed.circuit
-        model = build_decoder_model(
-            self.configuration.decoder, distributed, self.export, self.circuit
+        return build_decoder_model(
+            self.configuration.decoder,
+            distributed,
+            self.export,
+            self.circuit,
+            input_text=self.circuit_text,
         )
-        return pack_arrays(model)
+
+    def build_decoder_model(self) -> bytes:
+        """Return `decoder_model` as it is stored.
+
+        Raises:
+            RefusalError: as `decoder_model`, or the decoder is not installed.
+        """
+        check_installed(self.decoder_model)
+        return pack_arrays(self.decoder_model)
 
     def export(self) -> str:
         """Return the distributed circuit as Stim text."""
@@ -130,6 +136,14 @@ class CompiledConfiguration:
         """Return one noiseless result of every measurement, which records are flips against."""
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
         return sample
+
+    @cached_property
+    def _decoder_cost(self) -> DecoderCost | None:
+        """None if the decoder refuses the circuit, which can still be exported and sampled."""
+        try:
+            return estimate_decoder_cost(self.decoder_model)
+        except RefusalError:
+            return None
 
     @property
     def _record_qpus(self) -> Array:
@@ -170,6 +184,7 @@ def compile_configuration(
     circuit_text: str | bytes | None,
     cache_directory: Path | None = None,
     recipe: bytes | None = None,
+    plan_file_text: bytes | None = None,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
 
@@ -177,6 +192,7 @@ def compile_configuration(
         circuit_text: the Stim text of a stored circuit; None for a generated one.
         cache_directory: where stages are shared with other configurations.
         recipe: an earlier result's `recipe`, which replaces the search for a plan.
+        plan_file_text: the text of `configuration.plan.file`.
 
     Raises:
         InvalidInputError: the circuit is malformed, or the configuration does not match it.

@@ -47,6 +47,12 @@ def load_decoder(model: ArrayBundle, observable_count: int) -> Predict | None:
     return SyndromeCache(predict, _count_words(node_count), _count_words(observable_count)).predict
 
 
+def check_installed(model: ArrayBundle) -> None:
+    """Raise `RefusalError` unless this machine has the library of the model's decoder."""
+    if plugin_name := decode_text(model["decoder"]).partition(":")[2]:
+        find_plugin(plugin_name)
+
+
 def _count_words(bit_count: int) -> int:
     return -(-bit_count // 64)
 
@@ -83,15 +89,12 @@ def _load_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
     return _wrap_pymatching(matching, observable_count, is_correlated=False)
 
 
-def compile_correlated_matching(error_model: Any) -> Any:
-    """Return the `pymatching.Matching` of a `stim.DetectorErrorModel`, or raise `ValueError`."""
-    import pymatching
-
-    return pymatching.Matching.from_detector_error_model(error_model, enable_correlations=True)
-
-
 def _load_correlated_pymatching(model: ArrayBundle, observable_count: int) -> Predict:
-    matching = compile_correlated_matching(_load_error_model(model))
+    from pymatching import Matching
+
+    matching = Matching.from_detector_error_model(
+        _load_error_model(model), enable_correlations=True
+    )
     return _wrap_pymatching(matching, observable_count, is_correlated=True)
 
 

@@ -32,20 +32,15 @@ def split_hyperedges(model: ErrorModel) -> ErrorModel:
     Raises:
         HyperedgeError: a fault does not split.
     """
-    detectors = model.list_detectors()
-    hyperedges = np.flatnonzero(detectors.sizes > 2)
-    if not len(hyperedges):
+    if not (covers := find_covers(model)):
         return model
-    edges = _index_edges(model, detectors, hyperedges)
     probabilities = model.probabilities.tolist()
     remnants = []
-    for hyperedge in hyperedges.tolist():
-        cover, remnant = _find_cover(edges, *_split_targets(model, hyperedge))
+    for hyperedge, (cover, new_edges) in covers.items():
         for edge in cover:
             probabilities[edge] += probabilities[hyperedge] * (1 - 2 * probabilities[edge])
-        if remnant:
-            remnants.append(remnant)
-            probabilities.append(probabilities[hyperedge])
+        remnants += new_edges
+        probabilities += [probabilities[hyperedge]] * len(new_edges)
         probabilities[hyperedge] = 0
     model = model._replace(
         faults=model.faults.append(remnants), probabilities=np.array(probabilities)
@@ -53,20 +48,43 @@ def split_hyperedges(model: ErrorModel) -> ErrorModel:
     return model.select(np.flatnonzero(model.probabilities > 0))
 
 
+def find_covers(
+    model: ErrorModel, *, is_strict: bool = True
+) -> dict[int, tuple[list[int], list[list[int]]]]:
+    """Return, by hyperedge, existing edges and the targets of the new edges that complete them.
+
+    Raises:
+        HyperedgeError: `is_strict`, and one new edge does not complete the existing ones.
+    """
+    detectors = model.list_detectors()
+    hyperedges = np.flatnonzero(detectors.sizes > 2)
+    if not len(hyperedges):
+        return {}
+    edges = _index_edges(model, detectors, hyperedges)
+    return {
+        index: _find_cover(edges, *_split_targets(model, index), is_strict)
+        for index in hyperedges.tolist()
+    }
+
+
 def _find_cover(
-    edges: _Edges, detectors: tuple[int, ...], observables: _Targets
-) -> tuple[list[int], list[int]]:
-    """Return existing edges, and the targets of the new edge that completes them, if any."""
+    edges: _Edges, detectors: tuple[int, ...], observables: _Targets, is_strict: bool
+) -> tuple[list[int], list[list[int]]]:
     cover = _find_exact_cover(edges, detectors, observables, iter(range(_MAX_SEARCH_STEPS)))
     if cover is not None:
         return cover, []
-    cover, remainder, observables = _cover_greedily(edges, detectors, observables)
-    if len(remainder) > 2 or (observables and not remainder):
+    cover, remainder, flips = _cover_greedily(edges, detectors, observables)
+    if is_strict and (len(remainder) > 2 or (flips and not remainder)):
         raise HyperedgeError(
             f"one fault flips {len(detectors)} detectors ({_format_detectors(detectors)}) "
             "and does not split into faults that flip at most 2"
         )
-    return cover, [*remainder, *sorted(observables)]
+    if flips and not remainder:
+        cover, remainder, flips = [], list(detectors), observables
+    new_edges = [remainder[index : index + 2] for index in range(0, len(remainder), 2)]
+    if flips:
+        new_edges[-1] += sorted(flips)
+    return cover, new_edges
 
 
 def _format_detectors(detectors: tuple[int, ...]) -> str:

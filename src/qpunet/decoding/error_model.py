@@ -19,13 +19,15 @@ from qpunet.decoding.set_pool import (
     get_table,
     grow_pool,
     has_room,
+    run_with_pool,
     xor_sets,
 )
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
-from qpunet.jit import int64_kernel, leaf_kernel
+from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
-_MAX_CASE_COUNT = 16
+_MAX_RANK = 4
+_MAX_CASE_COUNT = 1 << _MAX_RANK
 _CASES = np.arange(_MAX_CASE_COUNT)
 _OVERLAP_PARITY = (np.bitwise_count(np.bitwise_and.outer(_CASES, _CASES)) & 1).astype(np.int32)
 """Entry (pattern, case) is 1 if the case flips a target that the generators in `pattern` flip."""
@@ -105,6 +107,22 @@ def merge_fault_sites(
     return model.select(np.flatnonzero(probabilities > 0))
 
 
+def list_case_parts(pool: SetPool, sites: FaultSites, detector_count: int) -> tuple[SetPool, Array]:
+    """Return the grown pool, and the set ids of the parts of each possible case.
+
+    The ids are int32 of shape (site_count, case_count, 4), padded with `EMPTY_SET`.
+    """
+    patterns = np.zeros(detector_count, np.uint8)
+    cases, counts = np.zeros(_MAX_CASE_COUNT, _CASE), np.zeros(_MAX_CASE_COUNT, np.int32)
+    parts = np.zeros((len(sites.rows), sites.probabilities.shape[1], _MAX_RANK), np.int32)
+    pool = run_with_pool(
+        pool,
+        len(sites.rows),
+        lambda pool, position: _list_parts(pool, position, sites, cases, counts, patterns, parts),
+    )
+    return pool, parts
+
+
 def propagate_deterministic(circuit: Circuit) -> Sensitivities:
     """Return the sensitivities of `circuit`, or raise `RefusalError` if a target is random."""
     sensitivities = propagate_sensitivities(circuit)
@@ -179,6 +197,16 @@ def _merge_exclusive_cases(cases: Array, case_count: int) -> None:
                 cases[case]["probability"] = 0
 
 
+@inline_int64_kernel
+def _sum_generators(pool: SetPool, generator_sets: Array, site: int, case: int) -> int:
+    """Return the id of the set that a case flips."""
+    set_id = EMPTY_SET
+    for generator in range(generator_sets.shape[1]):
+        if case >> generator & 1:
+            set_id = xor_sets(pool, set_id, generator_sets[site, generator])
+    return set_id
+
+
 @leaf_kernel
 def _add_sites(
     pool: SetPool,
@@ -198,16 +226,38 @@ def _add_sites(
         _find_first_parts(counts, cases, case_count)
         _distribute_cases(cases, sites.probabilities, row, sites.is_independent[row])
         for case in range(1, case_count):
-            set_id = EMPTY_SET
-            if cases[case]["probability"] > 0:
-                for generator in range(generator_sets.shape[1]):
-                    if case >> generator & 1:
-                        set_id = xor_sets(pool, set_id, generator_sets[position, generator])
-            cases[case]["set_id"] = set_id
+            generators = case if cases[case]["probability"] > 0 else 0
+            cases[case]["set_id"] = _sum_generators(pool, generator_sets, position, generators)
         if not sites.is_independent[row]:
             _merge_exclusive_cases(cases, case_count)
         for case in range(1, case_count):
             set_id, probability = cases[case]["set_id"], min(cases[case]["probability"], 1.0)
             probabilities[set_id] += probability * (1 - 2 * probabilities[set_id])
+        position += 1
+    return position
+
+
+@leaf_kernel
+def _list_parts(
+    pool: SetPool,
+    position: int,
+    sites: FaultSites,
+    cases: Array,
+    counts: Array,
+    patterns: Array,
+    parts: Array,
+) -> int:
+    """Fill `parts` for the sites from `position` on, while `pool` has room."""
+    generator_sets, case_count = sites.generator_sets, sites.probabilities.shape[1]
+    sets = SetTable(pool.offsets, pool.elements)
+    while position < len(sites.rows) and has_room(pool):
+        _count_detectors(sets, generator_sets, position, patterns, counts)
+        _find_first_parts(counts, cases, case_count)
+        for case in range(1, case_count):
+            remainder, index = case, 0
+            while remainder and sites.probabilities[sites.rows[position], case] > 0:
+                part = cases[remainder]["first_part"]
+                parts[position, case, index] = _sum_generators(pool, generator_sets, position, part)
+                remainder, index = remainder ^ part, index + 1
         position += 1
     return position

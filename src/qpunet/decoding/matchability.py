@@ -14,6 +14,11 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
+from qpunet.decoding.detector_selection import (
+    clear_detectors,
+    find_heralds,
+    remove_redundant_detectors,
+)
 from qpunet.decoding.error_model import ErrorModel, build_error_model
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
 from qpunet.decoding.matching import Matcher, build_matching_tables
@@ -43,7 +48,10 @@ def is_matchable(circuit: Circuit) -> bool:
     tests_whole_faults = is_small(circuit)
     if not _has_pauli_noise(circuit):
         circuit = _add_trial_noise(circuit)
-    parts, _ = remove_likely_faults(build_error_model(circuit, should_decompose=True))
+    circuit, parts = remove_redundant_detectors(circuit)
+    if (is_herald := find_heralds(circuit)).any():
+        circuit, parts = remove_redundant_detectors(clear_detectors(circuit, is_herald))
+    parts, _ = remove_likely_faults(parts)
     if not (parts.has_hyperedges() or tests_whole_faults):
         return True
     try:

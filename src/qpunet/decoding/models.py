@@ -7,6 +7,7 @@ Every model has these arrays, and those of its decoder:
     target_flips: uint8, one per detector and then per observable: inverted before decoding.
 """
 
+import dataclasses
 import re
 from collections.abc import Callable
 from typing import Any
@@ -16,16 +17,21 @@ import stim
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
+from qpunet.circuit.parser import parse_circuit
+from qpunet.circuit.text import normalize_circuit_text
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
-from qpunet.decoding.decoders import compile_correlated_matching
+from qpunet.decoding.correlations import build_correlated_model
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
+from qpunet.decoding.detector_selection import (
+    find_heralds,
+    remove_redundant_detectors,
+)
 from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
 from qpunet.decoding.matchability import is_matchable, is_small
 from qpunet.decoding.matching import build_matching_tables
-from qpunet.decoding.plugins import find_plugin
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.spec.configuration import DECODER_NAMES, PLUGIN_PREFIX
+from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX
 
 MAX_BPOSD_ENTRY_COUNT = 1 << 22
 """Every decoder node holds its own copy of ldpc's matrix, at about 200 bytes an entry."""
@@ -38,34 +44,35 @@ def build_decoder_model(
     circuit: Circuit,
     export_text: Callable[[], str] | None = None,
     input_circuit: Circuit | None = None,
+    *,
+    input_text: str | bytes | None = None,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
     A circuit without observables has nothing to predict, and gets the decoder `none`.
 
     Args:
-        export_text: returns `circuit` as Stim text. Required only for the decoders that take a
-            `stim.DetectorErrorModel`: `pymatching-correlated` and plug-ins.
+        export_text: returns `circuit` as Stim text. Required only for plug-ins.
         input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
             would mispredict single faults of the code itself.
+        input_text: its text. `pymatching-correlated` accepts every cut of one that Stim decomposes.
 
     Raises:
-        RefusalError: the circuit has no error model, the decoder cannot represent it, or the
-            decoder is a plug-in that is not installed.
+        RefusalError: the circuit has no error model, or the decoder cannot represent it.
     """
     is_plugin = decoder_name.startswith(PLUGIN_PREFIX)
-    if is_plugin:
-        find_plugin(decoder_name.removeprefix(PLUGIN_PREFIX))
-    elif decoder_name not in DECODER_NAMES:
+    if not is_plugin and decoder_name not in DECODER_NAMES:
         raise InvalidInputError(f"decoder is {decoder_name!r}, expected one of {DECODER_NAMES}")
     if decoder_name == "none" or not len(circuit.observables):
         decoder_name, arrays = "none", {"node_detectors": np.zeros(0, np.int32)}
-    elif is_plugin or decoder_name == "pymatching-correlated":
+    elif is_plugin:
         if export_text is None:
             raise ValueError(f"decoder {decoder_name!r} needs export_text")
         arrays = _build_stim_arrays(decoder_name, circuit, export_text())
     else:
-        decoder_name, arrays = _build_native_arrays(decoder_name, circuit, input_circuit)
+        decoder_name, arrays = _build_native_arrays(
+            decoder_name, circuit, input_circuit, input_text
+        )
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
@@ -97,28 +104,65 @@ def _create_refusal(decoder_name: str, error: Exception) -> RefusalError:
 
 
 def _build_native_arrays(
-    decoder_name: str, circuit: Circuit, input_circuit: Circuit | None
+    decoder_name: str,
+    circuit: Circuit,
+    input_circuit: Circuit | None,
+    input_text: str | bytes | None,
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
-    if decoder_name == "bposd":
-        return decoder_name, _build_bposd_arrays(circuit)
-    is_auto = decoder_name == "auto"
-    model = build_error_model(circuit, should_decompose=True)
-    if (
-        not is_auto
-        or input_circuit is None
-        or not (is_small(input_circuit) or model.has_hyperedges())
-        or is_matchable(input_circuit)
-    ):
-        try:
-            edges, flips = remove_likely_faults(split_hyperedges(model))
-            arrays = {"target_flips": flips, **build_matching_graph(edges)}
-            return "matching" if is_auto else decoder_name, arrays
-        except HyperedgeError as error:
-            if not is_auto:
-                raise _create_refusal(decoder_name, error) from error
-    _check_bposd_size(model)
-    return "bposd", _build_bposd_arrays(circuit)
+    circuit, parts = remove_redundant_detectors(circuit)
+    source = dataclasses.replace(input_circuit or circuit, detectors=circuit.detectors)
+    is_herald = find_heralds(source)
+    if is_auto := decoder_name == "auto":
+        # The rule reads the input circuit, so that its cuts share a decoder.
+        needs_test = is_small(source) or parts.has_hyperedges()
+        if input_circuit and needs_test and not is_matchable(input_circuit):
+            decoder_name = "bposd"
+        elif is_herald.any():
+            decoder_name = "pymatching-correlated"
+        else:
+            decoder_name = "matching"
+    try:
+        arrays = _build_arrays(decoder_name, circuit, parts, is_herald)
+    except HyperedgeError as error:
+        if is_auto:
+            decoder_name, arrays = "bposd", _build_arrays("bposd", circuit, parts, is_herald)
+        elif (
+            decoder_name == "pymatching-correlated" and input_text and _is_decomposable(input_text)
+        ):
+            arrays = build_correlated_model(circuit, is_herald, is_strict=False)
+        else:
+            raise _create_refusal(decoder_name, error) from error
+    return decoder_name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
+
+
+def _is_decomposable(text: str | bytes) -> bool:
+    try:
+        _analyze_errors(normalize_circuit_text(text).decode(), should_decompose=True)
+    except ValueError:
+        return False
+    return True
+
+
+def _build_arrays(
+    decoder_name: str, circuit: Circuit, parts: ErrorModel, is_herald: Array
+) -> dict[str, Array]:
+    if decoder_name == "pymatching-correlated":
+        return build_correlated_model(circuit, is_herald, is_strict=True)
+    if decoder_name in ("matching", "pymatching"):
+        edges, flips = remove_likely_faults(split_hyperedges(parts))
+        return {"target_flips": flips, **build_matching_graph(edges)}
+    _check_bposd_size(parts)
+    return _build_bposd_arrays(circuit)
+
+
+def _count_defects(parts: ErrorModel, node_detectors: Array) -> Array:
+    """Return about how many of `node_detectors` fire in a shot, with shape (1,)."""
+    weights = np.repeat(
+        np.minimum(parts.probabilities, 1 - parts.probabilities), parts.faults.sizes
+    )
+    rates = np.bincount(parts.faults.elements, weights, parts.detector_count)[node_detectors]
+    return np.array([np.sum(rates / (1 + 2 * rates))])
 
 
 def _check_bposd_size(model: ErrorModel) -> None:
@@ -140,16 +184,13 @@ def _build_stim_arrays(decoder_name: str, circuit: Circuit, text: str) -> dict[s
     """Return Stim's error model over all detectors, as sinter would give it to the decoder."""
     propagate_deterministic(circuit)
     try:
-        if decoder_name == "pymatching-correlated":
-            error_model = _analyze_errors(text, should_decompose=True)
-            compile_correlated_matching(error_model)  # Refuse here what a node could not load.
-        else:
-            error_model = _analyze_errors_for_plugin(text)
+        error_model, is_graphlike = _analyze_errors_for_plugin(text)
     except ValueError as error:
         raise _create_refusal(decoder_name, error) from error
     return {
         "node_detectors": np.arange(len(circuit.detectors), dtype=np.int32),
         "error_model": encode_text(_format_likeliest_first(error_model)),
+        "hypergraph_fault_count": np.array([0 if is_graphlike else error_model.num_errors]),
     }
 
 
@@ -169,8 +210,15 @@ def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
     )
 
 
-def _analyze_errors_for_plugin(text: str) -> Any:
+def _analyze_errors_for_plugin(text: str) -> tuple[Any, bool]:
+    """Return Stim's model, and whether it is decomposed."""
     try:
-        return _analyze_errors(text, should_decompose=True)
+        return _analyze_errors(text, should_decompose=True), True
     except ValueError:
-        return _analyze_errors(text, should_decompose=False)
+        return _analyze_errors(text, should_decompose=False), False
+
+
+def load_kernels() -> None:
+    """Compile or load the kernels that only some decoders need."""
+    circuit = parse_circuit("X_ERROR(0.1) 0\nM 0\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-1]")
+    build_decoder_model("pymatching-correlated", circuit)

@@ -58,6 +58,11 @@ class SetTable(NamedTuple):
         """Return the same sets with only the entries of `elements` for which `is_kept` is true."""
         return SetTable.from_sizes(self.count_marked(is_kept), self.elements[is_kept])
 
+    def transpose(self, element_count: int) -> "SetTable":
+        """Return, for each value below `element_count`, the ascending sets that contain it."""
+        sizes = np.bincount(self.elements, minlength=element_count)
+        return SetTable.from_sizes(sizes, self.list_rows()[np.argsort(self.elements, stable=True)])
+
     def append(self, sets: list[list[int]]) -> "SetTable":
         """Return this table followed by `sets`."""
         sizes = np.fromiter(map(len, sets), np.int32)

@@ -1,0 +1,139 @@
+"""The model of correlated matching: each fault as the edges that it flips together.
+
+Stim decomposes a `Y_ERROR` or a correlated error only into edges that other faults have, so its
+model of an export would depend on how the export spells a channel. This one does not.
+"""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit.model import Circuit
+from qpunet.decoding.bundles import encode_text
+from qpunet.decoding.decomposition import find_covers
+from qpunet.decoding.error_model import ErrorModel, list_case_parts, propagate_deterministic
+from qpunet.decoding.fault_sites import list_fault_sites
+from qpunet.decoding.set_pool import get_table
+
+
+def build_correlated_model(
+    circuit: Circuit, is_herald: Array, *, is_strict: bool
+) -> dict[str, Array]:
+    """Return the arrays of decoder `pymatching-correlated`.
+
+    A herald becomes a boundary edge of its own. The first matching uses it whenever it fires,
+    which lowers the weights of the edges that it announces for the second.
+
+    Returns:
+        error_model: the text of a decomposed `stim.DetectorErrorModel` over `node_detectors`.
+
+    Raises:
+        HyperedgeError: as `find_covers`.
+    """
+    parts, fault_parts, probabilities = _list_faults(circuit)
+    detectors = parts.list_detectors()
+    is_detectable = (detectors.sizes[fault_parts] > 0).any(axis=1)
+    # As in `graph.remove_likely_faults`.
+    certain = parts.faults.select(fault_parts[is_detectable & (probabilities > 0.5)].ravel())
+    flips = np.bincount(certain.elements, minlength=parts.detector_count + parts.observable_count)
+    probabilities = np.minimum(probabilities, 1 - probabilities) * is_detectable
+    # PyMatching gives parallel edges the observables of the first, however unlikely it is.
+    order = np.argsort(-probabilities, stable=True)[: np.count_nonzero(probabilities)]
+    node_detectors = np.unique(detectors.elements)
+    texts = _format_parts(parts, is_herald, node_detectors, is_strict)
+    lines = [
+        f"error({probability!r}) {' ^ '.join(filter(None, row))}"
+        for probability, row in zip(
+            probabilities[order].tolist(), texts[fault_parts[order]].tolist(), strict=True
+        )
+    ]
+    lines.append(f"logical_observable L{parts.observable_count - 1}")
+    return {
+        "node_detectors": node_detectors,
+        "target_flips": (flips & 1).astype(np.uint8),
+        "error_model": encode_text("\n".join(lines)),
+    }
+
+
+def _list_faults(circuit: Circuit) -> tuple[ErrorModel, Array, Array]:
+    """Return the parts, each fault's parts (padded with an empty one) and its probability."""
+    pool, groups = list_fault_sites(circuit, propagate_deterministic(circuit), should_factor=True)
+    columns, event_count = [], 0
+    for sites in groups:
+        pool, part_sets = list_case_parts(pool, sites, len(circuit.detectors))
+        table = sites.probabilities[sites.rows]
+        indices, cases = np.nonzero(table)
+        # The exclusive cases of a site are one event.
+        events = event_count + indices * table.shape[1]
+        events += cases * sites.is_independent[sites.rows[indices]]
+        columns.append((part_sets[indices, cases], table[indices, cases], events))
+        event_count += table.size
+    part_sets, probabilities, events = map(np.concatenate, zip(*columns, strict=True))
+    part_sets.sort(axis=1)
+    fault_cases, case_faults = _group_pairs(*part_sets.view(np.int64).T)
+    event_cases, case_events = _group_pairs(case_faults, events)
+    biases = np.ones(len(fault_cases))
+    event_probabilities = np.minimum(np.bincount(case_events, probabilities), 1)
+    np.multiply.at(biases, case_faults[event_cases], 1 - 2 * event_probabilities)
+    probabilities = (1 - biases) / 2
+    set_ids, fault_parts = np.unique(part_sets[fault_cases], return_inverse=True)
+    parts = ErrorModel(
+        len(circuit.detectors),
+        len(circuit.observables),
+        get_table(pool).select(set_ids),
+        np.bincount(fault_parts.ravel(), np.repeat(probabilities, part_sets.shape[1])),
+    )
+    return parts, fault_parts.reshape(-1, part_sets.shape[1]), probabilities
+
+
+def _group_pairs(left: Array, right: Array) -> tuple[Array, Array]:
+    """Return one index of each distinct pair of nonnegative values, and each index's group."""
+    order = np.lexsort((left, right))
+    is_first = (np.diff(left[order], prepend=-1) | np.diff(right[order], prepend=-1)) != 0
+    groups = np.empty(len(order), np.int64)
+    groups[order] = np.cumsum(is_first) - 1
+    return order[is_first], groups
+
+
+def _format_parts(
+    parts: ErrorModel, is_herald: Array, node_detectors: Array, is_strict: bool
+) -> Array:
+    """Return, as an object array, each part's edges in Stim's notation."""
+    detectors = parts.list_detectors()
+    is_split_off = np.append(is_herald, np.zeros(parts.observable_count, np.bool_))
+    is_split_off = is_split_off[parts.faults.elements]
+    # Observables need an edge, so a part that has only heralds keeps its first.
+    has_only_heralds = detectors.count_marked(~is_herald[detectors.elements]) == 0
+    is_split_off[parts.faults.offsets[:-1][has_only_heralds & (detectors.sizes > 0)]] = False
+    heralds = parts.faults.keep_elements(is_split_off)
+    remainders = parts.faults.keep_elements(~is_split_off)
+    covers = find_covers(parts._replace(faults=remainders), is_strict=is_strict)
+    names = {detector: f"D{node}" for node, detector in enumerate(node_detectors.tolist())}
+    names |= {parts.detector_count + index: f"L{index}" for index in range(parts.observable_count)}
+    siblings: dict[int, set[frozenset[int]]] = {}
+    for part, herald in zip(heralds.list_rows().tolist(), heralds.elements.tolist(), strict=True):
+        siblings.setdefault(herald, set()).add(frozenset(remainders.get_set(part)))
+    texts = np.empty(remainders.set_count, object)
+    for part in range(len(texts)):
+        cover, new_edges = covers.get(part, ([part], []))
+        edges = [*map(remainders.get_set, cover), *new_edges]
+        if part_heralds := heralds.get_set(part):
+            cases = _split_case(remainders.get_set(part), siblings[part_heralds[0]], len(is_herald))
+            edges = [*([herald] for herald in part_heralds), *(cases or edges)]
+        texts[part] = " ^ ".join(" ".join(names[t] for t in edge) for edge in edges if edge)
+    return texts
+
+
+def _split_case(
+    targets: list[int], cases: set[frozenset[int]], detector_count: int
+) -> list[list[int]]:
+    """Return the smallest disjoint `cases` that sum to `targets`, if those are edges.
+
+    The faults of one herald are the cases of one site, even where correlated errors spell them.
+    """
+    detectors = {target for target in targets if target < detector_count}
+    for case in cases:
+        common = {target for target in case if target < detector_count}
+        if common and common < detectors and (rest := case.symmetric_difference(targets)) in cases:
+            left, right = (_split_case(sorted(c), cases, detector_count) for c in (case, rest))
+            return left + right if left and right else []
+    return [targets] if len(detectors) <= 2 else []

@@ -1,0 +1,31 @@
+import pytest
+import stim
+
+from qpunet.decoding.models import add_lookup_tables
+from qpunet.decoding.tally import Tallier
+from qpunet.errors import RefusalError
+from tests.support.decoding import Shots, count_correlated_errors, sample_shots, tally_shots
+from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+
+
+def test_cut_with_y_noise_decodes_like_stims_model_of_the_input():
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=5, rounds=3, before_round_data_depolarization=0.5
+    )
+    text = str(memory).replace("DEPOLARIZE1(0.5)", "PAULI_CHANNEL_1(0, 0.04, 0)")
+    sections = {"network": {"qpu_count": 2}, "decoder": "pymatching-correlated"}
+    batch = simulate_batch(compile_text(text, IDEAL_NETWORK, sections), 20_000)
+    shots = Shots(None, None, batch.get_samples("detectors"), batch.get_samples("observables"))
+    tallier = Tallier(batch.readout, add_lookup_tables(batch.compiled.decoder_model))
+    errors = tallier.tally(batch.records, 20_000).errors
+    assert errors == pytest.approx(count_correlated_errors(text, shots), rel=0.1)
+
+
+def test_accepts_a_circuit_that_only_stim_decomposes():
+    """Stim covers the last fault by the three others, and is left with its observable."""
+    text = "X_ERROR(0.01) 0 1 2\nE(0.2) X0 X1 X2 X3\nM 3 0 1 2\nOBSERVABLE_INCLUDE(0) rec[-4]\n"
+    text += "DETECTOR rec[-1]\nDETECTOR rec[-2]\nDETECTOR rec[-3]"
+    shots = sample_shots(text, 1000)
+    with pytest.raises(RefusalError, match="does not split"):
+        tally_shots(text, "matching", shots)
+    assert tally_shots(text, "pymatching-correlated", shots).errors < shots.observables.sum() / 5
