@@ -72,7 +72,8 @@ def test_qiskit_gates_with_equal_names_stay_distinct():
             "\ufeff// a comment\r\n" + QASM2_HEADER + "gate g x { t x; t x; }\r\nh q; sx q[1];"
             "g q[0]; barrier q; measure q[2] -> a[0]; measure q[1] -> b[0]; if (a == 1) y q[0];"
             "if (a == 0) x q[1]; reset q[2];",
-            "H 0 1 2\nSQRT_X 1\nS 0\nM 2 1\nCY rec[-2] 0\nX 1\nCX rec[-2] 1\nR 2\n",
+            "H 0 1 2\nSQRT_X 1\nS 0\nI[barrier] 0 1 2\nM 2 1\n"
+            "CY rec[-2] 0\nX 1\nCX rec[-2] 1\nR 2\n",
         ),
         (QASM2_HEADER + "gate sx x { h x; }\nsx q[0];", "H 0\n"),
         (
@@ -98,12 +99,25 @@ def test_qasm_measurements_and_feedback(program, expected):
         (QASM2_HEADER + "rz(0.3) q[0];", r"rz\(0.3\) is not a Clifford"),
         (QASM2_HEADER + "rz(1e-7) q[0];", r"rz\(1e-07\) is not a Clifford"),
         (QASM3_HEADER + "ccx q[0], q[1], q[2];", "ccx is not a Clifford"),
-        (QASM2_HEADER + "gate g x { h x; t x; }\ng q[0];", "g contains t, which is not"),
+        (QASM2_HEADER + "gate g x { h x; t x; }\ng q[0];", "line 7, .* g is not a Clifford"),
+        (QASM2_HEADER + "gate g x, y, z { ccx x, y, z; }\ng q[0], q[1], q[2];", "g contains ccx"),
         (QASM2_HEADER + "opaque g x;\ng q[0];", "g is not a unitary gate with a definition"),
-        (QASM2_HEADER + "if (a == 1) h q[0];", "only Pauli gates"),
-        (QASM2_HEADER + "if (b == 1) x q[0];", "value of one bit"),
+        (QASM2_HEADER + "measure q[0] -> a[0]; if (a == 1) h q[0];", "only Pauli gates"),
+        (QASM3_HEADER + "b = measure q[0:1];\nif (b == 1) x q[0];", "line 7, .*value of one bit"),
+        (QASM3_HEADER + "a[0] = measure q[0]; if (a) reset q[1];", "reset is conditional"),
+        (QASM3_HEADER + "a[0] = measure q[0]; if (a) delay[1s] q[1];", "delay is conditional"),
+        (QASM3_HEADER + "delay[100dt] q[0];", "line 6, .* 100 dt, a unit that depends"),
+        (QASM3_HEADER + "box[1ms] { h q[0]; }", "box has a duration"),
+        (QASM3_HEADER + "#pragma braket noise bit_flip(0.1) q[0]", "line 6: .*Pragma"),
+        (QASM3_HEADER + "/* ;\n */ h q;\nt q[1];\nh q;", "line 8, instruction 3"),
+        (QASM3_HEADER + "h q; t q[0]; cz q[0], q[1]; a[0] = measure q[0];", "t is not a Clifford"),
+        (QASM3_HEADER + "rx(0.3) q[0]; cx q[1], q[0]; a[0] = measure q[0];", "is not a Clifford"),
+        (QASM3_HEADER + "for int i in [0:3] {\nx q[i]; }", "line 7: an index is outside"),
+        (QASM3_HEADER + "for int i in [1:999] {" * 3 + "x q[i % 2];}}}", "imported operations"),
+        (QASM3_HEADER + "const int n = 99999; qubit[n * n] r;", "declared qubits and bits"),
+        (QASM3_HEADER + "const uint[2] n = 4;", "line 6: 'n' needs a constant that fits"),
         (QASM3_HEADER + "while (a[0]) { x q[0]; }", "while_loop is not a supported"),
-        (QASM3_HEADER + "for int i in [0:1] { t q[2]; }", r"\[2\]: t is not a Clifford"),
+        (QASM3_HEADER + "for int i in [0:2] { t q[2]; }", r"\[2\]: t is not a Clifford"),
         (QASM2_HEADER + "h q[0]\nh q[1];", "invalid OpenQASM 2: .*7"),
         (QASM3_HEADER + "h q[0]\nh q[1];", "invalid OpenQASM 3: .*7"),
         (QASM2_HEADER + 'include "pyproject.toml";', "unable to find"),
@@ -174,7 +188,8 @@ def test_cirq_pauli_channels():
         cirq.depolarize(0.15, n_qubits=2)(b, a),
         cirq.asymmetric_depolarize(error_probabilities={"IX": 0.25, "II": 0.75})(a, b),
     ]
-    assert stim.Circuit(convert_circuit_object(cirq.Circuit(channels))).approx_equals(
+    text = convert_circuit_object(cirq.Circuit(channels))
+    assert stim.Circuit(text.replace("TICK", "")).approx_equals(
         stim.Circuit(
             "X_ERROR(0.125) 1\nPAULI_CHANNEL_1(0.1, 0.2, 0.3) 1\nDEPOLARIZE2(0.15) 1 0\n"
             f"PAULI_CHANNEL_2(0.25{', 0' * 14}) 0 1"

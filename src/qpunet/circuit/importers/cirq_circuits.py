@@ -1,23 +1,33 @@
 """Cirq circuits to Stim text. Needs the `cirq` extra."""
 
+import functools
 from collections.abc import Hashable
 from numbers import Integral
 from typing import Any
 
 import cirq
 import numpy as np
+import stim
 
 from qpunet.circuit import channels
-from qpunet.circuit.importers.builder import (
-    MAX_MATRIX_QUBIT_COUNT,
-    Gates,
-    TextBuilder,
+from qpunet.circuit.importers.builder import TextBuilder
+from qpunet.circuit.importers.cirq_conditions import Results, evaluate_condition
+from qpunet.circuit.importers.conditions import FALSE, Bit, multiply_bits
+from qpunet.circuit.importers.errors import (
+    Location,
     UnsupportedOperationError,
     check_operation_count,
-    convert_unitary,
-    locate_errors,
 )
-from qpunet.circuit.model import PAULI_NAMES
+from qpunet.circuit.importers.matrices import (
+    MAX_MATRIX_QUBIT_COUNT,
+    Gates,
+    convert_gate,
+    convert_unitary,
+    has_rotation,
+)
+from qpunet.circuit.importers.stim_circuits import format_stim_lines
+from qpunet.circuit.model import BARRIER, PAULI_NAMES
+from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 
 
@@ -32,7 +42,7 @@ def _convert_mixture(operation: Any) -> Gates:
         for name, _ in gates:
             if name not in {*PAULI_NAMES, "II"}:
                 raise UnsupportedOperationError(f"is not a Pauli channel: it can apply {name}")
-        entry = sum(PAULI_NAMES.index(name[0]) << 2 * operands[0] for name, operands in gates)
+        entry = sum(PAULI_NAMES.index(str(name)[0]) << 2 * operands[0] for name, operands in gates)
         row[0, entry] += probability if entry else 0
     names = channels.ONE_QUBIT_CHANNELS if qubit_count == 1 else channels.TWO_QUBIT_CHANNELS
     return [(channels.format_channels(names, row)[0], tuple(range(qubit_count)))]
@@ -53,14 +63,68 @@ def _count_operations(circuit: Any) -> int:
     return max(count, 1)
 
 
-class _Converter:
-    def __init__(self, qubit_indices: dict[Any, int]) -> None:
-        self.builder = TextBuilder()
-        self.qubit_indices = qubit_indices
-        self.gates_by_key: dict[Hashable, Gates] = {}
-        self.records_by_key: dict[Any, list[list[int]]] = {}
+def _decompose_operation(operation: Any) -> list[Any]:
+    parts = cirq.decompose_once(operation, default=None)
+    if parts is None or any(set(part.qubits) - set(operation.qubits) for part in parts):
+        raise UnsupportedOperationError("has no decomposition into Clifford gates")
+    return list(parts)
 
-    def _convert_gate(self, operation: Any) -> Gates:
+
+def _is_correlated_error(gate: Any) -> bool:
+    """Return whether `gate` is a random Pauli product that is too wide for a channel."""
+    return (
+        isinstance(gate, cirq.RandomGateChannel)
+        and isinstance(gate.sub_gate, cirq.DensePauliString)
+        and len(gate.sub_gate) > 2
+        and not cirq.is_parameterized(gate)
+    )
+
+
+def _get_stim_conversion(operation: Any) -> Any:
+    """Return the method by which stimcirq's operations append themselves to a Stim circuit."""
+    name = "_stim_conversion_"
+    return getattr(operation.untagged, name, getattr(operation.gate, name, None))
+
+
+def _find_delay_seconds(operation: Any) -> float | None:
+    """Return the duration of a `WaitGate`, or of an identity gate with a Stim delay tag."""
+    if isinstance(operation.gate, cirq.WaitGate):
+        if cirq.is_parameterized(operation):
+            raise UnsupportedOperationError("has a parameter without a value")
+        return float(operation.gate.duration.total_picos()) / 1e12
+    for tag in operation.tags if isinstance(operation.gate, cirq.IdentityGate) else ():
+        try:
+            wait = parse_wait_tag(f"[{tag}]")
+        except ValueError as error:
+            raise UnsupportedOperationError(f"has the tag {tag!r}: {error}") from None
+        if wait and wait[0] == BARRIER and len(operation.qubits) == 1:
+            raise UnsupportedOperationError(
+                "is a barrier that has lost its other qubits; use cirq.wait(*qubits)"
+            )
+        if wait:
+            return wait[1]
+    return None
+
+
+def _is_wait_or_annotation(operation: Any) -> bool:
+    """Return whether `operation` has an effect although its matrix is the identity."""
+    is_annotation = not operation.qubits and _get_stim_conversion(operation) is not None
+    return is_annotation or _find_delay_seconds(operation) is not None
+
+
+class _Converter:
+    def __init__(self, qubits: list[Any]) -> None:
+        self.builder = TextBuilder()
+        self.is_line = all(isinstance(qubit, cirq.LineQubit) and qubit.x >= 0 for qubit in qubits)
+        self.qubit_indices = {q: q.x if self.is_line else rank for rank, q in enumerate(qubits)}
+        self.gates_by_key: dict[Hashable, Gates | None] = {}
+        self.results: Results = {}
+        self.record_keys: list[tuple[str, int]] = []
+        """For stimcirq: the key of each record, and the length 1."""
+        self.are_keys_renamed = False
+
+    def _convert_gate(self, operation: Any) -> Gates | None:
+        """Return the gates or the channel of `operation`, or None if it must be decomposed."""
         gate = operation.gate
         # Cirq's gates compare by value where they can, and most of them are hashable.
         key = gate if gate is not None and isinstance(gate, Hashable) else None
@@ -68,77 +132,132 @@ class _Converter:
             self.gates_by_key[key] = self._expand_gate(operation)
         return self.gates_by_key[key]
 
-    def _expand_gate(self, operation: Any) -> Gates:
+    def _expand_gate(self, operation: Any) -> Gates | None:
         if cirq.is_parameterized(operation):
             raise UnsupportedOperationError("has a parameter without a value")
+        parts = cirq.decompose(operation, keep=_is_wait_or_annotation, on_stuck_raise=None)
+        if any(map(_is_wait_or_annotation, parts)):
+            return None
         if not cirq.has_unitary(operation):
-            return _convert_mixture(operation)
+            is_composite = cirq.decompose_once(operation, default=None) is not None
+            return None if is_composite else _convert_mixture(operation)
         if len(operation.qubits) <= 2:
-            return convert_unitary(cirq.unitary(operation), "big")
+            is_t_gate = operation.gate in (cirq.T, cirq.T**-1)
+            return convert_gate(cirq.unitary(operation), "big", is_t_gate)
+        is_narrow = len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
         try:
-            return self._convert_decomposition(operation)
+            gates = self._convert_decomposition(operation)
+            if not (is_narrow and has_rotation(gates)):
+                return gates
         except UnsupportedOperationError:
-            if len(operation.qubits) > MAX_MATRIX_QUBIT_COUNT:
+            if not is_narrow:
                 raise
-            return convert_unitary(cirq.unitary(operation), "big")
+        return convert_unitary(cirq.unitary(operation), "big")
 
     def _convert_decomposition(self, operation: Any) -> Gates:
-        parts = cirq.decompose_once(operation, default=None)
-        if parts is None or any(set(part.qubits) - set(operation.qubits) for part in parts):
-            raise UnsupportedOperationError("has no decomposition into Clifford gates")
-        return [
-            (name, tuple(operation.qubits.index(part.qubits[i]) for i in operands))
-            for part in parts
-            for name, operands in self._convert_gate(part)
-        ]
+        gates: Gates = []
+        for part in _decompose_operation(operation):
+            if (inner_gates := self._convert_gate(part)) is None:
+                inner_gates = self._convert_decomposition(part)
+            indices = list(map(operation.qubits.index, part.qubits))
+            gates += [(name, tuple(indices[i] for i in operands)) for name, operands in inner_gates]
+        return gates
+
+    def _store_result(self, key: str, bits: list[Bit]) -> None:
+        self.results.setdefault(key, []).append(bits)
+        # stimcirq would take one bit for a key of several, so it must not find such a key.
+        self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
 
     def _add_measurement(self, gate: Any, qubits: list[int]) -> None:
         if isinstance(gate, cirq.PauliMeasurementGate):
             observable = gate.observable()
             factors = (f"{pauli}{qubit}" for pauli, qubit in zip(observable, qubits, strict=True))
             sign = "!" if observable.coefficient == -1 else ""
-            records = [self.builder.add_measurement("MPP", sign + "*".join(factors))]
+            bits = [self.builder.add_measurement("MPP", sign + "*".join(factors), qubits)]
         elif gate.confusion_map:
             raise UnsupportedOperationError("has a confusion_map, which is not supported")
         else:
-            records = [
-                self.builder.add_measurement("M", f"{'!' * is_inverted}{qubit}")
+            bits = [
+                self.builder.add_measurement("M", f"{'!' * is_inverted}{qubit}", [qubit])
                 for qubit, is_inverted in zip(qubits, gate.full_invert_mask(), strict=True)
             ]
-        self.records_by_key.setdefault(gate.mkey, []).append(records)
+        self._store_result(str(gate.mkey), bits)
 
-    def _add_conditional(self, operation: Any, qubits: list[int]) -> None:
-        condition, *others = operation.classical_controls
-        if others or not isinstance(condition, cirq.KeyCondition):
-            raise UnsupportedOperationError("has a condition other than one measurement key")
+    def _add_stim_operation(self, operation: Any, qubits: list[int]) -> None:
+        if getattr(operation.untagged, "pauli_keys", None) and not self.is_line:
+            raise UnsupportedOperationError("names qubits by index, so all must be LineQubits")
+        circuit, key_count = stim.Circuit(), len(self.record_keys)
         try:
-            (record,) = self.records_by_key[condition.key][condition.index]
-        except (LookupError, ValueError):
-            raise UnsupportedOperationError(
-                f"depends on {condition}, which is not the result of one earlier measurement"
-            ) from None
-        gates = self._convert_gate(operation.without_classical_controls())
-        self.builder.add_conditional_gates(gates, qubits, record, True)
+            _get_stim_conversion(operation)(
+                edit_circuit=circuit,
+                edit_measurement_key_lengths=self.record_keys,
+                targets=list(qubits),
+                have_seen_loop=self.are_keys_renamed,
+                tag=next((tag for tag in operation.tags if isinstance(tag, str)), ""),
+            )
+        except (IndexError, NotImplementedError, ValueError) as error:
+            raise UnsupportedOperationError(f"has no Stim form: {error!s:.400}") from None
+        probed_qubits = [int(key[1:]) for key in getattr(operation.untagged, "pauli_keys", ())]
+        for line in format_stim_lines(circuit):
+            self.builder.add_line(line, qubits + probed_qubits)
+        bits = [self.builder.allocate_record() for _ in range(circuit.num_measurements)]
+        added_keys, self.record_keys[key_count:] = self.record_keys[key_count:], []
+        for key, length in added_keys:
+            self._store_result(str(key), bits[:length])
+            del bits[:length]
+        self.record_keys += [("", 1)] * len(bits)
 
-    def add_operation(self, operation: Any) -> None:
-        operation = operation.untagged
+    def _add_conditional(self, operation: Any) -> None:
+        bits = (evaluate_condition(item, self.results) for item in operation.classical_controls)
+        with self.builder.apply_condition(functools.reduce(multiply_bits, bits)):
+            if self.builder.condition != FALSE:
+                self.add_operation(operation.without_classical_controls())
+
+    def _add_correlated_error(self, gate: Any, qubits: list[int]) -> None:
+        paulis = zip(gate.sub_gate.pauli_mask, qubits, strict=True)
+        targets = " ".join(f"{'IXYZ'[pauli]}{qubit}" for pauli, qubit in paulis if pauli)
+        self.builder.add_line(f"E({float(gate.probability)!r}) {targets}", qubits)
+
+    def _add_subcircuit(self, operation: Any, has_ticks: bool) -> None:
+        circuit, were_keys_renamed = operation.mapped_circuit(), self.are_keys_renamed
+        self.are_keys_renamed |= bool(operation.measurement_key_map) or (
+            cirq.measurement_key_names(circuit) != cirq.measurement_key_names(operation.circuit)
+        )
+        self.add_circuit(circuit, f"{self.builder.location.position}, subcircuit ", has_ticks)
+        self.are_keys_renamed = were_keys_renamed
+
+    def add_operation(self, operation: Any, has_ticks: bool = False) -> None:
         gate, qubits = operation.gate, [self.qubit_indices[qubit] for qubit in operation.qubits]
-        if isinstance(operation, cirq.CircuitOperation):
-            self.add_circuit(operation.mapped_circuit(), "in a subcircuit, moment")
-        elif isinstance(operation, cirq.ClassicallyControlledOperation):
-            self._add_conditional(operation, qubits)
+        if isinstance(operation.untagged, cirq.CircuitOperation):
+            self._add_subcircuit(operation.untagged, has_ticks)
+        elif operation.classical_controls:
+            self._add_conditional(operation)
+        elif _get_stim_conversion(operation):
+            self._add_stim_operation(operation, qubits)
         elif isinstance(gate, cirq.MeasurementGate | cirq.PauliMeasurementGate):
             self._add_measurement(gate, qubits)
         elif isinstance(gate, cirq.ResetChannel):
-            self.builder.add_instruction("R", qubits)
-        elif not isinstance(gate, cirq.WaitGate):
-            self.builder.add_gates(self._convert_gate(operation), qubits)
+            self.builder.add_gates([("R", (0,))], qubits)
+        elif (duration_s := _find_delay_seconds(operation)) is not None:
+            self.builder.add_barrier(qubits)
+            self.builder.add_delay(duration_s, qubits)
+        elif _is_correlated_error(gate):
+            self._add_correlated_error(gate, qubits)
+        elif (gates := self._convert_gate(operation)) is not None:
+            self.builder.add_gates(gates, qubits)
+        else:
+            for part in _decompose_operation(operation):
+                self.add_operation(part)
 
-    def add_circuit(self, circuit: Any, position_prefix: str) -> None:
+    def add_circuit(self, circuit: Any, position_prefix: str, has_ticks: bool) -> None:
+        """A subcircuit that shares its moment has no TICKs, which would delay the others."""
         for index, moment in enumerate(circuit):
+            if index and has_ticks:
+                self.builder.add_line("TICK")
+            position = f"{position_prefix}moment {index}"
             for operation in moment:
-                with locate_errors(f"{position_prefix} {index}", operation):
-                    self.add_operation(operation)
+                with self.builder.locate_errors(Location(index, position, operation)):
+                    self.add_operation(operation, has_ticks and len(moment) == 1)
 
 
 def convert_cirq_circuit(circuit: Any) -> str:
@@ -154,7 +273,9 @@ def convert_cirq_circuit(circuit: Any) -> str:
     for qubit in qubits:
         if qubit.dimension != 2:
             raise InvalidInputError(f"{qubit} has dimension {qubit.dimension}, expected 2")
-    is_line = all(isinstance(qubit, cirq.LineQubit) and qubit.x >= 0 for qubit in qubits)
-    converter = _Converter({q: q.x if is_line else rank for rank, q in enumerate(qubits)})
-    converter.add_circuit(circuit, "moment")
+    converter = _Converter(qubits)
+    for qubit, index in converter.qubit_indices.items():
+        if isinstance(qubit, cirq.GridQubit):
+            converter.builder.add_line(f"QUBIT_COORDS({qubit.row}, {qubit.col}) {index}")
+    converter.add_circuit(circuit, "", has_ticks=True)
     return converter.builder.build_text()

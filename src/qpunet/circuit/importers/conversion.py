@@ -1,34 +1,13 @@
 """The importers' entry points. Qiskit and Cirq are loaded only when a circuit needs them."""
 
-import re
-from collections.abc import Iterator
-from typing import Any
-
 import stim
 
-from qpunet.circuit import limits
 from qpunet.circuit.importers.qasm_size import check_program_size
-from qpunet.circuit.text import format_arguments, normalize_circuit_text
+from qpunet.circuit.importers.stim_circuits import format_stim_lines
+from qpunet.circuit.text import normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import decode_lines
 from qpunet.spec.validation import format_value
-
-_INSTRUCTION_HEADER = re.compile(r"(\w+(?:\[[^\]]*\])?)(?:\([^)]*\))?")
-
-
-def _format_stim_lines(circuit: Any, depth: int) -> Iterator[str]:
-    """`str(circuit)` would round every argument to six digits."""
-    if depth > limits.MAX_REPEAT_DEPTH:
-        raise InvalidInputError(limits.NESTING_PROBLEM)
-    limits.check_limit(len(circuit), limits.MAX_LINE_COUNT, "or more lines")
-    for item in circuit:
-        if isinstance(item, stim.CircuitRepeatBlock):
-            yield f"REPEAT {item.repeat_count} {{"
-            yield from _format_stim_lines(item.body_copy(), depth + 1)
-            yield "}"
-        else:
-            _, tagged_name, targets = _INSTRUCTION_HEADER.split(str(item), maxsplit=1)
-            yield tagged_name + format_arguments(item.gate_args_copy()) + targets
 
 
 def convert_circuit_object(circuit: object) -> str:
@@ -39,7 +18,7 @@ def convert_circuit_object(circuit: object) -> str:
     """
     classes = {(base.__module__.split(".")[0], base.__name__) for base in type(circuit).__mro__}
     if isinstance(circuit, stim.Circuit):
-        return "\n".join(_format_stim_lines(circuit, 0)) + "\n"
+        return "\n".join(format_stim_lines(circuit)) + "\n"
     if ("qiskit", "QuantumCircuit") in classes:
         from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
 
@@ -63,11 +42,9 @@ def convert_qasm(text: str | bytes) -> str:
     text = normalize_circuit_text(text)
     code = check_program_size(text)
     try:
-        from qpunet.circuit.importers.qasm_programs import parse_program
-        from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
+        from qpunet.circuit.importers.qasm_programs import convert_program
 
-        circuit = parse_program(decode_lines(text), code)
-        return convert_qiskit_circuit(circuit, are_names_unique=True)
+        return convert_program(decode_lines(text), code)
     except ImportError as error:
         raise InvalidInputError(
             f"reading OpenQASM needs the extra qpunet[qiskit], which is not installed: {error}"

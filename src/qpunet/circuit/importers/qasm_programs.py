@@ -1,12 +1,17 @@
-"""OpenQASM text to Qiskit circuits. Needs the `qiskit` extra."""
+"""OpenQASM text to Stim text, through Qiskit's parsers. Needs the `qiskit` extra."""
 
+import bisect
 import contextlib
+import functools
 import re
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
-from qiskit import qasm2, qasm3
+from qiskit import qasm2
 
-from qpunet.circuit.importers.qasm_size import list_defined_gates
+from qpunet.circuit.importers.errors import LocatedError
+from qpunet.circuit.importers.qasm_size import list_defined_gates, list_statement_ends
+from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
 from qpunet.errors import InvalidInputError
 
 _VERSION_2_SPELLINGS = (
@@ -22,21 +27,44 @@ _VERSION_DEPENDENT_OPERATOR = re.compile(rb"\^|[0-9)]\s*+/")
 """In version 3, `^` is not a power, and a division of integers rounds."""
 
 
-def _parse_version_2(text: str, code: bytes) -> Any:
-    """Provide the gates that Qiskit's exporter assumes, except those that `code` defines."""
+class _Program(NamedTuple):
+    """A `QuantumCircuit`, and a function from an instruction's index to its source line."""
+
+    circuit: Any
+    find_line: Callable[[int], int]
+
+
+def _parse_version_2(text: str, code: bytes, source: str) -> _Program:
+    """Parse `source`, which has the statements of `text` in the spelling of version 2.
+
+    It may use the gates that Qiskit's exporter assumes, except those that `code` defines.
+    """
     defined_names = set(list_defined_gates(code))
     gates = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
-    return qasm2.loads(text, include_path=(), custom_instructions=gates)
+    parse = functools.partial(qasm2.loads, include_path=(), custom_instructions=gates)
+
+    def find_line(index: int) -> int:
+        """The parser keeps no lines, so bisect for the first prefix that has the instruction."""
+        original, data = text.encode(), source.encode()
+        statement = bisect.bisect(
+            list_statement_ends(data)[:-1], index, key=lambda end: len(parse(data[:end].decode()))
+        )
+        return original.count(b"\n", 0, list_statement_ends(original)[statement]) + 1
+
+    return _Program(parse(source), find_line)
 
 
-def _parse_version_3(text: str, code: bytes) -> Any:
+def _parse_version_3(text: str, code: bytes) -> _Program:
     """Try the parser of version 2 first: that of version 3 takes 5 ms for each statement."""
     if not _VERSION_DEPENDENT_OPERATOR.search(code):
         for pattern, replacement in _VERSION_2_SPELLINGS:
             code = re.sub(pattern, replacement, code)
         with contextlib.suppress(qasm2.QASM2ParseError):
-            return _parse_version_2(code.decode(), code)
-    return qasm3.loads(text)
+            return _parse_version_2(text, code, code.decode())
+    from qpunet.circuit.importers.qasm3_visitor import parse_version_3
+
+    circuit, lines = parse_version_3(text)
+    return _Program(circuit, lines.__getitem__)
 
 
 def _describe_parser_error(error: BaseException) -> str:
@@ -44,24 +72,29 @@ def _describe_parser_error(error: BaseException) -> str:
     causes = error.__cause__.args if error.__cause__ else ()
     if token := getattr(causes[0], "offendingToken", None) if causes else None:
         return f"line {token.line}: unexpected {token.text!r}"
-    return str(error).strip("'\"")
+    return re.sub(r"^([0-9]+),[0-9]+:", r"line \1:", str(error).strip('"'))
 
 
-def parse_program(text: str, code: bytes) -> Any:
-    """Return the `QuantumCircuit` of an OpenQASM program, which can include only standard gates.
-
-    Args:
-        code: `text` without its comments.
-
-    Raises:
-        InvalidInputError: `text` is malformed.
-    """
+def _parse_program(text: str, code: bytes) -> _Program:
     is_version_2 = re.match(rb"\s*OPENQASM\s+2", code) or b'"qelib1.inc"' in code
     try:
-        return (_parse_version_2 if is_version_2 else _parse_version_3)(text, code)
-    except (ImportError, MemoryError):
+        return _parse_version_2(text, code, text) if is_version_2 else _parse_version_3(text, code)
+    except (ImportError, InvalidInputError, MemoryError):
         raise
     except Exception as error:  # The two parsers and their dependencies share no exception class.
         raise InvalidInputError(
             f"invalid OpenQASM {2 if is_version_2 else 3}: {_describe_parser_error(error)}"
         ) from error
+
+
+def convert_program(text: str, code: bytes) -> str:
+    """Return the Stim text of the OpenQASM program `text`, which is `code` without its comments.
+
+    Raises:
+        InvalidInputError: `text` is malformed or not Clifford.
+    """
+    program = _parse_program(text, code)
+    try:
+        return convert_qiskit_circuit(program.circuit, are_names_unique=True)
+    except LocatedError as error:
+        raise InvalidInputError(f"line {program.find_line(error.top_index)}, {error}") from None

@@ -6,7 +6,7 @@ Each pattern starts with fixed characters, which `re` finds many times faster th
 import re
 
 from qpunet.circuit import limits
-from qpunet.circuit.importers.builder import check_operation_count
+from qpunet.circuit.importers.errors import check_operation_count
 from qpunet.errors import InvalidInputError
 
 _NAME = rb"[\w\x80-\xff]++"
@@ -30,15 +30,25 @@ def list_defined_gates(code: bytes) -> list[str]:
     return [name.decode() for name, _ in _GATE_DEFINITION.findall(code)]
 
 
+def check_bit_count(count: int) -> None:
+    """Raise `InvalidInputError` if a program may not declare `count` qubits and bits."""
+    limits.check_limit(count, limits.MAX_IMPORTED_BIT_COUNT, "or more declared qubits and bits")
+
+
+def list_statement_ends(text: bytes) -> list[int]:
+    """Return the offset after each semicolon outside comments and gate definitions."""
+    for pattern in (_COMMENT, _GATE_DEFINITION):
+        text = pattern.sub(lambda match: b" " * len(match[0]), text)
+    return [match.end() for match in re.finditer(b";", text)]
+
+
 def _measure_registers(code: bytes) -> dict[bytes, int]:
     sizes, bit_count = {}, 0
     for pattern in _REGISTERS:
         for declaration in pattern.finditer(code):
             sizes[declaration["name"]] = size = int(declaration["size"])
             bit_count += size
-            limits.check_limit(
-                bit_count, limits.MAX_IMPORTED_BIT_COUNT, "or more declared qubits and bits"
-            )
+            check_bit_count(bit_count)
     return sizes
 
 

@@ -1,44 +1,80 @@
 """Qiskit circuits to Stim text. Needs the `qiskit` extra."""
 
 from collections.abc import Hashable, Iterator
+from numbers import Real
 from typing import Any
 
-from qiskit.circuit import ClassicalRegister, Clbit, Gate
-from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
-from qiskit.quantum_info import Clifford, Operator
+from qiskit import circuit as qiskit_circuit
+from qiskit.circuit.classical import expr, types
+from qiskit.quantum_info import Clifford
 
-from qpunet.circuit.importers.builder import (
-    MAX_MATRIX_QUBIT_COUNT,
-    Gates,
-    TextBuilder,
+from qpunet.circuit.importers import conditions
+from qpunet.circuit.importers.builder import TextBuilder
+from qpunet.circuit.importers.conditions import FALSE, TRUE, Bit, Value
+from qpunet.circuit.importers.errors import (
+    Location,
     UnsupportedOperationError,
     check_operation_count,
-    convert_unitary,
-    locate_errors,
+)
+from qpunet.circuit.importers.qiskit_gates import (
+    GateConverter,
+    describe_operation,
+    list_instructions,
 )
 
-_STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
-_WITHOUT_EFFECT = ("barrier", "delay", "global_phase")
+OPERATOR_SYMBOLS = {
+    "LOGIC_AND": "&",
+    "LOGIC_OR": "|",
+    "BIT_AND": "&",
+    "BIT_OR": "|",
+    "BIT_XOR": "^",
+    "EQUAL": "==",
+    "NOT_EQUAL": "!=",
+    "LESS": "<",
+    "LESS_EQUAL": "<=",
+    "GREATER": ">",
+    "GREATER_EQUAL": ">=",
+}
+"""The key of `conditions.OPERATORS` for each name of `expr.Binary.Op`."""
+
+_UNITS_PER_SECOND = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9, "ps": 1e12}
+
+_Scope = dict[Any, int]
+"""The index in the outermost circuit of each classical bit that an operation may name."""
 
 
-def _list_instructions(circuit: Any) -> Iterator[tuple[Any, list[int], list[int]]]:
-    """Yield each operation with the indices of its qubits and classical bits."""
-    for instruction in circuit.data:
-        qubits, bits = (
-            [circuit.find_bit(bit).index for bit in operands]
-            for operands in (instruction.qubits, instruction.clbits)
+def _get_delay_seconds(delay: Any) -> float:
+    duration, unit = delay.params[0], delay.unit
+    if isinstance(duration, expr.Value):
+        duration, unit = duration.value.value(), duration.value.unit()
+    if not isinstance(duration, Real):
+        raise UnsupportedOperationError("has a duration without a constant value")
+    if duration and unit not in _UNITS_PER_SECOND:
+        raise UnsupportedOperationError(
+            f"lasts {duration} {unit}, a unit that depends on the device; use s, ms, us or ns"
         )
-        yield instruction.operation, qubits, bits
+    return float(duration) / _UNITS_PER_SECOND.get(unit, 1)
 
 
-def _describe_operation(operation: Any) -> str:
-    has_angles = isinstance(operation, Gate) and operation.params and operation.name != "unitary"
-    angles = f"({', '.join(map(str, operation.params))})" if has_angles else ""
-    return f"{operation.name}{angles}"
+def _get_width(node: Any) -> int:
+    if node.type.kind not in (types.Bool, types.Uint):
+        raise UnsupportedOperationError(f"has an expression of the type {node.type}")
+    return getattr(node.type, "width", 1)
 
 
-def _is_standard(operation: Any) -> bool:
-    return getattr(operation, "base_class", None) in _STANDARD_CLASSES
+def _list_addresses(target: Any, scope: _Scope) -> list[Hashable]:
+    """Return the keys of `_Converter.memory` for a bit, a register or a variable."""
+    if isinstance(target, qiskit_circuit.Clbit):
+        return [scope[target]]
+    if isinstance(target, qiskit_circuit.ClassicalRegister):
+        return [scope[bit] for bit in target]
+    if isinstance(target, expr.Index) and isinstance(target.index, expr.Value):
+        return [_list_addresses(target.target, scope)[target.index.value]]
+    if not isinstance(target, expr.Var):
+        raise UnsupportedOperationError(f"has the unsupported expression {target!s:.80}")
+    if target.standalone:
+        return [(target.var, index) for index in range(_get_width(target))]
+    return _list_addresses(target.var, scope)
 
 
 class _Converter:
@@ -46,114 +82,108 @@ class _Converter:
 
     def __init__(self, are_names_unique: bool) -> None:
         self.builder = TextBuilder()
-        self.are_names_unique = are_names_unique
-        self.gates_by_key: dict[Hashable, Gates] = {}
-        self.records_by_bit: dict[int, int] = {}
-        self.sizes_by_name: dict[str, int] = {}
+        self.gates = GateConverter(are_names_unique)
+        self.memory: dict[Hashable, Bit] = {}
 
-    def count_operations(self, operation: Any) -> int:
-        """Return the size of `operation` with its definitions and loops, without expanding them."""
-        if self.are_names_unique and operation.name in self.sizes_by_name:
-            return self.sizes_by_name[operation.name]
-        bodies = getattr(operation, "blocks", None)
-        if bodies is None and not (_is_standard(operation) or isinstance(operation, UnitaryGate)):
-            bodies = filter(None, [getattr(operation, "definition", None)])
-        size = 0
-        for body in bodies or ():
-            for instruction in body.data:
-                size += self.count_operations(instruction.operation)
-                check_operation_count(size)
-        size = max(size, 1) * (len(operation.params[0]) if operation.name == "for_loop" else 1)
-        if isinstance(operation, Gate):
-            self.sizes_by_name[operation.name] = size
-        return size
+    def _evaluate(self, node: Any, scope: _Scope) -> Value:
+        """Return the value of a condition, an expression, a register, a bit or an integer."""
+        if isinstance(node, int):
+            return conditions.build_constant(node)
+        if isinstance(node, tuple):
+            return conditions.OPERATORS["=="](*(self._evaluate(side, scope) for side in node))
+        if isinstance(node, expr.Value):
+            return conditions.build_constant(node.value, _get_width(node))
+        if isinstance(node, expr.Cast):
+            value, width = self._evaluate(node.operand, scope), _get_width(node)
+            is_bool = node.type.kind is types.Bool
+            return [conditions.cast_to_bit(value)] if is_bool else (value + [FALSE] * width)[:width]
+        if isinstance(node, expr.Unary) and node.op.name in ("BIT_NOT", "LOGIC_NOT"):
+            return [bit ^ TRUE for bit in self._evaluate(node.operand, scope)]
+        if isinstance(node, expr.Binary) and node.op.name in OPERATOR_SYMBOLS:
+            operator = conditions.OPERATORS[OPERATOR_SYMBOLS[node.op.name]]
+            return operator(self._evaluate(node.left, scope), self._evaluate(node.right, scope))
+        return [self.memory.get(address, FALSE) for address in _list_addresses(node, scope)]
 
-    def _convert_body(self, circuit: Any) -> Gates:
-        gates: Gates = []
-        for operation, qubits, _ in _list_instructions(circuit):
-            try:
-                inner_gates = self._convert_gate(operation)
-            except UnsupportedOperationError as error:
-                description = _describe_operation(operation)
-                raise UnsupportedOperationError(f"contains {description}, which {error}") from None
-            gates += [(name, tuple(qubits[i] for i in operands)) for name, operands in inner_gates]
-        return gates
+    def _store_value(self, target: Any, source: Any, scope: _Scope) -> None:
+        addresses = _list_addresses(target, scope)
+        value = self._evaluate(source, scope) + [FALSE] * len(addresses)
+        for address, bit in zip(addresses, value, strict=False):
+            old_bit = self.memory.get(address, FALSE)
+            change = conditions.multiply_bits(self.builder.condition, old_bit ^ bit)
+            self.memory[address] = old_bit ^ change
 
-    def _convert_gate(self, operation: Any) -> Gates:
-        """Two user-defined gates of a Qiskit circuit may differ although their names are equal."""
-        if operation.name in _WITHOUT_EFFECT:
-            return []
-        if isinstance(operation, Clifford):
-            return self._convert_body(operation.to_circuit())
-        is_standard = _is_standard(operation)
-        if not isinstance(operation, Gate) or not (is_standard or self.are_names_unique):
-            return self._expand_gate(operation, is_standard)
-        key = (operation.name, operation.num_qubits, *operation.params)
-        if key not in self.gates_by_key:
-            self.gates_by_key[key] = self._expand_gate(operation, is_standard)
-        return self.gates_by_key[key]
+    def _list_branches(self, operation: Any, scope: _Scope) -> Iterator[tuple[Bit, Any]]:
+        """Yield the condition and the body of each branch of an `if` or a `switch`."""
+        if isinstance(operation, qiskit_circuit.IfElseOp):
+            (condition,) = self._evaluate(operation.condition, scope)
+            yield from zip((condition, condition ^ TRUE), operation.blocks, strict=False)
+            return
+        is_unmatched = TRUE
+        for labels, body in operation.cases_specifier():
+            was_unmatched = is_unmatched
+            for label in labels:
+                if label is qiskit_circuit.CASE_DEFAULT:
+                    is_unmatched = FALSE
+                    break
+                is_unmatched ^= self._evaluate((operation.target, label), scope)[0]
+            yield was_unmatched ^ is_unmatched, body
 
-    def _expand_gate(self, operation: Any, is_standard: bool) -> Gates:
-        """Keep the structure of a definition, unless only the gate as a whole is Clifford."""
-        is_unitary = isinstance(operation, Gate)
-        if is_unitary and operation.is_parameterized():
-            raise UnsupportedOperationError("has a parameter without a value")
-        is_narrow = is_unitary and operation.num_qubits <= MAX_MATRIX_QUBIT_COUNT
-        if is_narrow and (is_standard or isinstance(operation, UnitaryGate)):
-            return convert_unitary(operation.to_matrix(), "little")
-        if getattr(operation, "definition", None) is None:
-            raise UnsupportedOperationError("is not a unitary gate with a definition")
-        try:
-            return self._convert_body(operation.definition)
-        except UnsupportedOperationError as error:
-            is_flat = all(item.is_standard_gate() for item in operation.definition.data)
-            if not (is_narrow and is_flat):
-                raise
-            try:
-                return convert_unitary(Operator(operation).data, "little")
-            except UnsupportedOperationError:
-                raise error from None
+    def _add_loop(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
+        values, index, body = operation.params
+        for value in values:
+            if isinstance(index, expr.Var):
+                self._store_value(index, value, {})
+            is_parameter = isinstance(index, qiskit_circuit.Parameter) and index in body.parameters
+            bound_body = body.assign_parameters({index: value}) if is_parameter else body
+            self._add_body(bound_body, qubits, bits)
 
-    def _add_branches(self, operation: Any, qubits: list[int], bits: dict[Any, int]) -> None:
-        target, value = operation.condition if isinstance(operation.condition, tuple) else (0, 0)
-        if isinstance(target, ClassicalRegister) and len(target) == 1:
-            target = target[0]
-        if not isinstance(target, Clbit) or value not in (0, 1):
-            raise UnsupportedOperationError("has a condition other than the value of one bit")
-        record = self.records_by_bit.get(bits[target])
-        for body, branch_value in zip(operation.blocks, (bool(value), not value), strict=False):
-            self.builder.add_conditional_gates(
-                self._convert_body(body), qubits, record, branch_value
+    def _add_box(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
+        """The qubits of a box enter it together and leave it together."""
+        if operation.duration is not None or operation.annotations:
+            raise UnsupportedOperationError(
+                "has a duration or annotations, which are not supported"
             )
+        self.builder.add_barrier(qubits)
+        self._add_body(operation.body, qubits, bits)
+        self.builder.add_barrier(qubits)
 
     def _add_body(self, circuit: Any, qubits: list[int], bits: list[int]) -> None:
         scope = dict(zip(circuit.clbits, bits, strict=True))
-        for operation, inner_qubits, inner_bits in _list_instructions(circuit):
+        index, _, outer_name = self.builder.location
+        for operation, inner_qubits, inner_bits in list_instructions(circuit):
             operands = [qubits[i] for i in inner_qubits], [bits[i] for i in inner_bits]
-            with locate_errors(f"in a block, on qubits {operands[0]}", operation.name):
+            position = f"instruction {index}, in {outer_name}, on qubits {operands[0]}"
+            with self.builder.locate_errors(
+                Location(index, position, describe_operation(operation))
+            ):
                 self.add_operation(operation, *operands, scope)
 
     def add_operation(
-        self, operation: Any, qubits: list[int], bits: list[int], scope: dict[Any, int]
+        self, operation: Any, qubits: list[int], bits: list[int], scope: _Scope
     ) -> None:
-        """`scope` gives the index of each classical bit that a condition may name."""
-        name = operation.name
-        if isinstance(operation, Gate | Clifford) or name in _WITHOUT_EFFECT:
-            self.builder.add_gates(self._convert_gate(operation), qubits)
-        elif name == "measure":
-            self.records_by_bit[bits[0]] = self.builder.add_measurement("M", qubits[0])
-        elif name == "reset":
-            self.builder.add_instruction("R", qubits)
-        elif name == "if_else":
-            self._add_branches(operation, qubits, scope)
-        elif name == "for_loop":
-            values, parameter, body = operation.params
-            for value in values:
-                is_used = parameter in body.parameters
-                bound_body = body.assign_parameters({parameter: value}) if is_used else body
-                self._add_body(bound_body, qubits, bits)
-        elif name == "box":
-            self._add_body(operation.body, qubits, bits)
+        if (gates := self.gates.convert_gate(operation)) is not None:
+            self.builder.add_gates(gates, qubits)
+        elif isinstance(operation, qiskit_circuit.Measure):
+            self.memory[bits[0]] = self.builder.add_measurement("M", qubits[0], qubits)
+        elif isinstance(operation, qiskit_circuit.Reset):
+            self.builder.add_gates([("R", (0,))], qubits)
+        elif isinstance(operation, qiskit_circuit.Barrier):
+            self.builder.add_barrier(qubits)
+        elif isinstance(operation, qiskit_circuit.Delay):
+            self.builder.add_delay(_get_delay_seconds(operation), qubits)
+        elif isinstance(operation, qiskit_circuit.Store):
+            self._store_value(operation.lvalue, operation.rvalue, scope)
+        elif isinstance(operation, qiskit_circuit.IfElseOp | qiskit_circuit.SwitchCaseOp):
+            for condition, body in list(self._list_branches(operation, scope)):
+                with self.builder.apply_condition(condition):
+                    if self.builder.condition != FALSE:
+                        self._add_body(body, qubits, bits)
+        elif isinstance(operation, qiskit_circuit.ForLoopOp):
+            self._add_loop(operation, qubits, bits)
+        elif isinstance(operation, qiskit_circuit.BoxOp):
+            self._add_box(operation, qubits, bits)
+        elif isinstance(operation, Clifford):
+            self._add_body(operation.to_circuit(), qubits, bits)
         elif getattr(operation, "definition", None) is not None:
             self._add_body(operation.definition, qubits, bits)
         else:
@@ -171,13 +201,15 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
     """
     check_operation_count(len(circuit.data))
     converter = _Converter(are_names_unique)
-    with locate_errors("the circuit", circuit.name):
+    locate_errors = converter.builder.locate_errors
+    with locate_errors(Location(0, "the circuit", circuit.name)):
+        for variable in circuit.iter_input_vars():
+            raise UnsupportedOperationError(f"has the input {variable.name}, which has no value")
         operations = (instruction.operation for instruction in circuit.data)
-        check_operation_count(sum(map(converter.count_operations, operations)))
+        check_operation_count(sum(map(converter.gates.count_operations, operations)))
     scope = {bit: index for index, bit in enumerate(circuit.clbits)}
-    for index, (operation, qubits, bits) in enumerate(_list_instructions(circuit)):
-        with locate_errors(
-            f"instruction {index}, on qubits {qubits}", _describe_operation(operation)
-        ):
+    for index, (operation, qubits, bits) in enumerate(list_instructions(circuit)):
+        position = f"instruction {index}, on qubits {qubits}"
+        with locate_errors(Location(index, position, describe_operation(operation))):
             converter.add_operation(operation, qubits, bits, scope)
     return converter.builder.build_text()

@@ -1,0 +1,89 @@
+"""Recognition of Clifford gates by their matrices."""
+
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+import stim
+
+from qpunet.arrays import Array
+from qpunet.circuit.gates import (
+    CONTROLLED_PAULI_NAMES,
+    GATE_DATA,
+    SINGLE_QUBIT_NAMES,
+    decompose_two_qubit_tableau,
+)
+from qpunet.circuit.importers.errors import UnsupportedOperationError
+from qpunet.circuit.model import GATE1
+
+MAX_MATRIX_QUBIT_COUNT = 5
+"""A wider gate is read from its definition only."""
+
+MATRIX_TOLERANCE = 1e-9
+
+
+class Rotation(NamedTuple):
+    """A non-Clifford gate on one or two qubits. The first is the high bit of `matrix`'s indices."""
+
+    matrix: Array
+    is_t_gate: bool
+
+
+Gates = list[tuple[str | Rotation, tuple[int, ...]]]
+"""Stim instructions and rotations, each with its qubits as indices into some list of operands."""
+
+
+def _find_tableau(matrix: Array, endian: str) -> Any:
+    """Stim rounds a matrix to a Clifford gate silently, so its result is checked here."""
+    try:
+        tableau = stim.Tableau.from_unitary_matrix(matrix, endian=endian)
+    except ValueError:
+        raise UnsupportedOperationError("is not a Clifford gate") from None
+    for generator in stim.PauliString.iter_all(len(tableau), min_weight=1, max_weight=1):
+        before, after = (
+            p.to_unitary_matrix(endian=endian) for p in (generator, tableau(generator))
+        )
+        if not np.abs(matrix @ before - after @ matrix).max() <= MATRIX_TOLERANCE:
+            raise UnsupportedOperationError("is not a Clifford gate")
+    return tableau
+
+
+def convert_unitary(matrix: Array, endian: Literal["little", "big"]) -> Gates:
+    """Return gates that equal `matrix` up to a phase; a single one if Stim has a name for it.
+
+    Raises:
+        UnsupportedOperationError: `matrix` is not a Clifford gate.
+    """
+    if len(matrix) == 1:
+        return []
+    tableau = _find_tableau(matrix, endian)
+    for name, gate in GATE_DATA.items():
+        has_tableau = gate.is_unitary and not gate.takes_pauli_targets
+        if has_tableau and gate.tableau == tableau:
+            return [(name, tuple(range(len(tableau))))]
+    if len(tableau) == 2:
+        return [
+            (SINGLE_QUBIT_NAMES[code], (a,))
+            if kind == GATE1
+            else (CONTROLLED_PAULI_NAMES[code], (a, b))
+            for kind, code, a, b in decompose_two_qubit_tableau(tableau)
+        ]
+    return [
+        (instruction.name, tuple(target.value for target in group))
+        for instruction in tableau.to_circuit()
+        for group in instruction.target_groups()
+    ]
+
+
+def convert_gate(matrix: Array, endian: Literal["little", "big"], is_t_gate: bool) -> Gates:
+    """Return `convert_unitary` of `matrix`, or a `Rotation` if it has at most two qubits."""
+    try:
+        return convert_unitary(matrix, endian)
+    except UnsupportedOperationError:
+        if len(matrix) > 4:
+            raise
+    operands = tuple(range(len(matrix) // 2))
+    return [(Rotation(matrix, is_t_gate), operands if endian == "big" else operands[::-1])]
+
+
+def has_rotation(gates: Gates) -> bool:
+    return any(isinstance(gate, Rotation) for gate, _ in gates)

@@ -1,0 +1,138 @@
+"""Qiskit's unitary gates to Stim's. Needs the `qiskit` extra."""
+
+import contextlib
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+from qiskit.circuit import Barrier, Gate
+from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.quantum_info import Operator
+
+from qpunet.circuit.importers.errors import UnsupportedOperationError, check_operation_count
+from qpunet.circuit.importers.matrices import (
+    MAX_MATRIX_QUBIT_COUNT,
+    Gates,
+    convert_gate,
+    convert_unitary,
+    has_rotation,
+)
+
+_STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
+_MAX_MATRIX_OPERATION_COUNT = 10_000
+"""The matrix of a nested definition with more operations is not computed."""
+
+
+def list_instructions(circuit: Any) -> Iterator[tuple[Any, list[int], list[int]]]:
+    """Yield each operation with the indices of its qubits and classical bits."""
+    for instruction in circuit.data:
+        qubits, bits = (
+            [circuit.find_bit(bit).index for bit in operands]
+            for operands in (instruction.qubits, instruction.clbits)
+        )
+        yield instruction.operation, qubits, bits
+
+
+def describe_operation(operation: Any) -> str:
+    has_angles = isinstance(operation, Gate) and operation.params and operation.name != "unitary"
+    angles = f"({', '.join(map(str, operation.params))})" if has_angles else ""
+    return f"{operation.name}{angles}"
+
+
+def _is_standard(operation: Any) -> bool:
+    return getattr(operation, "base_class", None) in _STANDARD_CLASSES
+
+
+def _has_matrix(operation: Any) -> bool:
+    return _is_standard(operation) or isinstance(operation, UnitaryGate)
+
+
+def _has_only_gates(operation: Any) -> bool:
+    """Return whether no wait or opaque gate occurs at any depth of `operation`."""
+    if not isinstance(operation, Gate):
+        return False
+    return _has_matrix(operation) or (
+        operation.definition is not None
+        and all(_has_only_gates(item.operation) for item in operation.definition.data)
+    )
+
+
+class GateConverter:
+    """`are_names_unique` says whether a gate's name and parameters determine it, as in OpenQASM."""
+
+    def __init__(self, are_names_unique: bool) -> None:
+        self._are_names_unique = are_names_unique
+        self._gates_by_key: dict[Hashable, Gates | None] = {}
+        self._sizes_by_name: dict[str, int] = {}
+
+    def count_operations(self, operation: Any) -> int:
+        """Return the size of `operation` with its definitions and loops, without expanding them."""
+        if self._are_names_unique and operation.name in self._sizes_by_name:
+            return self._sizes_by_name[operation.name]
+        if isinstance(operation, Barrier):
+            return max(int(operation.num_qubits), 1)
+        bodies = getattr(operation, "blocks", None)
+        if bodies is None and not _has_matrix(operation):
+            bodies = filter(None, [getattr(operation, "definition", None)])
+        size = 0
+        for body in bodies or ():
+            for instruction in body.data:
+                size += self.count_operations(instruction.operation)
+                check_operation_count(size)
+        size = max(size, 1) * (len(operation.params[0]) if operation.name == "for_loop" else 1)
+        if isinstance(operation, Gate):
+            self._sizes_by_name[operation.name] = size
+        return size
+
+    def convert_gate(self, operation: Any) -> Gates | None:
+        """Return the gates of `operation`, or None unless it consists of unitary gates alone."""
+        if not isinstance(operation, Gate):
+            return None
+        if not (self._are_names_unique or _is_standard(operation)) or operation.name == "unitary":
+            return self._expand_gate(operation)
+        key = (operation.base_class, operation.name, operation.num_qubits, *operation.params)
+        if key not in self._gates_by_key:
+            self._gates_by_key[key] = self._expand_gate(operation)
+        return self._gates_by_key[key]
+
+    def _convert_body(self, circuit: Any) -> Gates | None:
+        gates: Gates = []
+        for operation, qubits, _ in list_instructions(circuit):
+            try:
+                inner_gates = self.convert_gate(operation)
+            except UnsupportedOperationError as error:
+                description = describe_operation(operation)
+                raise UnsupportedOperationError(f"contains {description}, which {error}") from None
+            if inner_gates is None:
+                return None
+            gates += [(name, tuple(qubits[i] for i in operands)) for name, operands in inner_gates]
+        return gates
+
+    def _convert_whole_gate(self, operation: Any) -> Gates | None:
+        """Return the gates of a composite gate's matrix, or None if it is large or not Clifford."""
+        if operation.num_qubits <= MAX_MATRIX_QUBIT_COUNT and (
+            all(item.is_standard_gate() for item in operation.definition.data)
+            or (
+                self.count_operations(operation) <= _MAX_MATRIX_OPERATION_COUNT
+                and _has_only_gates(operation)
+            )
+        ):
+            with contextlib.suppress(UnsupportedOperationError):
+                return convert_unitary(Operator(operation).data, "little")
+        return None
+
+    def _expand_gate(self, operation: Any) -> Gates | None:
+        """Keep the structure of a definition, unless only the gate as a whole is Clifford."""
+        if operation.is_parameterized():
+            raise UnsupportedOperationError("has a parameter without a value")
+        if operation.num_qubits <= MAX_MATRIX_QUBIT_COUNT and _has_matrix(operation):
+            return convert_gate(operation.to_matrix(), "little", operation.name in ("t", "tdg"))
+        if operation.definition is None:
+            raise UnsupportedOperationError("is not a unitary gate with a definition")
+        try:
+            gates = self._convert_body(operation.definition)
+        except UnsupportedOperationError:
+            if (gates := self._convert_whole_gate(operation)) is None:
+                raise
+        if gates and has_rotation(gates):
+            return self._convert_whole_gate(operation) or gates
+        return gates
