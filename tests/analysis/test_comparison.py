@@ -7,7 +7,7 @@ from rich.console import Console
 from qpunet import Sweep
 from qpunet.analysis.ranking import are_distinguishable
 from qpunet.analysis.rows import Point
-from qpunet.analysis.tables import build_comparison
+from qpunet.analysis.text_report import build_text_report
 from qpunet.spec.rates import compute_confidence_interval
 from tests.support.results import SURFACE_CODE, build_results
 
@@ -135,7 +135,7 @@ def test_narrow_terminal_loses_columns_instead_of_splitting_numbers():
     )
     console = Console(width=70)
     with console.capture() as capture:
-        console.print(build_comparison(results))
+        console.print(build_text_report(results))
     assert capture.get().count("5.10e-3  3.8e-3..6.7e-3") == 4
     assert "10,000 committed shots each" in capture.get()
 

@@ -82,6 +82,19 @@ def test_result_without_shots_has_the_same_keys_and_no_rate(plan):
     assert empty["logical_error_rate"] is empty["mean_duration_s"] is None
 
 
+@pytest.mark.parametrize(
+    ("keys", "expected"),
+    [({}, 0.1), ({"decoder": "none"}, None), ({"postselected_detectors": "all"}, None)],
+)
+def test_prediction_is_given_only_where_its_model_holds(keys, expected):
+    configuration, plan = (
+        CONFIGURATION.model_copy(update=keys),
+        build_plan(predicted_error_rate=0.1),
+    )
+    result = build_configuration_result(0, configuration, "completed", plan=plan)
+    assert result["predicted_error_rate"] == expected
+
+
 def test_outcomes_list_the_first_measurement_first():
     totals = CommittedTotals(Tally(10, outcome_counts={0b001: 7, 0b110: 3}, impossible_shots=3))
     plan = build_plan(observable_count=0)

@@ -12,7 +12,7 @@ from qpunet.analysis.bases import combine_bases
 from qpunet.analysis.dimensions import SAMPLING_KEYS, ParameterSpace
 from qpunet.analysis.formatting import describe_parameters, format_parameter
 from qpunet.analysis.ranking import describe_estimate_command, rank_group
-from qpunet.analysis.rows import Row, build_row, group_rows, identify_values
+from qpunet.analysis.rows import Row, build_rows, group_rows, identify_values
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
 
@@ -100,7 +100,7 @@ def compare_configurations(
     Args:
         sweep_argument: what names the sweep in `qpunet estimate`, if not its ID.
     """
-    rows = [*map(build_row, results["configurations"])]
+    rows = build_rows(results["configurations"])
     cuts, _ = split_references(rows)
     space = ParameterSpace(cuts, results["swept_keys"])
     group_keys, has_rival_cuts = _choose_group_keys(space, len(cuts))

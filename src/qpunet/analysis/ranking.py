@@ -79,7 +79,7 @@ def describe_estimate_command(results: Iterable[Result], sweep_argument: str | N
     action = "add `[estimate]` to the sweep file"
     if sweep_argument:
         action = f"run `qpunet estimate {sweep_argument}`"
-    return f"To settle it, {action} (about {format_cpu_time(seconds)} for the sweep)."
+    return f"{action} (about {format_cpu_time(seconds)} for the sweep)"
 
 
 def _is_active(result: Mapping[str, object] | None) -> bool:
@@ -102,7 +102,7 @@ def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_
     if point and not point.value and "predicted" in best.points:
         sentences.append("Cuts with zero errors are ordered by their predicted error rate.")
     if any(_lacks_estimate(result) for row in (best, *tied) for result in row.results):
-        sentences.append(estimate_hint)
+        sentences.append(f"To settle it, {estimate_hint}.")
     return " ".join(sentences)
 
 

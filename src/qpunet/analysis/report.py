@@ -11,6 +11,8 @@ from string import Template
 from typing import Any
 
 from qpunet.analysis.comparison import compare_configurations
+from qpunet.analysis.curves import list_curve_families
+from qpunet.analysis.fitting import fit_family
 from qpunet.spec.results import remove_details
 
 PLOTLY_ASSET = "plotly.min.js"
@@ -33,6 +35,7 @@ def build_overview(results: Mapping[str, Any]) -> dict[str, Any]:
     return {
         "results": {**results, "configurations": configurations},
         "comparison": compare_configurations(results),
+        "fits": [*map(fit_family, list_curve_families(results))],
     }
 
 

@@ -23,8 +23,10 @@ class Results(Mapping[str, Any]):
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
-        """Read a `results.json`."""
-        return cls(json.loads(Path(path).read_bytes()))
+        """Read a `results.json`, or the one in the output directory `path`."""
+        from qpunet.analysis.result_files import read_results_file
+
+        return cls(read_results_file(Path(path)))
 
     def __getitem__(self, key: str) -> Any:
         return self._document[key]
@@ -40,18 +42,20 @@ class Results(Mapping[str, Any]):
         return f"<Results of {self['name']!r}: {self.state}, {count} configurations>"
 
     def __str__(self) -> str:
-        from qpunet.analysis.tables import build_comparison, render_text
+        from qpunet.analysis.tables import render_text
+        from qpunet.analysis.text_report import build_text_report
 
-        return render_text(build_comparison(self))
+        return render_text(build_text_report(self))
 
     def _repr_html_(self) -> str:
-        from qpunet.analysis.tables import build_comparison, render_html
+        from qpunet.analysis.tables import render_html
+        from qpunet.analysis.text_report import build_text_report
 
-        return render_html(build_comparison(self))
+        return render_html(build_text_report(self))
 
     @property
     def sweep_id(self) -> str | None:
-        """The cluster's ID of the sweep, or None for plans."""
+        """The cluster's ID of the sweep, or None for plans and merged results."""
         return self["sweep_id"] and str(self["sweep_id"])
 
     @property
@@ -69,6 +73,22 @@ class Results(Mapping[str, Any]):
         from qpunet.analysis.comparison import compare_configurations
 
         return compare_configurations(self)
+
+    def merge(self, *others: Mapping[str, Any], name: str | None = None) -> Results:
+        """Return these results with `others`. Independent seeds pool, and no shot counts twice."""
+        from qpunet.analysis.merging import merge_results
+
+        return Results(merge_results([self, *others], name))
+
+    def fit(self, *, x_key: str | None = None) -> dict[str, Any]:
+        """Return the thresholds and error-suppression factors of each cut and of X plus Z.
+
+        Args:
+            x_key: the key of the threshold. By default, the continuous key with the most values.
+        """
+        from qpunet.analysis.fitting import fit_family, list_pooled_families
+
+        return {"fits": [*map(fit_family, list_pooled_families(self, x_key))]}
 
     def to_dataframe(
         self, level: Literal["configurations", "qpus", "links"] = "configurations"

@@ -1,9 +1,10 @@
 """The figures of a configuration that rankings, fits and plots use."""
 
 import math
+import re
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 from qpunet.spec.rates import compute_confidence_interval
@@ -12,6 +13,7 @@ Result = Mapping[str, Any]
 """One entry of a results document's `configurations`."""
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
+_NUMBER = re.compile(r"(\d+)")
 
 
 class Point(NamedTuple):
@@ -97,6 +99,28 @@ def _read_points(result: Result) -> dict[str, Point]:
 def build_row(result: Result) -> Row:
     """Return the row of `result`, with the tighter of the sampled and the estimated rate."""
     return Row(result["index"], result["parameters"], _read_points(result), (result,))
+
+
+def _name_circuit_family(rows: Sequence[Row]) -> Iterator[Row]:
+    """In names that differ only in numbers, write * for each number that follows the distance."""
+    names = [_NUMBER.split(row.parameters["circuit"]) for row in rows]
+    distances = [row.parameters.get("circuit.distance") for row in rows]
+    follows_distance = [
+        len(set(parts)) > 1 and len(set(zip(parts, distances, strict=True))) == len(set(distances))
+        for parts in zip(*names, strict=True)
+    ]
+    for row, parts in zip(rows, names, strict=True):
+        name = "".join("*" if follows_distance[i] else part for i, part in enumerate(parts))
+        yield replace(row, parameters={**row.parameters, "circuit": name})
+
+
+def build_rows(results: Iterable[Result]) -> list[Row]:
+    """Return the rows of `results`. `x_d3.stim` and `x_d5.stim` become one circuit, `x_d*.stim`."""
+    families = defaultdict(list)
+    for row in map(build_row, results):
+        families[_NUMBER.sub("0", row.parameters["circuit"])].append(row)
+    rows = (row for family in families.values() for row in _name_circuit_family(family))
+    return sorted(rows, key=lambda row: row.index)
 
 
 def identify_values(parameters: Mapping[str, Any], keys: Iterable[str]) -> tuple[Hashable, ...]:

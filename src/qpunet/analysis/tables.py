@@ -1,16 +1,14 @@
 """The comparison of cuts as tables for a terminal or a notebook."""
 
 import io
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 from rich import box
 from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.table import Table
 from rich.text import Text
 
-from qpunet.analysis.comparison import compare_configurations
 from qpunet.analysis.formatting import (
     MISSING,
     format_figure,
@@ -18,6 +16,7 @@ from qpunet.analysis.formatting import (
     make_printable,
     shorten_key,
 )
+from qpunet.analysis.ranking import rank_group
 from qpunet.analysis.rows import Point, Result
 from qpunet.spec.aliases import Document
 
@@ -98,7 +97,7 @@ def _format_figures(points: Mapping[str, Point], result: Result | None) -> dict[
     values = {metric: point.value for metric, point in points.items()}
     return {
         **(_format_counts(result) if result else {"shots": MISSING}),
-        "error rate": format_point(points.get("rate")),
+        "error rate": "0" if values.get("rate") == 0 else format_point(points.get("rate")),
         "impossible": format_point(points.get("impossible")),
         "95% interval": _format_interval(points.get("rate") or points.get("impossible")),
         "per round": format_point(points.get("round_rate")),
@@ -126,11 +125,22 @@ def list_notes(result: Result) -> Iterator[Text]:
         yield Text(_describe_outcomes(result))
 
 
+def _build_unranked_group(entries: Collection[Document]) -> Document:
+    return rank_group([], "") | {
+        "label": "",
+        "unranked": [entry["index"] for entry in entries if not entry["is_uncut"]],
+        "references": [entry["index"] for entry in entries if entry["is_uncut"]],
+    }
+
+
 def _build_groups(
-    comparison: Document, row_keys: Sequence[str], results: Mapping[int | str, Result]
+    comparison: Document, results: Mapping[int | str, Result]
 ) -> Iterator[RenderableType]:
     entries = {entry["index"]: entry for entry in comparison["configurations"]}
-    for group in comparison["groups"]:
+    groups, row_keys = comparison["groups"], comparison["row_keys"]
+    if len(groups) > 1 and not comparison["has_rival_cuts"]:
+        groups, row_keys = [_build_unranked_group(entries.values())], comparison["varying_keys"]
+    for group in groups:
         indices = [*group["ranking"], *group["unranked"], *group["references"]]
         ranks = _format_ranks(group)
         rows = [
@@ -163,18 +173,9 @@ def build_rankings(comparison: Document, results: Sequence[Result]) -> Renderabl
         "\n* no higher rank has fewer ebits   ~ not distinguishable from rank 1"
     )
     return Group(
-        *_build_groups(comparison, comparison["row_keys"], by_index),
-        *_build_groups(comparison["combined"], comparison["row_keys"], {}),
+        *_build_groups(comparison, by_index),
+        *_build_groups(comparison | comparison["combined"], {}),
         Text(legend, style="dim"),
-    )
-
-
-def build_comparison(results: Mapping[str, Any]) -> RenderableType:
-    """Return a sweep's name and state, and its rankings."""
-    status = f"{results['state']} (sweep {results['sweep_id']})" if results["sweep_id"] else "plans"
-    return Group(
-        Text(make_printable(f"{results['name']}: {status}") + "\n", style="bold"),
-        build_rankings(compare_configurations(results), results["configurations"]),
     )
 
 

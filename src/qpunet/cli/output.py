@@ -6,6 +6,7 @@ import enum
 import json
 import sys
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -44,6 +45,12 @@ class ResultsFormat(enum.StrEnum):
 _FORMAT_OPTION = typer.Option("--format", case_sensitive=False, help="The format of stdout.")
 FormatOption = Annotated[Format, _FORMAT_OPTION]
 ResultsFormatOption = Annotated[ResultsFormat, _FORMAT_OPTION]
+OutputDirectoryOption = Annotated[
+    Path,
+    typer.Option(
+        "--output", "-o", file_okay=False, help="For results.json, results.csv and report.html."
+    ),
+]
 
 
 def print_message(message: str) -> None:
@@ -65,12 +72,20 @@ def print_rich(renderable: RenderableType) -> None:
     Console(width=None if sys.stdout.isatty() else UNLIMITED_WIDTH).print(renderable)
 
 
-def print_results(results: Results, output_format: str) -> None:
-    """Print `results` as the comparison of their cuts, as JSON or as CSV."""
+def print_results(
+    results: Results,
+    output_format: str,
+    *,
+    with_rankings: bool = False,
+    sweep_argument: str | None = None,
+) -> None:
+    """Print `results` as text, JSON or CSV. The keywords are those of `build_text_report`."""
     if output_format == ResultsFormat.TEXT:
-        from qpunet.analysis.tables import build_comparison
+        from qpunet.analysis.text_report import build_text_report
 
-        print_rich(build_comparison(results))
+        print_rich(
+            build_text_report(results, with_rankings=with_rankings, sweep_argument=sweep_argument)
+        )
     else:
         print(results.to_csv() if output_format == ResultsFormat.CSV else results.to_json(), end="")
 

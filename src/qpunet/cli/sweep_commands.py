@@ -10,7 +10,7 @@ import typer
 
 import qpunet
 from qpunet.analysis.formatting import make_printable
-from qpunet.analysis.output_files import open_output_file, write_output_file
+from qpunet.analysis.output_files import open_output_file
 from qpunet.cli.output import (
     Format,
     FormatOption,
@@ -89,16 +89,6 @@ def watch_sweep(
     exit_with_verdict(results.configurations, ("failed", "cancelled"))
 
 
-def show_results(
-    sweep_id: SweepIdArgument, output_format: ResultsFormatOption = ResultsFormat.TEXT
-) -> None:
-    """Print a sweep's results, partial or final."""
-    with qpunet.Client() as client:
-        results = client.get_results(sweep_id, is_detailed=output_format == ResultsFormat.JSON)
-    print_results(results, output_format)
-    exit_with_verdict(results.configurations)
-
-
 def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format.TEXT) -> None:
     """Stop a sweep. Its committed batches stay readable."""
     with qpunet.Client() as client:
@@ -156,22 +146,6 @@ def download_samples(
         print_json({"path": str(out), "shot_count": shot_count, "batches": batches})
     else:
         print_message(f"Wrote {shot_count:,} shots to {out}")
-
-
-def write_report(
-    sweep_id: SweepIdArgument,
-    output: Annotated[
-        Path, typer.Option("--output", "-o", dir_okay=False, help="The HTML file to write.")
-    ],
-    output_format: FormatOption = Format.TEXT,
-) -> None:
-    """Write a sweep's self-contained HTML report."""
-    with qpunet.Client() as client:
-        write_output_file(output, client.get_results(sweep_id).to_html())
-    if output_format == Format.JSON:
-        print_json({"path": str(output)})
-    else:
-        print_message(f"Wrote {output}")
 
 
 def show_dashboard_url(output_format: FormatOption = Format.TEXT) -> None:

@@ -197,6 +197,8 @@ def build_configuration_result(
     observable_count = plan.get("observable_count", 0)
     parameters = get_parameters(configuration)
     round_count = parameters.get("circuit.rounds", parameters["rounds"])
+    # The prediction assumes that every shot is decoded and kept.
+    is_predictable = parameters["decoder"] != "none" and not parameters["postselected_detectors"]
     result = {
         "index": index,
         "parameters": parameters,
@@ -208,7 +210,7 @@ def build_configuration_result(
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
         **build_accuracy(totals.tally, observable_count, round_count),
-        "predicted_error_rate": plan.get("predicted_error_rate"),
+        "predicted_error_rate": plan.get("predicted_error_rate") if is_predictable else None,
         "estimate": estimate and _add_round_figures(estimate, observable_count, round_count),
         **_build_communication(totals, plan),
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
@@ -228,7 +230,7 @@ def remove_details(result: Mapping[str, Any]) -> Document:
     """Return a configuration's result without the parts that grow with the network."""
     plan = result["plan"] or {}
     return {
-        **{key: result[key] for key in result if key not in _NETWORK_KEYS},
+        **{key: result[key] for key in result if key not in (*_NETWORK_KEYS, "pooled_from")},
         "plan": {key: plan[key] for key in plan if key not in _PLAN_DETAIL_KEYS} or None,
     }
 

@@ -1,0 +1,48 @@
+"""What a terminal or a notebook shows of a results document."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from rich.console import Group, RenderableType
+from rich.text import Text
+
+from qpunet.analysis.comparison import compare_configurations
+from qpunet.analysis.curve_tables import build_curve_tables
+from qpunet.analysis.curves import list_curve_families
+from qpunet.analysis.formatting import make_printable
+from qpunet.analysis.ranking import describe_estimate_command
+from qpunet.analysis.rows import build_row
+from qpunet.analysis.tables import build_rankings, list_notes
+
+
+def _describe_origin(results: Mapping[str, Any]) -> str:
+    if results["sweep_id"]:
+        return f"{results['state']} (sweep {results['sweep_id']})"
+    return f"{results['state']} (merged)" if "merged_from" in results else "plans"
+
+
+def build_text_report(
+    results: Mapping[str, Any], *, with_rankings: bool = False, sweep_argument: str | None = None
+) -> RenderableType:
+    """Return the rankings of the cuts, and the curves by distance if there are several distances.
+
+    Args:
+        with_rankings: also rank a threshold sweep, which otherwise shows only its curves.
+        sweep_argument: what names the sweep in `qpunet estimate`, if not its ID.
+    """
+    configurations = results["configurations"]
+    rates = [point for result in configurations if (point := build_row(result).points.get("rate"))]
+    families = list_curve_families(results) if rates else []
+    title = make_printable(f"{results['name']}: {_describe_origin(results)}")
+    parts: list[RenderableType] = [Text(f"{title}\n", style="bold")]
+    if families:
+        parts += [build_curve_tables(families), Text()]
+    if with_rankings or not any(family.x_key for family in families):
+        comparison = compare_configurations(results, sweep_argument)
+        return Group(*parts, build_rankings(comparison, configurations))
+    parts += [note for result in configurations for note in list_notes(result)]
+    if not all(point.value for point in rates):
+        command = describe_estimate_command(configurations, sweep_argument or results["sweep_id"])
+        parts.append(Text(make_printable(f"For rates in place of the upper bounds, {command}.")))
+    parts.append(Text("`qpunet results --rankings` lists every configuration.", style="dim"))
+    return Group(*parts)

@@ -1,0 +1,109 @@
+"""The commands that read results, from a cluster or from files."""
+
+from __future__ import annotations
+
+import os
+import re
+import shlex
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+import qpunet
+from qpunet.analysis.output_files import write_output_file
+from qpunet.cli.output import (
+    Format,
+    FormatOption,
+    OutputDirectoryOption,
+    ResultsFormat,
+    ResultsFormatOption,
+    exit_with_verdict,
+    print_json,
+    print_message,
+    print_results,
+    print_rich,
+)
+
+_SOURCE_HELP = "A sweep's ID, a results.json, or the directory that holds one."
+SourceArgument = Annotated[str, typer.Argument(metavar="RESULTS", help=_SOURCE_HELP)]
+SourcesArgument = Annotated[list[str], typer.Argument(metavar="RESULTS...", help=_SOURCE_HELP)]
+
+
+def is_sweep_id(source: str) -> bool:
+    """Return whether `source` names a sweep of the configured cluster, and not a file."""
+    from qpunet.api.connection import find_client_file
+
+    if os.path.exists(source) or re.search(r"[./]", source):
+        return False
+    return bool(find_client_file() or re.fullmatch(r"[0-9a-f]{16}", source))
+
+
+def _load_results(source: str, *, is_detailed: bool = True) -> qpunet.Results:
+    if not is_sweep_id(source):
+        return qpunet.Results.from_file(source)
+    with qpunet.Client() as client:
+        return client.get_results(source, is_detailed=is_detailed)
+
+
+def show_results(
+    source: SourceArgument,
+    rankings: Annotated[
+        bool, typer.Option("--rankings", help="Add every configuration's row to the curves.")
+    ] = False,
+    output_format: ResultsFormatOption = ResultsFormat.TEXT,
+) -> None:
+    """Print a sweep's results, partial or final."""
+    results = _load_results(source, is_detailed=output_format == ResultsFormat.JSON)
+    argument = shlex.quote(source) if results.sweep_id else None
+    print_results(results, output_format, with_rankings=rankings, sweep_argument=argument)
+    exit_with_verdict(results.configurations)
+
+
+def write_report(
+    source: SourceArgument,
+    output: Annotated[
+        Path, typer.Option("--output", "-o", dir_okay=False, help="The HTML file to write.")
+    ],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Write a sweep's self-contained HTML report."""
+    write_output_file(output, _load_results(source).to_html())
+    if output_format == Format.JSON:
+        print_json({"path": str(output)})
+    else:
+        print_message(f"Wrote {output}")
+
+
+def merge_results(
+    sources: SourcesArgument,
+    output: OutputDirectoryOption,
+    name: Annotated[str | None, typer.Option(help="The report's title.")] = None,
+    output_format: ResultsFormatOption = ResultsFormat.TEXT,
+) -> None:
+    """Merge results into one set. Independent seeds pool, and no shot counts twice."""
+    first, *others = map(_load_results, sources)
+    merged = first.merge(*others, name=name)
+    merged.write_files(output)
+    print_results(merged, output_format)
+    print_message(f"Wrote results.json, results.csv and report.html to {output}")
+
+
+def fit_results(
+    sources: SourcesArgument,
+    x_key: Annotated[
+        str | None,
+        typer.Option(help="The threshold's key. Default: the continuous key with most values."),
+    ] = None,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Fit the threshold and the error-suppression factor, for each cut and for X plus Z."""
+    first, *others = (_load_results(source, is_detailed=False) for source in sources)
+    merged = first.merge(*others)
+    if output_format == Format.JSON:
+        print_json(merged.fit(x_key=x_key))
+    else:
+        from qpunet.analysis.curve_tables import build_curve_tables
+        from qpunet.analysis.fitting import list_pooled_families
+
+        print_rich(build_curve_tables(list_pooled_families(merged, x_key)))

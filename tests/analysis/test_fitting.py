@@ -1,0 +1,110 @@
+import numpy as np
+import pytest
+from scipy import stats
+
+from qpunet import InvalidInputError, Sweep
+from tests.support.results import SURFACE_CODE, build_results
+
+BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
+FIDELITIES = [0.88, 0.90, 0.92, 0.94, 0.96, 0.98]
+SIZES = [{"circuit.distance": d, "network.qpu_count": n} for d, n in ((3, 2), (5, 2), (7, 3))]
+
+
+def compute_power_law(configuration, threshold=0.93):
+    """Return a rate per shot whose rate per round is 0.002 (p / p_threshold)^((d + 1) / 2)."""
+    distance = configuration.circuit.distance
+    ratio = (1 - configuration.link.fidelity) / (1 - threshold)
+    return (1 - (1 - 0.004 * ratio ** ((distance + 1) / 2)) ** configuration.round_count) / 2
+
+
+def sample_results(sweep, compute_rate, seed=0, shots=10**6):
+    rates = [*map(compute_rate, sweep.configurations)]
+    errors = np.random.default_rng(seed).binomial(shots, rates).tolist()
+    return build_results(sweep, [{"errors": count, "shots": shots} for count in errors])
+
+
+def build_sweep(**axes):
+    return Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES, "link.fidelity": FIDELITIES, **axes})
+
+
+def covers_value(figure, expected):
+    low, high = figure["confidence_interval"]
+    return low <= expected <= high
+
+
+def test_intervals_cover_the_true_values_and_are_tight():
+    sweep = build_sweep()
+    fits = [sample_results(sweep, compute_power_law, s).fit()["fits"][0] for s in range(100)]
+    thresholds = [fit["threshold_per_round"] for fit in fits]
+    factors = [fit["suppression_factors"][-1] for fit in fits]
+    for figures, expected in ((thresholds, 0.93), (factors, 0.07 / 0.02)):
+        assert np.mean([covers_value(figure, expected) for figure in figures]) >= 0.92
+        widths = [np.ptp(figure["confidence_interval"]) for figure in figures]
+        assert np.mean(widths) < 6 * np.std([figure["value"] for figure in figures])
+
+
+def test_majority_vote_has_its_threshold_at_one_half():
+    def compute_rate(configuration):
+        circuit = configuration.circuit
+        return stats.binom.sf(circuit.distance // 2, circuit.distance, circuit.noise)
+
+    axes = {"circuit.distance": [3, 5, 7, 9], "circuit.noise": [0, 0.1, 0.3, 0.43, 0.56, 0.7]}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+    (fit,) = sample_results(sweep, compute_rate).fit()["fits"]
+    assert fit["x_key"] == "circuit.noise" and covers_value(fit["threshold"], 0.5)
+    assert fit["threshold"]["value"] == pytest.approx(0.5, abs=0.005)
+
+
+def test_each_cut_is_fitted_in_each_basis_and_in_their_sum():
+    thresholds = {"gate": 0.91, "state": 0.95}
+    sweep = build_sweep(**{"circuit.generator": BASES, "plan.remote_gate": list(thresholds)})
+    results = sample_results(sweep, lambda c: compute_power_law(c, thresholds[c.plan.remote_gate]))
+    fits = results.fit()["fits"]
+    assert [fit["parameters"]["circuit"].split("_")[-1] for fit in fits[::2]] == ["x", "z", "x+z"]
+    for fit in fits:
+        expected = thresholds[fit["parameters"]["plan.remote_gate"]]
+        assert fit["threshold_per_round"]["value"] == pytest.approx(expected, abs=0.002)
+    text = str(results)
+    assert text.count("d=7") == text.count("Threshold of the rate per round") == 6
+    assert "lowest" not in text
+
+
+def test_distances_with_different_grids_are_interpolated():
+    cases = [
+        {**size, "link.fidelity": fidelity + index / 200}
+        for index, size in enumerate(SIZES)
+        for fidelity in FIDELITIES[:-1]
+    ]
+    sweep = Sweep(circuit=SURFACE_CODE, sweep={"case": cases})
+    (fit,) = sample_results(sweep, compute_power_law).fit()["fits"]
+    assert fit["threshold_per_round"]["value"] == pytest.approx(0.93, abs=0.002)
+
+
+def test_curves_that_do_not_cross_give_a_reason_and_no_threshold():
+    sweep = build_sweep(**{"link.fidelity": [0.97, 0.98, 1.0]})
+    (fit,) = sample_results(sweep, compute_power_law).fit()["fits"]
+    assert fit["threshold"] is fit["threshold_per_round"] is None
+    assert "better from fidelity=0.97 to fidelity=0.98" in fit["reason"]
+    assert [factor["x"] for factor in fit["suppression_factors"]] == [0.97, 0.98]
+
+
+def test_estimates_give_the_suppression_of_circuits_from_files(tmp_path):
+    circuits = []
+    for basis in "XZ":
+        for size, distance in ((72, 6), (144, 12)):
+            path = tmp_path / f"{basis}{size}.stim"
+            path.write_text(f"M{basis} {size}")
+            circuits.append({"path": path, "name": f"bb{size}_{basis}", "distance": distance})
+    sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
+    outcomes = [{"estimated": rate} for rate in (1e-9, 1e-12, 7e-9, 124e-12)]
+    x, _, combined = build_results(sweep, outcomes).fit()["fits"]
+    assert combined["label"] == "circuit=bb*_x+z"
+    factors = [fit["suppression_factors"][0]["value"] for fit in (x, combined)]
+    assert factors == pytest.approx([10, 4])
+
+
+def test_fit_names_what_the_results_lack():
+    with pytest.raises(InvalidInputError, match=r"x_key = 't2'.*have link.fidelity$"):
+        sample_results(build_sweep(), compute_power_law).fit(x_key="t2")
+    with pytest.raises(InvalidInputError, match=r"two or more values of circuit\.distance"):
+        sample_results(build_sweep(case=SIZES[:1]), compute_power_law).fit()

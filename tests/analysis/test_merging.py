@@ -1,0 +1,91 @@
+import json
+
+import pytest
+from scipy import stats
+
+from qpunet import InvalidInputError, Results, Sweep
+from tests.support.results import SURFACE_CODE, build_results
+
+
+def run_once(outcome, **keys):
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, **keys)
+    return build_results(sweep, [outcome], sweep_id=repr(keys))
+
+
+def list_counts(results):
+    return [(result["errors"], result["committed_shots"]) for result in results.configurations]
+
+
+def test_independent_seeds_pool():
+    first = run_once({"errors": 10, "shots": 1000, "predicted": 0.5})
+    second = run_once({"errors": 50, "shots": 3000, "estimated": 0.01}, seed=1, max_errors=50)
+    second.configurations[0]["mean_duration_s"] = 0.005
+    (result,) = first.merge(second).configurations
+    assert (result["errors"], result["committed_shots"]) == (60, 4000)
+    assert result["observable_errors"] == [60]
+    expected = stats.binomtest(60, 4000).proportion_ci(method="exact")
+    assert result["confidence_interval"] == pytest.approx(tuple(expected))
+    assert result["mean_duration_s"] == pytest.approx(0.004)
+    assert result["parameters"]["seed"] == [0, 1]
+    assert result["costs"]["decoder_cpu_ns"] == 4 * 10**9
+    assert result["estimate"]["logical_error_rate"] == 0.01
+
+
+@pytest.mark.parametrize("keys", [{}, {"label": "b"}, {"shots": 5000}, {"estimate": {}}])
+def test_one_seed_counts_once(keys):
+    short, long = run_once({"errors": 1, "shots": 1000}), run_once((7, 8, 1.0, 5000), **keys)
+    assert list_counts(short.merge(long)) == list_counts(long.merge(short, long)) == [(7, 5000)]
+
+
+def test_merged_results_merge_again_without_counting_twice(tmp_path):
+    first, second = run_once({"errors": 1, "shots": 1000}), run_once((2, 8, 1.0, 1000), seed=1)
+    first.merge(second).write_files(tmp_path)
+    merged = Results.from_file(tmp_path)
+    assert merged.merge(merged, first) == merged
+    longer = run_once({"errors": 30, "shots": 9000}, seed=1)
+    assert list_counts(merged.merge(longer, second)) == [(31, 10_000)]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "keys"),
+    [
+        ({}, {"link": {"fidelity": 0.9}}),
+        ({}, {"decoder": "bposd"}),
+        ({}, {"postselected_detectors": [0]}),
+        ({"ebits": 9}, {}),
+        ({"faults": 1.5}, {}),
+    ],
+)
+def test_different_experiments_stay_apart(outcome, keys):
+    merged = run_once((1,)).merge(run_once({"errors": 2, **outcome}, seed=1, **keys))
+    assert list_counts(merged) == [(1, 10_000), (2, 10_000)]
+    assert set(merged.compare()["varying_keys"]) > {"seed"}
+
+
+def test_seeds_of_random_partitions_are_different_cuts():
+    runs = [run_once((1,), seed=seed, plan={"partition": "random"}) for seed in (0, 1)]
+    assert len(Results.merge(*runs).configurations) == 2
+
+
+def test_refusal_stays_unless_another_run_has_shots():
+    refused = run_once("too few slots")
+    assert refused.merge(refused).configurations[0]["reason"] == "too few slots"
+    assert list_counts(refused.merge(run_once((3,)))) == [(3, 10_000)]
+
+
+def test_results_without_newer_keys_pool_with_their_defaults():
+    old = run_once((1,))
+    (result,) = old.configurations
+    for key in ("estimate", "reused_shots", "predicted_error_rate"):
+        del result[key]
+    for key in ("label", "link.pair_bias", "qpu.tick_barrier", "plan.effort", "plan.file"):
+        del result["parameters"][key]
+    assert list_counts(old.merge(run_once((2,), seed=1))) == [(3, 20_000)]
+
+
+def test_malformed_file_is_named_with_its_field(tmp_path):
+    document = dict(run_once((1,)))
+    document["configurations"][0]["errors"] = "many"
+    (tmp_path / "results.json").write_text(json.dumps(document))
+    with pytest.raises(InvalidInputError, match=r"results.json: .*configurations\[0\].errors"):
+        Results.from_file(tmp_path)
