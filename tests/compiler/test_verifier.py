@@ -75,8 +75,7 @@ def test_relay_without_enough_communication_qubits(evaluation):
 
 def test_request_that_needs_the_slot_of_an_open_copy(evaluation):
     evaluation.hardware.comm_qubits[:] = [4, 4, 2]
-    link = evaluation.hardware.link.model_copy(update={"purification_rounds": 1})
-    hardware = replace(evaluation.hardware, link=link)
+    hardware = evaluation.hardware.with_purification([[0, 1, 1], [1, 2, 1]])
     assert_rejected(replace(evaluation, hardware=hardware), "request 1 needs a communication qubit")
 
 

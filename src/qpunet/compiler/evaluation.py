@@ -156,6 +156,7 @@ def evaluate_routing(
         RefusalError: a pair has no route, or can never meet the cutoff or the minimum fidelity.
     """
     _check_operation_times(circuit, routing, hardware)
+    hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     graph = build_task_graph(protocols, hardware)
     schedule = schedule_tasks(graph, protocols, hardware.qpu_count)

@@ -1,7 +1,8 @@
 """A configuration's QPUs and links as arrays, and route search over them."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -11,7 +12,16 @@ from qpunet.errors import InvalidInputError
 from qpunet.jit import int64_kernel, kernel
 from qpunet.spec.configuration import Configuration, Link, Network, Qpu
 
-LINK_CLASS = np.dtype([("success_probability", "f8"), ("attempt_time", "f8"), ("fidelity", "f8")])
+LINK_CLASS = np.dtype(
+    [
+        ("success_probability", "f8"),
+        ("attempt_time", "f8"),
+        ("fidelity", "f8"),
+        ("pair_errors", "f8", 3),
+    ]
+)
+"""`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
+QPU_VALUES = np.dtype([("t1", "f8"), ("t2", "f8"), ("protocol_error", "f8")])
 
 
 class LinkGraph(NamedTuple):
@@ -47,12 +57,12 @@ def create_route_search(qpu_count: int) -> RouteSearch:
 
 @int64_kernel
 def search_routes(
-    graph: LinkGraph, source: int, target: int, relay_costs: Array, search: RouteSearch
+    graph: LinkGraph, source: int, target: int, repeater_costs: Array, search: RouteSearch
 ) -> int:
     """Find the cheapest of the shortest routes from `source`, to `target` or, for -1, to every QPU.
 
-    A route pays `relay_costs[q]` to swap at QPU q, and inf forbids that. Returns the number of QPUs
-    reached, which `search.queue` lists by depth.
+    A route pays `repeater_costs[q]` to swap at QPU q, and inf forbids that. Returns the number of
+    QPUs reached, which `search.queue` lists by depth.
     """
     depths, parents, costs, queue = search
     for qpu in range(len(depths)):
@@ -67,7 +77,7 @@ def search_routes(
             break
         if reached_count == len(depths) and depths[qpu] == depths[queue[reached_count - 1]]:
             break
-        base_cost = costs[qpu] + (relay_costs[qpu] if position else 0.0)
+        base_cost = costs[qpu] + (repeater_costs[qpu] if position else 0.0)
         if base_cost == np.inf:
             continue
         for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
@@ -83,17 +93,17 @@ def search_routes(
 
 @kernel
 def _tabulate_routes(
-    graph: LinkGraph, relay_costs: Array, link_classes: Array, times: Array, infidelities: Array
+    graph: LinkGraph, repeater_costs: Array, link_classes: Array, times: Array, infidelities: Array
 ) -> tuple[Array, Array, Array]:
     """Return hop counts, pair times and pair infidelities, each indexed [to, from]."""
-    count = len(relay_costs)
+    count = len(repeater_costs)
     hop_count = np.full((count, count), -1, np.int32)
     pair_time = np.full((count, count), np.inf)
     infidelity = np.full((count, count), 0.75)
     search = create_route_search(count)
     for end in range(count):
         hop_count[end, end], pair_time[end, end], infidelity[end, end] = 0, 0.0, 0.0
-        for qpu in search.queue[1 : search_routes(graph, end, -1, relay_costs, search)]:
+        for qpu in search.queue[1 : search_routes(graph, end, -1, repeater_costs, search)]:
             parent, depth = search.parents[qpu], search.depths[qpu]
             link_class = link_classes[parent, qpu]
             hop_count[end, qpu] = depth
@@ -129,8 +139,7 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
     else:
         first, second = _list_links(network).T
         classes[first, second] = classes[second, first] = 0
-    names = LINK_CLASS.names or ()
-    defaults = link.model_dump(include=set(names))
+    defaults = link.model_dump(exclude={"override"})
     rows = [defaults]
     for override in link.override:
         if classes[override.qpus] < 0:
@@ -140,19 +149,36 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
             )
         classes[override.qpus] = classes[override.qpus[::-1]] = len(rows)
         rows.append(defaults | override.model_dump(exclude_none=True))
-    return classes, np.array([tuple(row[name] for name in names) for row in rows], LINK_CLASS)
+    table = np.zeros(len(rows), LINK_CLASS)
+    for name in ("success_probability", "attempt_time", "fidelity"):
+        table[name] = [row[name] for row in rows]
+    x, y, z = np.array([row["pair_bias"] for row in rows]).T
+    table["pair_errors"] = (np.stack([x, z, y]) / (x + y + z) * (1 - table["fidelity"])).T
+    return classes, table
 
 
-def _estimate_hops(table: Array, purification_rounds: int) -> tuple[Array, Array]:
-    """Return the rough time and infidelity of one hop's pair, for each row of link values."""
-    times = table["attempt_time"] / table["success_probability"]
-    x = y = z = (1 - table["fidelity"]) / 3
-    for _ in range(purification_rounds):
+def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
+    table = np.zeros(qpu_count, QPU_VALUES)
+    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error)
+    for override in qpu.override:
+        for name, value in override.model_dump(exclude_none=True, exclude={"qpus"}).items():
+            table[name][list(override.qpus)] = value
+    return table
+
+
+def _estimate_hops(table: Array, max_rounds: int) -> tuple[Array, Array]:
+    """Return the rough time and the X, Z and Y errors of one hop's pair.
+
+    Row `rounds * len(table) + i` is for row i of `table` after that many purification rounds.
+    """
+    times, errors = [table["attempt_time"] / table["success_probability"]], [table["pair_errors"]]
+    for _ in range(max_rounds):
+        x, z, y = errors[-1].T
         i = 1 - x - y - z
         success = (i + y) * (i + y) + (x + z) * (x + z)
-        x, y, z = (x * x + z * z) / success, 2 * x * z / success, 2 * i * y / success
-        times = 2 * times / success
-    return times, x + y + z
+        errors.append((np.stack([x * x + z * z, 2 * i * y, 2 * x * z]) / success).T)
+        times.append(2 * times[-1] / success)
+    return np.concatenate(times), np.concatenate(errors)
 
 
 @dataclass(frozen=True)
@@ -162,11 +188,10 @@ class Hardware:
     Attributes:
         data_qubits: int32, by QPU.
         comm_qubits: int32, by QPU.
+        qpu_table: `QPU_VALUES`, by QPU.
         link_classes: int32 matrix: the link's row in `link_table`, or -1.
         link_table: `LINK_CLASS` rows.
-        hop_count: int32 matrix, -1 without a route.
-        pair_time: float64 matrix: rough seconds per delivered pair, inf without a route.
-        pair_infidelity: float64 matrix: rough infidelity of a delivered pair before ageing.
+        purification_rounds: int8 matrix, 0 without a link.
     """
 
     link: Link
@@ -174,46 +199,103 @@ class Hardware:
     min_pair_fidelity: float
     data_qubits: Array
     comm_qubits: Array
+    qpu_table: Array
     link_classes: Array
     link_table: Array
-    graph: LinkGraph
-    hop_count: Array
-    pair_time: Array
-    pair_infidelity: Array
+    purification_rounds: Array
 
     @classmethod
     def from_configuration(cls, configuration: Configuration) -> Self:
-        """Build the arrays and the default routes."""
+        """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
         network, link = configuration.network, configuration.link
-        comm_qubits = np.full(network.qpu_count, network.comm_qubits, np.int32)
         classes, table = _classify_links(network, link)
-        times, infidelities = _estimate_hops(table, link.purification_rounds)
-        hop_costs = infidelities + times / link.memory_t2
-        has_slots = comm_qubits > link.purification_rounds
-        first, second = np.nonzero((classes >= 0) & has_slots & has_slots[:, None])
-        graph = LinkGraph(
-            np.searchsorted(first, np.arange(network.qpu_count + 1)),
-            second.astype(np.int32),
-            hop_costs[classes[first, second]],
-        )
-        relay_costs = np.where(comm_qubits >= 2 * (link.purification_rounds + 1), 0.0, np.inf)
+        rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
         return cls(
             link,
             configuration.qpu,
             configuration.budget.min_pair_fidelity or 0.0,
             np.full(network.qpu_count, network.data_qubits, np.int32),
-            comm_qubits,
+            np.full(network.qpu_count, network.comm_qubits, np.int32),
+            _tabulate_qpus(configuration.qpu, network.qpu_count),
             classes,
             table,
-            graph,
-            *_tabulate_routes(graph, relay_costs, classes, times, infidelities),
+            (classes >= 0) * np.int8(rounds),
         )
+
+    def with_purification(self, rows: Array) -> Self:
+        """Return this hardware with other rounds on some links. A row is (QPU, QPU, rounds)."""
+        first, second, rounds = np.asarray(rows, np.int32).reshape(-1, 3).T
+        if (self.purification_rounds[first, second] == rounds).all():
+            return self
+        matrix = self.purification_rounds.copy()
+        matrix[first, second] = matrix[second, first] = rounds
+        return replace(self, purification_rounds=matrix)
 
     @property
     def qpu_count(self) -> int:
         return len(self.data_qubits)
 
+    @cached_property
+    def hop_end_slots(self) -> Array:
+        """int64, by QPU: the most communication qubits that one hop needs there."""
+        return np.asarray(self.purification_rounds.max(axis=1).astype(np.int64) + 1)
+
     @property
     def slots_per_hop_end(self) -> int:
-        """The communication qubits that a request needs at each end of each hop."""
-        return self.link.purification_rounds + 1
+        """The most communication qubits that a request needs at one end of one hop."""
+        return int(self.hop_end_slots.max())
+
+    @cached_property
+    def graph(self) -> LinkGraph:
+        """The links whose ends have enough communication qubits."""
+        times, errors = self._hop_estimates
+        has_slots = self.comm_qubits > self.purification_rounds
+        first, second = np.nonzero((self.link_classes >= 0) & has_slots & has_slots.T)
+        costs = errors.sum(axis=1) + times / self.link.memory_t2
+        return LinkGraph(
+            np.searchsorted(first, np.arange(self.qpu_count + 1)),
+            second.astype(np.int32),
+            costs[self._hop_classes[first, second]],
+        )
+
+    @property
+    def hop_count(self) -> Array:
+        """int32 matrix, -1 without a route."""
+        return self._route_tables[0]
+
+    @property
+    def pair_time(self) -> Array:
+        """float64 matrix: rough seconds per delivered pair, inf without a route."""
+        return self._route_tables[1]
+
+    @property
+    def pair_infidelity(self) -> Array:
+        """float64 matrix: rough infidelity of a delivered pair before ageing."""
+        return self._route_tables[2]
+
+    @cached_property
+    def pair_errors(self) -> Array:
+        """float64, shape (QPUs, QPUs, 3): a delivered pair's rough X, Z and Y before ageing."""
+        errors = self._hop_estimates[1]
+        # Along a route, 1.5 times the probability of a parity flip composes like an infidelity.
+        flips = 1.5 * (errors.sum(axis=1) - errors.T)
+        composed = np.stack([self._compose_routes(row.copy())[2] for row in flips], axis=2) / 1.5
+        return np.asarray(np.maximum(composed.sum(axis=2, keepdims=True) / 2 - composed, 0))
+
+    @cached_property
+    def _hop_estimates(self) -> tuple[Array, Array]:
+        return _estimate_hops(self.link_table, self.slots_per_hop_end - 1)
+
+    @property
+    def _hop_classes(self) -> Array:
+        """int32 matrix: the link's row in `_hop_estimates`."""
+        return self.link_classes + self.purification_rounds * np.int32(len(self.link_table))
+
+    @cached_property
+    def _route_tables(self) -> tuple[Array, Array, Array]:
+        return self._compose_routes(self._hop_estimates[1].sum(axis=1))
+
+    def _compose_routes(self, infidelities: Array) -> tuple[Array, Array, Array]:
+        costs = np.where(self.comm_qubits >= 2 * self.hop_end_slots, 0.0, np.inf)
+        times = self._hop_estimates[0]
+        return _tabulate_routes(self.graph, costs, self._hop_classes, times, infidelities)

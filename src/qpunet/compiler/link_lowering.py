@@ -50,7 +50,7 @@ class TimingProblem:
         hop_times = (table["attempt_time"] / table["success_probability"])[routes.hop_classes]
         times = np.zeros(len(routes.hop_counts))
         np.maximum.at(times, routes.hop_requests, hop_times)
-        pair_times: Array = times * 2.0**self.hardware.link.purification_rounds
+        pair_times: Array = times * 2.0 ** (self.hardware.slots_per_hop_end - 1)
         return pair_times
 
 
@@ -150,7 +150,7 @@ def _build_parameters(problem: TimingProblem, tick: int, register_file_size: int
         dephasing,
         hardware.qpu.protocol_error,
         hardware.min_pair_fidelity,
-        hardware.link.purification_rounds,
+        (hardware.slots_per_hop_end - 1),
         min(round(swap_time / tick_s), MAX_TICKS),
         register_file_size,
         len(problem.routes.links),

@@ -73,7 +73,7 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
                 f"link {qpus} has success_probability = {link['success_probability']:g}, below the "
                 f"limit of {MIN_SUCCESS_PROBABILITY:g}"
             )
-        if hardware.link.purification_rounds == 0 and link["fidelity"] < hardware.min_pair_fidelity:
+        if (hardware.slots_per_hop_end - 1) == 0 and link["fidelity"] < hardware.min_pair_fidelity:
             raise RefusalError(
                 f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}, but a fresh pair on "
                 f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that, or "
@@ -99,7 +99,7 @@ def _count_parallel_attempts(routes: Routes, hardware: Hardware) -> Array:
     """Return how many pairs each hop of each request generates at once."""
     limit = hardware.link.max_parallel_attempts or 4
     has_capacity = limit >= np.where(routes.hop_counts > 1, 4, 2)
-    return np.where(has_capacity & (hardware.link.purification_rounds > 0), 2, 1)
+    return np.where(has_capacity & ((hardware.slots_per_hop_end - 1) > 0), 2, 1)
 
 
 def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
@@ -113,7 +113,7 @@ def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
     )
     classes = routes.hop_classes
     is_relayed = (routes.hop_counts > 1)[routes.hop_requests]
-    is_delivered = ~is_relayed & (link.purification_rounds == 0)
+    is_delivered = ~is_relayed & (hardware.slots_per_hop_end == 1)
     hops = np.zeros(len(classes), HOP)
     hops["link"] = routes.hop_links
     hops["cutoff"] = np.where(is_delivered, np.minimum(max_ages, cutoff)[classes], cutoff)

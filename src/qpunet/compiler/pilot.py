@@ -76,7 +76,7 @@ def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
         limits += f" and budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}"
     return (
         f"pairs over the route {route} with link.purification_rounds = "
-        f"{hardware.link.purification_rounds} are practically never delivered within {limits}: "
+        f"{(hardware.slots_per_hop_end - 1)} are practically never delivered within {limits}: "
         f"one takes about {problem.estimate_pair_times()[request]:.3g} s and has fidelity at most "
         f"{best_fidelity:.4f}; relax the limit or improve the links"
     )
@@ -86,7 +86,7 @@ def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
     """Return None if the clock's range is too small."""
     timeline, group_rows = lower_timeline(problem, tick, problem.groups[:0], np.zeros(0, np.int64))
     min_draw_count = int(problem.routes.hop_counts.max(initial=1))
-    min_draw_count <<= problem.hardware.link.purification_rounds
+    min_draw_count <<= problem.hardware.slots_per_hop_end - 1
     workspace = create_workspace(timeline, 0, _MAX_RETRY_FACTOR * min_draw_count)
     traced_lane_count = min(_TRACE_SIZE // max(len(timeline.requests), 1) + 1, LANE_COUNT)
     totals = create_totals(timeline, traced_lane_count)

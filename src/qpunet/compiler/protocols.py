@@ -37,6 +37,10 @@ _BASIS_CHANGES = tuple(SINGLE_QUBIT_CODES[name] for name in ("I", "H", "I", "C_Z
 _CONGESTION_WEIGHT = 0.05
 """What a route pays to swap at the busiest QPU, in units of fault probability."""
 
+QUBIT_WAIT = np.dtype([("position", "i4"), ("wait", "i4"), ("qubit", "i4")])
+"""A physical qubit's part in row `wait` of `Circuit.waits`, after `operations[:position]`. A delay
+has a row directly after each of its operations. The qubit of a `TICK` is -1."""
+
 _STATE = np.dtype(
     [
         (name, "i8")
@@ -47,9 +51,7 @@ _STATE = np.dtype(
             "route_length",
             "remote_gate_count",
             "packed_pair_count",
-            "gate_channel",
-            "flip_channel",
-            "slots_per_hop_end",
+            "wait_count",
         )
     ]
 )
@@ -67,6 +69,7 @@ class DistributedCircuit:
             `route_qpus[route_offsets[p]:route_offsets[p + 1]]` from source to destination.
         remote_gate_count: two-qubit gates that run on a cat copy.
         packed_pair_count: cat copies that serve more than one gate.
+        waits: `QUBIT_WAIT` rows in order. A qubit's cat copies take part in its waits.
     """
 
     circuit: Circuit
@@ -77,6 +80,7 @@ class DistributedCircuit:
     route_qpus: Array
     remote_gate_count: int
     packed_pair_count: int
+    waits: Array
 
 
 class _Writer(NamedTuple):
@@ -86,6 +90,8 @@ class _Writer(NamedTuple):
         roots: the physical qubit that holds each input qubit.
         first_copies: the head of each input qubit's list of cat copies, or -1.
         loads: the pairs so far that hold a communication qubit of each QPU.
+        channels: shape (qpu_count, 2): the rows of `channels1` and `channels2` that hold each QPU's
+            protocol noise, or -1.
     """
 
     state: Array
@@ -96,13 +102,17 @@ class _Writer(NamedTuple):
     roots: Array
     first_copies: Array
     loads: Array
+    channels: Array
+    waits: Array
 
 
 class _Router(NamedTuple):
     graph: LinkGraph
     hop_count: Array
     search: RouteSearch
-    relay_costs: Array
+    repeater_costs: Array
+    purification_rounds: Array
+    hop_end_slots: Array
 
 
 @int64_kernel
@@ -117,7 +127,7 @@ def _emit(writer: _Writer, fields: tuple[int, int, int, int, int, int, int]) -> 
 def _emit_protocol(writer: _Writer, fields: tuple[int, int, int, int, int, int]) -> None:
     kind, code, duration, a, b, argument = fields
     _emit(writer, (kind, code, duration, model.PROTOCOL, a, b, argument))
-    channel = writer.state[0].gate_channel
+    channel = writer.channels[get_qpu(writer.slots, a), 1]
     if duration == model.TWO_QUBIT_GATE_TIME and channel >= 0:
         _emit(writer, (model.NOISE2, 0, model.INSTANT, model.PROTOCOL, a, b, channel))
 
@@ -129,7 +139,8 @@ def _measure_and_correct(writer: _Writer, fields: tuple[int, int, int, int, int]
     state = writer.state[0]
     record = state.record_count
     state.record_count += 1
-    _emit_protocol(writer, (model.MEASURE, basis, duration, qubit, state.flip_channel, record))
+    channel = writer.channels[get_qpu(writer.slots, qubit), 0]
+    _emit_protocol(writer, (model.MEASURE, basis, duration, qubit, channel, record))
     _emit_protocol(writer, (model.FEEDBACK, correction, model.INSTANT, corrected_qubit, -1, record))
     free_slot(writer.slots, qubit)
 
@@ -138,21 +149,25 @@ def _measure_and_correct(writer: _Writer, fields: tuple[int, int, int, int, int]
 def _route_pair(writer: _Writer, router: _Router, source: int, target: int) -> bool:
     """Append the least congested shortest route with enough free communication qubits."""
     state, groups = writer.state[0], writer.slots.groups
-    demand = state.slots_per_hop_end
-    source_group, target_group = groups[2 * source + 1], groups[2 * target + 1]
-    if min(source_group.available_count, target_group.available_count) < demand:
-        return False
+    is_direct = router.hop_count[source, target] == 1
+    for end in (source, target):
+        direct_demand = router.purification_rounds[source, target] + 1
+        demand = direct_demand if is_direct else router.hop_end_slots[end]
+        if groups[2 * end + 1].available_count < demand:
+            return False
     parents = router.search.parents
-    if router.hop_count[source, target] == 1:
+    if is_direct:
         parents[source], parents[target] = target, -1
     else:
         peak_load = 1.0
         for load in writer.loads:
             peak_load = max(peak_load, load)
         for qpu, load in enumerate(writer.loads):
-            has_slots = groups[2 * qpu + 1].available_count >= 2 * demand
-            router.relay_costs[qpu] = _CONGESTION_WEIGHT * load / peak_load if has_slots else np.inf
-        search_routes(router.graph, target, source, router.relay_costs, router.search)
+            has_slots = groups[2 * qpu + 1].available_count >= 2 * router.hop_end_slots[qpu]
+            router.repeater_costs[qpu] = (
+                _CONGESTION_WEIGHT * load / peak_load if has_slots else np.inf
+            )
+        search_routes(router.graph, target, source, router.repeater_costs, router.search)
         if router.search.depths[source] < 0:
             return False
     qpu = source
@@ -317,14 +332,51 @@ def _write_operation(writer: _Writer, operation: Row) -> None:
 
 
 @int64_kernel
+def _emit_wait(writer: _Writer, wait: int, qubit: int) -> None:
+    state = writer.state[0]
+    row = writer.waits[min(state.wait_count, len(writer.waits) - 1)]
+    row.position, row.wait, row.qubit = state.operation_count, wait, qubit
+    state.wait_count += 1
+
+
+@int64_kernel
+def _write_waits(
+    writer: _Writer, operations: Array, waits: Array, index: int, position: int
+) -> int:
+    """Write what `waits[index:]` requests before `position`. Returns the first unfinished wait."""
+    while index < len(waits) and waits[index].start <= position:
+        wait = waits[index]
+        if wait.kind == model.TICK:
+            _emit_wait(writer, index, -1)
+        elif wait.kind == model.DELAY or wait.stop == position:
+            start = max(wait.start, position - 1) if wait.kind == model.DELAY else wait.start
+            for operation in operations[start:position]:
+                _emit_wait(writer, index, writer.roots[operation.a])
+                copy = writer.first_copies[operation.a]
+                while copy >= 0:
+                    _emit_wait(writer, index, copy)
+                    copy = writer.slots.qubits[copy].next
+        if wait.stop > position:
+            break
+        index += 1
+    return index
+
+
+@int64_kernel
 def _write_all(
-    writer: _Writer, router: _Router, operations: Array, placement: Array, actions: Array
+    writer: _Writer,
+    router: _Router,
+    source_arrays: tuple[Array, Array],
+    routing: tuple[Array, Array],
 ) -> int:
     """Return the index of the first action that has no route, or -1."""
+    (operations, waits), (placement, actions) = source_arrays, routing
     for qubit, qpu in enumerate(placement):
         writer.roots[qubit] = allocate_slot(writer.slots, 2 * qpu)
-    index = 0
+    index = wait_index = 0
     for position in range(len(operations) + 1):
+        if wait_index < len(waits) and waits[wait_index].start <= position:
+            wait_index = _write_waits(writer, operations, waits, wait_index, position)
         while index < len(actions) and actions[index].position == position:
             action = actions[index]
             if action.kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
@@ -343,14 +395,14 @@ def _write_all(
 
 
 def _create_writer(
-    circuit: Circuit, hardware: Hardware, action_count: int, sizes: tuple[int, int]
+    circuit: Circuit, hardware: Hardware, action_count: int, sizes: tuple[int, int, int]
 ) -> _Writer:
     state = np.zeros(1, _STATE)
     state["record_count"] = circuit.record_count
-    state["slots_per_hop_end"] = hardware.slots_per_hop_end
-    is_noisy = hardware.qpu.protocol_error > 0
-    state["gate_channel"] = len(circuit.channels2) if is_noisy else -1
-    state["flip_channel"] = len(circuit.channels1) if is_noisy else -1
+    errors = hardware.qpu_table["protocol_error"]
+    rows = np.searchsorted(np.unique(errors), errors)
+    channels = np.add.outer(rows, [len(circuit.channels1), len(circuit.channels2)])
+    channels[errors == 0] = -1
     max_qubit_count = circuit.qubit_count + 2 * action_count
     return _Writer(
         state,
@@ -361,11 +413,13 @@ def _create_writer(
         np.empty(circuit.qubit_count, np.int32),
         np.full(circuit.qubit_count, -1, np.int32),
         np.zeros(hardware.qpu_count),
+        channels,
+        np.empty(sizes[2], QUBIT_WAIT),
     )
 
 
 def _describe_missing_route(hardware: Hardware, source: int, target: int) -> str:
-    demand = hardware.slots_per_hop_end
+    demand = hardware.hop_end_slots[[source, target]].max()
     return (
         f"the plan needs a pair between QPUs {source} and {target}, but no route has {demand} free "
         f"network.comm_qubits at each end and {2 * demand} at each QPU between them "
@@ -394,29 +448,40 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
     actions, qpu_count = routing.actions, hardware.qpu_count
     placement = routing.placement.astype(np.int32)
     router = _Router(
-        hardware.graph, hardware.hop_count, create_route_search(qpu_count), np.empty(qpu_count)
+        hardware.graph,
+        hardware.hop_count,
+        create_route_search(qpu_count),
+        np.empty(qpu_count),
+        hardware.purification_rounds,
+        hardware.hop_end_slots,
     )
-    sizes = (len(circuit.operations) * 5 // 4 + 7 * len(actions) + 1, 4 * len(actions) + 1)
+    waits = circuit.waits
+    sizes = (
+        len(circuit.operations) * 5 // 4 + 7 * len(actions) + 1,
+        4 * len(actions) + 1,
+        len(waits) + 2 * int((waits["stop"] - waits["start"]).sum()) + 1,
+    )
     while True:
         writer = _create_writer(circuit, hardware, len(actions), sizes)
-        failed_index = _write_all(writer, router, circuit.operations, placement, actions)
+        failed_index = _write_all(writer, router, (circuit.operations, waits), (placement, actions))
         if failed_index >= 0:
             action = actions[failed_index]
             source = get_qpu(writer.slots, int(writer.roots[action["qubit"]]))
             raise RefusalError(_describe_missing_route(hardware, source, action["qpu"]))
         state = writer.state[0]
-        if state["operation_count"] <= sizes[0] and state["route_length"] <= sizes[1]:
+        counts = (state["operation_count"], state["route_length"], state["wait_count"])
+        if np.less_equal(counts, sizes).all():
             break
-        sizes = (state["operation_count"], state["route_length"])
+        sizes = counts
 
     groups = writer.slots.qubits["group"][: writer.slots.created_count[0]]
-    error = hardware.qpu.protocol_error
+    errors = np.unique(hardware.qpu_table["protocol_error"])
     physical = dataclasses.replace(
         circuit,
         operations=writer.operations[: state["operation_count"]],
         qubit_labels=np.arange(len(groups), dtype=np.int32),
-        channels1=np.vstack([circuit.channels1, [0, error, 0, 0]]),
-        channels2=np.vstack([circuit.channels2, [0] + [error / 15] * 15]),
+        channels1=np.vstack([circuit.channels1, np.outer(errors, [0, 1, 0, 0])]),
+        channels2=np.vstack([circuit.channels2, np.outer(errors / 15, [0] + [1] * 15)]),
         record_count=int(state["record_count"]),
     )
     return DistributedCircuit(
@@ -428,4 +493,5 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         writer.route_qpus[: state["route_length"]],
         int(state["remote_gate_count"]),
         int(state["packed_pair_count"]),
+        writer.waits[: state["wait_count"]],
     )

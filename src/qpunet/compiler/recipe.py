@@ -21,13 +21,13 @@ def encode_recipe(routing: Routing, options: ScheduleOptions) -> bytes:
     """Return one byte of `RECIPE_VERSION`, then a compressed array bundle."""
     arrays = {name: routing.actions[name] for name in ACTION.names or ()}
     arrays |= {name: np.diff(arrays[name], prepend=np.int32(0)) for name in _DELTA_FIELDS}
-    arrays["placement"] = routing.placement
+    arrays |= {"placement": routing.placement, "purification": routing.purification}
     arrays["options"] = np.frombuffer(json.dumps(dataclasses.asdict(options)).encode(), np.uint8)
     return bytes([RECIPE_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
 
 
 def decode_recipe(recipe: bytes) -> tuple[Routing, ScheduleOptions]:
-    """Invert `encode_recipe`."""
+    """Invert `encode_recipe`. The array `purification` is optional."""
     if recipe[0] != RECIPE_VERSION:
         raise QpunetError(f"the plan has format version {recipe[0]}, expected {RECIPE_VERSION}")
     arrays = unpack_arrays(bytearray(zstandard.decompress(recipe[1:])))
@@ -35,4 +35,5 @@ def decode_recipe(recipe: bytes) -> tuple[Routing, ScheduleOptions]:
     for name in ACTION.names or ():
         actions[name] = np.cumsum(arrays[name]) if name in _DELTA_FIELDS else arrays[name]
     options = ScheduleOptions(**json.loads(arrays["options"].tobytes()))
-    return Routing(arrays["placement"], actions), options
+    purification = arrays.get("purification", np.zeros((0, 3), np.int32))
+    return Routing(arrays["placement"], actions, purification), options

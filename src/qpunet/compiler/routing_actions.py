@@ -13,7 +13,7 @@ A `GATE2` runs on the first QPU that has both operands, in this order: both root
 with the root of `b`; the root of `a` with a copy of `b`; two copies.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -51,7 +51,10 @@ class Routing:
     Attributes:
         placement: int32, shape (qubit_count,): the QPU whose data slot each qubit starts in.
         actions: `ACTION`, shape (action_count,). Every copy is closed by the end.
+        purification: int32, shape (n, 3): the two QPUs and the purification rounds of each link
+            whose rounds the plan chooses.
     """
 
     placement: Array
     actions: Array
+    purification: Array = field(default_factory=lambda: np.zeros((0, 3), np.int32))

@@ -59,7 +59,7 @@ def _bound_generation_times(evaluation: Evaluation) -> Array:
     hop_qpus = routes.links[routes.hop_links].ravel()
     totals = np.bincount(hop_qpus, np.repeat(hop_times, 2), hardware.qpu_count)
     capacities = np.clip(hardware.comm_qubits, 1, link.max_parallel_attempts)
-    times: Array = totals * 2**link.purification_rounds / capacities
+    times: Array = totals * 2 ** (hardware.slots_per_hop_end - 1) / capacities
     return times
 
 

@@ -211,7 +211,7 @@ def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None
     requests, positions = enumerate_members(stops - starts)
     qpus = protocols.route_qpus[starts[requests] + positions].astype(np.int64)
     is_relay = (positions > 0) & (positions < (stops - starts - 1)[requests])
-    demands = (hardware.link.purification_rounds + 1) * (1 + is_relay)
+    demands = ((hardware.slots_per_hop_end - 1) + 1) * (1 + is_relay)
 
     # Keys sort by QPU and then by request, so earlier QPUs' holds and releases cancel.
     destination_keys = protocols.route_qpus[stops - 1].astype(np.int64) * len(pairs)
