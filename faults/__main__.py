@@ -15,7 +15,7 @@ import typer
 
 from faults.history import Event, read_history
 from faults.measurements import format_percentiles, measure_storage, measure_stragglers
-from faults.network import ISOLATION_COMMAND, is_network_available
+from faults.network import ISOLATION_COMMAND, NETWORK_REQUIREMENTS, is_network_available
 from faults.preload.defects import DEFECT_NAMES
 from faults.runner import (
     HISTORY_FILE_NAME,
@@ -49,8 +49,8 @@ def _print_reports(reports: Mapping[str, Report]) -> None:
             f"requests, {report.partial_result_count} partial results, "
             f"{len(report.violations)} violations"
         )
-        for fault_name, delays_s in sorted(report.commit_delays_s.items()):
-            print(f"  next commit after {fault_name}: {format_percentiles(delays_s)}")
+        for label, durations_s in sorted(report.durations_s.items()):
+            print(f"  {label}: {format_percentiles(durations_s)}")
         for rule, time_s, message in report.violations[:_SHOWN_VIOLATION_COUNT]:
             print(f"  {time_s:.1f} s: {rule}: {message}")
     violation_count = sum(len(report.violations) for report in reports.values())
@@ -89,7 +89,7 @@ def run_one_scenario(
         raise typer.BadParameter(f"defect is {defect!r}, expected one of {DEFECT_NAMES}")
     if _get_scenario(scenario).has_network and _ISOLATION_VARIABLE not in os.environ:
         if not is_network_available():
-            raise typer.BadParameter(f"{scenario} needs root, iproute2 and nftables")
+            raise typer.BadParameter(f"{scenario} needs {NETWORK_REQUIREMENTS}")
         command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults", *sys.argv[1:]]
         os.execvpe(command[0], command, os.environ | {_ISOLATION_VARIABLE: "1"})
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -113,7 +113,7 @@ def run_campaign(
     names = scenario or list(CAMPAIGN_SCENARIOS)
     if not is_network_available():
         skipped = [name for name in names if _get_scenario(name).has_network]
-        print(f"skipped without root, iproute2 and nftables: {', '.join(skipped)}")
+        print(f"skipped without {NETWORK_REQUIREMENTS}: {', '.join(skipped)}")
         names = [name for name in names if name not in skipped]
 
     def run_process(name: str) -> Report:

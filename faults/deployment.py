@@ -6,9 +6,11 @@ import random
 import signal
 import subprocess
 import sys
-from collections.abc import Container, Iterable, Mapping, Sequence
+import time
+from collections.abc import Container, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any
 
@@ -16,15 +18,17 @@ import httpx
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from faults.network import Network
+from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
 from faults.workload import LivenessError, wait_until
 from qpunet.cluster.client_file import ClientSettings, read_client_file
+from qpunet.cluster.control.etcd_member import get_client_url
+from qpunet.cluster.control.identity import load_identity
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
 
 _PORT = 7420
 _MAX_ETCD_MEMBER_COUNT = 5
-_FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+_CLOCK_TOLERANCE_S = 30
 
 
 def send_signal(processes: Iterable[psutil.Process], signal_number: int) -> None:
@@ -59,7 +63,7 @@ class Machine:
     """A data directory with its watchdog.
 
     Attributes:
-        clock_file: holds the offset of the machine's wall clock, if libfaketime is installed.
+        clock_file: holds the offset of the machine's wall clock, if it has its own.
     """
 
     directory: Path
@@ -88,16 +92,15 @@ class Machine:
 
     def enable_clock_jumps(self) -> None:
         """Preload libfaketime. The monotonic clock cannot jump on Linux, so it stays real."""
-        if _FAKETIME_LIBRARY:
-            self.clock_file = self.directory.with_suffix(".clock")
-            self.clock_file.write_text("+0")
-            self.environment = self.environment | {
-                "LD_PRELOAD": str(_FAKETIME_LIBRARY),
-                "FAKETIME_TIMESTAMP_FILE": str(self.clock_file),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "NO_FAKE_STAT": "1",
-            }
+        self.clock_file = self.directory.with_suffix(".clock")
+        self.clock_file.write_text("+0")
+        self.environment = self.environment | {
+            "LD_PRELOAD": str(FAKETIME_LIBRARY),
+            "FAKETIME_TIMESTAMP_FILE": str(self.clock_file),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
 
 
 @dataclass(frozen=True, eq=False)
@@ -124,14 +127,40 @@ class Host:
                     return list_process_tree(agent)
         return []
 
+    def list_listening_addresses(self) -> list[tuple[str, int]]:
+        """Return the TCP addresses on which the processes of this host listen."""
+        command = [*self.machine.command_prefix, "ss", "--no-header", "-ltnp"]
+        labels = [f"pid={process.pid}," for process in self.list_processes()]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        pairs = (line.split()[3].split(":") for line in lines if any(p in line for p in labels))
+        return [(address, int(port)) for address, port in pairs]
+
+    def read_log(self) -> str:
+        return DataDirectory(self.machine.directory).get_log_file(self.name).read_text()
+
+    def count_etcd_voters(self) -> int:
+        """Return the number of voting members that this host's etcd lists, or 0 for no reply."""
+        identity = load_identity(self.machine.directory, self.name)
+        context = identity.credentials.create_context(is_server=False)
+        url = f"{get_client_url(identity.member)}/v3/cluster/member/list"
+        with contextlib.suppress(httpx.TransportError):
+            reply = httpx.post(url, json={}, verify=context, trust_env=False).json()
+            return sum(not member.get("isLearner") for member in reply.get("members", ()))
+        return 0
+
 
 @dataclass
 class Deployment:
-    """All hosts on one machine or, with a `network`, one machine per host."""
+    """All hosts on one machine or, with a `network`, one machine per host.
+
+    Attributes:
+        command_prefix: a command such as `prlimit` through which new machines are started.
+    """
 
     directory: Path
-    environment: Mapping[str, str]
+    environment: dict[str, str]
     network: Network | None = None
+    command_prefix: Sequence[str] = ()
     hosts: list[Host] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)
 
@@ -187,6 +216,20 @@ class Deployment:
                     )
         return byte_counts
 
+    def wait_for_clock(self, host: Host, offset_s: float) -> None:
+        """Return once the `Date` of the host's replies is `offset_s` from the true time."""
+
+        def is_shifted() -> bool:
+            with (
+                open_http_client(self.settings, 3) as http,
+                contextlib.suppress(httpx.TransportError),
+            ):
+                date = parsedate_to_datetime(http.get(f"{host.endpoint}/health").headers["Date"])
+                return abs(date.timestamp() - time.time() - offset_s) < _CLOCK_TOLERANCE_S
+            return False
+
+        wait_until(is_shifted, f"the clock of {host.name} does not jump")
+
     def get_status(self) -> dict[str, Any]:
         """Return the status from a host that is ready."""
         statuses: list[dict[str, Any]] = []
@@ -210,6 +253,13 @@ class Deployment:
         """Return once etcd runs on as many hosts as it should, in a cluster of 3, 5 or more."""
         count = min(len(self.hosts), _MAX_ETCD_MEMBER_COUNT)
         wait_until(lambda: len(self.list_etcd_hosts()) >= count, f"etcd has under {count} members")
+
+    def wait_for_etcd_voters(self) -> None:
+        """Return once etcd itself says that every host runs a voting member."""
+        wait_until(
+            lambda: all(host.count_etcd_voters() == len(self.hosts) for host in self.hosts),
+            "not every host runs a voting etcd member",
+        )
 
     def list_role_processes(self, role: str, hosts: Sequence[Host]) -> list[psutil.Process]:
         """Return the processes of `hosts` that the status lists with `role`."""
@@ -248,14 +298,19 @@ class Deployment:
 
     def _add_machine(self, *options: str) -> Machine:
         directory = self.directory / f"machine-{len(self.machines)}"
-        self.machines.append(Machine(directory, ("--cores", "1", *options), {**self.environment}))
-        return self.machines[-1]
+        machine = Machine(directory, ("--cores", "1", *options), {**self.environment})
+        machine.command_prefix = self.command_prefix
+        self.machines.append(machine)
+        return machine
 
     def _add_member(self, network: Network) -> None:
         """With 2 QPU nodes a machine and one QPU a node, every gang spans machines."""
         machine = self._add_machine("--qpu-nodes", "2", "--qpus-per-node", "1")
         machine.address = network.add_machine()
-        machine.command_prefix = network.get_command_prefix(machine.address)
+        machine.command_prefix = [
+            *network.get_command_prefix(machine.address),
+            *self.command_prefix,
+        ]
         machine.enable_clock_jumps()
         name = f"host-{len(self.hosts)}"
         command = ("join", self.machines[0].directory / "join.json") if self.hosts else ("init",)

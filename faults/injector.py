@@ -15,6 +15,7 @@ import psutil
 
 from faults.deployment import Deployment, Host, kill_processes, send_signal
 from faults.history import History
+from faults.workload import wait_until
 
 _THROTTLE_PERIOD_S = 0.1
 _SLOWDOWN = 10
@@ -49,7 +50,7 @@ class Injector:
         with contextlib.ExitStack() as repairs:
             if processes:
                 detail = f"pid {processes[0].pid}, of {len(processes)}"
-                repairs.enter_context(self._record_fault(f"{action} {target}", detail))
+                repairs.enter_context(self.record_fault(f"{action} {target}", detail))
             if action == "kill":
                 kill_processes(processes)
             elif action == "pause":
@@ -66,9 +67,18 @@ class Injector:
     def crash_hosts(self, hosts: Sequence[Host], name: str = "crash host") -> Iterator[None]:
         """Kill `hosts` at once. Their watchdogs are suspended, so they stay down."""
         watchdogs = [watchdog for host in hosts for watchdog in host.machine.list_watchdogs()]
-        with self._suspend_processes(watchdogs), self._record_fault(name, _join_names(hosts)):
+        with self._suspend_processes(watchdogs), self.record_fault(name, _join_names(hosts)):
             kill_processes([process for host in hosts for process in host.list_processes()])
             yield
+
+    @contextlib.contextmanager
+    def terminate_agent(self, host: Host) -> Iterator[None]:
+        """Send SIGTERM to the agent of `host`. The block ends once that process has."""
+        agent = host.list_processes()[0]
+        with self.record_fault("terminate agent", host.name):
+            agent.terminate()
+            yield
+            wait_until(lambda: not agent.is_running(), f"{host.name} ignores SIGTERM")
 
     @contextlib.contextmanager
     def damage_disks(self, damage: str, hosts: Sequence[Host]) -> Iterator[None]:
@@ -81,7 +91,7 @@ class Injector:
     @contextlib.contextmanager
     def crash_cluster(self) -> Iterator[None]:
         """Kill every process, watchdogs included. The caller starts the machines again."""
-        with self._record_fault("crash cluster", ""):
+        with self.record_fault("crash cluster", ""):
             self._deployment.kill_machines()
             yield
 
@@ -101,7 +111,7 @@ class Injector:
         """Drop `percent` of the packets of each (sender, receiver)."""
         network = self._deployment.network
         assert network
-        with self._record_fault(name, " ".join(f"{a.name}>{b.name}" for a, b in links)):
+        with self.record_fault(name, " ".join(f"{a.name}>{b.name}" for a, b in links)):
             network.drop_packets(
                 [(a.machine.address, b.machine.address) for a, b in links], percent
             )
@@ -127,7 +137,8 @@ class Injector:
             clock_file.with_suffix(".next").replace(clock_file)
 
     @contextlib.contextmanager
-    def _record_fault(self, name: str, detail: str) -> Iterator[None]:
+    def record_fault(self, name: str, detail: str) -> Iterator[None]:
+        """Record the start and the end of a fault."""
         self._history.add_note("fault", name, detail)
         yield
         self._history.add_note("repair", name, detail)

@@ -2,6 +2,7 @@
 
 import itertools
 import time
+import uuid
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -15,7 +16,7 @@ from faults.injector import Injector
 from faults.workload import wait_until
 from qpunet import Client, LocalCluster, Sweep
 
-_ENDLESS_SHOTS = 10**10
+ENDLESS_SHOTS = 10**10
 _POLL_INTERVAL_S = 0.02
 _SETTLING_TIME_S = 10
 _REPLAY_COUNT = 2
@@ -26,10 +27,10 @@ _REFERENCE_BATCH_COUNT = 62
 def format_percentiles(values: Sequence[float]) -> str:
     """Return the p50, p99 and maximum of times in seconds."""
     median, p99, worst = np.percentile(values, [50, 99, 100])
-    return f"p50 {median:.2f} s, p99 {p99:.2f} s, worst {worst:.2f} s of {len(values)}"
+    return f"p50 {median:.3f} s, p99 {p99:.3f} s, worst {worst:.3f} s of {len(values)}"
 
 
-def _create_sweep(distance: int, **keys: object) -> Sweep:
+def create_sweep(distance: int, **keys: object) -> Sweep:
     """Return the reference configuration, with rounds and QPUs scaled to `distance`."""
     scale = distance / _REFERENCE_DISTANCE
     circuit = {
@@ -39,7 +40,8 @@ def _create_sweep(distance: int, **keys: object) -> Sweep:
         "noise": 0.001,
     }
     network = {"qpu_count": max(4, round(_REFERENCE_QPU_COUNT * scale**2))}
-    return Sweep({"circuit": circuit, "network": network, "qpu": {"t2": "60 s"}} | keys)
+    name = uuid.uuid4().hex  # The checker identifies a sweep by its name.
+    return Sweep({"name": name, "circuit": circuit, "network": network, "qpu.t2": "60 s"} | keys)
 
 
 class CommitProbe:
@@ -48,7 +50,7 @@ class CommitProbe:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         with Client(deployment.settings) as client:
-            self._sweep_id = client.submit(_create_sweep(5, shots=_ENDLESS_SHOTS, batch_size=16384))
+            self._sweep_id = client.submit(create_sweep(5, shots=ENDLESS_SHOTS, batch_size=16384))
 
     def wait_for_commit(self, host: Host) -> None:
         """Return once `host` shows a batch that it did not show after this call began."""
@@ -90,7 +92,7 @@ def measure_stragglers(directory: Path, distance: int, duration_s: float) -> Ite
     injector = Injector(Deployment(directory, {}), History(directory / "history.jsonl"))
     with LocalCluster(directory / "cluster") as cluster:
         client = cluster.client
-        log = _CommitLog(client, client.submit(_create_sweep(distance, shots=_ENDLESS_SHOTS)), {})
+        log = _CommitLog(client, client.submit(create_sweep(distance, shots=ENDLESS_SHOTS)), {})
         wait_until(lambda: log.poll_batches(_SETTLING_TIME_S), "no batch is committed")
         for action in ("healthy", "pause", "slow", "healthy"):
             log.poll_batches(_SETTLING_TIME_S)
@@ -129,6 +131,6 @@ def measure_storage(directory: Path, batch_size: int, seed_count: int) -> float:
     keys = {"batch_size": batch_size, "shots": _REFERENCE_BATCH_COUNT * batch_size}
     plans = [{"plan.partition": "graph", "plan.remote_gate": "gate"}, {"plan.remote_gate": "state"}]
     axes = {"case": [*plans, {"plan.remote_gate": "auto"}], "seed": list(range(seed_count))}
-    sweep = _create_sweep(_REFERENCE_DISTANCE, sweep=axes, **keys)
-    initial_bytes = _measure_ledger_bytes(directory, _create_sweep(3, **keys))
+    sweep = create_sweep(_REFERENCE_DISTANCE, sweep=axes, **keys)
+    initial_bytes = _measure_ledger_bytes(directory, create_sweep(3, **keys))
     return (_measure_ledger_bytes(directory, sweep) - initial_bytes) / len(sweep.configurations)

@@ -8,8 +8,11 @@ import functools
 import shutil
 import subprocess
 from collections.abc import Iterable
+from pathlib import Path
 
 ISOLATION_COMMAND = ("unshare", "--net")
+FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+NETWORK_REQUIREMENTS = "root, iproute2, nftables and libfaketime"
 _SUBNET = "192.0.2"
 _TABLE = (
     "flush ruleset; add table ip faults; "
@@ -19,8 +22,8 @@ _TABLE = (
 
 @functools.cache
 def is_network_available() -> bool:
-    """Return whether this process may create namespaces, virtual links and packet filters."""
-    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "nft"))):
+    """Return whether this process may create namespaces, links, packet filters and clocks."""
+    if not FAKETIME_LIBRARY or not all(map(shutil.which, ("unshare", "nsenter", "ip", "nft"))):
         return False
     script = f"ip link add name first type veth peer name second && nft '{_TABLE}'"
     command = [*ISOLATION_COMMAND, "sh", "-c", script]

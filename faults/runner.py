@@ -20,6 +20,7 @@ from faults.scenarios import Scenario
 from faults.truth import Truth
 from faults.workload import LivenessError, Workload
 from qpunet.cluster.client_file import ClientSettings
+from qpunet.errors import QpunetError
 
 HISTORY_FILE_NAME = "history.jsonl"
 REPORT_FILE_NAME = "report.json"
@@ -35,7 +36,7 @@ class Report(msgspec.Struct):
     reply_count: int
     sweep_count: int
     partial_result_count: int
-    commit_delays_s: dict[str, list[float]]
+    durations_s: dict[str, list[float]]
     violations: list[Violation]
 
 
@@ -45,10 +46,10 @@ def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report
     replies = [call for call in calls if call.is_successful]
     results = [row for call in replies if call.operation == "results" for row in call.reply]
     notes = [event for event in events if isinstance(event, Note)]
-    commit_delays_s = defaultdict(list)
+    durations_s = defaultdict(list)
     for note in notes:
         if note.kind == "measurement":
-            commit_delays_s[note.name].append(float(note.detail))
+            durations_s[note.name].append(float(note.detail))
     return Report(
         duration_s=max((call.end_s for call in calls), default=0.0),
         fault_counts=Counter(note.name for note in notes if note.kind == "fault"),
@@ -56,17 +57,19 @@ def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report
         reply_count=len(replies),
         sweep_count=len({call.key for call in replies if call.operation == "submit"}),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
-        commit_delays_s=commit_delays_s,
+        durations_s=durations_s,
         violations=check_history(events, truths),
     )
 
 
 @contextlib.contextmanager
-def _record_liveness_errors(history: History) -> Iterator[None]:
+def _record_errors(history: History) -> Iterator[None]:
     try:
         yield
     except LivenessError as error:
         history.add_note("violation", "liveness", str(error))
+    except QpunetError as error:
+        history.add_note("violation", "client_error", str(error))
 
 
 def _delete_large_files(directory: Path) -> None:
@@ -96,7 +99,8 @@ def run_scenario(
     with contextlib.ExitStack() as stack:
         stack.callback(_delete_large_files, directory)
         stack.callback(deployment.kill_machines)
-        stack.enter_context(_record_liveness_errors(history))
+        stack.enter_context(_record_errors(history))
+        scenario.prepare(deployment)
         deployment.grow(scenario.host_count)
         workload = Workload(deployment.settings, history, seed)
         with workload.run_clients():
@@ -113,7 +117,7 @@ def observe_cluster(
     """Return the history of the clients on a cluster into which the caller injects faults."""
     history = History(directory / HISTORY_FILE_NAME)
     workload = Workload(settings, history, seed)
-    with _record_liveness_errors(history):
+    with _record_errors(history):
         with workload.run_clients():
             time.sleep(duration_s)
             workload.wait_for_new_sweep()

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from faults.deployment import Deployment, Host
+from faults.history import History
 from faults.injector import Injector
 from faults.workload import Workload
 
@@ -31,6 +32,23 @@ class Run:
     workload: Workload
     seed: int
     duration_s: float
+
+    @property
+    def history(self) -> History:
+        return self.workload.history
+
+    def require(self, condition: object, description: str) -> bool:
+        """Record the violation `outage` unless `condition` holds, and return whether it does."""
+        if not condition:
+            self.history.add_note("violation", "outage", description)
+        return bool(condition)
+
+    @contextlib.contextmanager
+    def measure_duration(self, label: str) -> Iterator[None]:
+        """Record the duration of a `with` block for the report."""
+        start_s = self.history.get_time()
+        yield
+        self.history.add_note("measurement", label, f"{self.history.get_time() - start_s:.4f}")
 
     def create_generator(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed} {purpose}")

@@ -8,10 +8,13 @@ from dataclasses import dataclass, replace
 
 import psutil
 
-from faults.deployment import Host
+from faults import client_outages, etcd_outages
+from faults.deployment import Deployment, Host
+from faults.etcd_outages import install_etcd_wrapper
 from faults.injector import DISK_DAMAGES, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
 from faults.relay_scenario import disturb_relay_groups
+from faults.run_outages import share_output_directory
 from faults.scenario_steps import (
     ACTIONS,
     DIRECTIONS,
@@ -25,6 +28,7 @@ from faults.scenario_steps import (
 from faults.session import Session, open_http_client
 from faults.truth import CONFIGURATION_NAMES, build_submission
 from faults.workload import wait_until
+from qpunet.cluster.control.etcd_binary import find_etcd
 
 _REPEATED_KILL_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
@@ -97,11 +101,14 @@ def wipe_every_minority(run: Run) -> None:
 
 
 def partition_every_minority(run: Run) -> None:
-    """Each minority in turn is cut off. The others must serve before it returns."""
+    """Each minority in turn is cut off, and a clock jumps. The others must serve meanwhile."""
     hosts, directions = run.deployment.hosts, itertools.cycle(DIRECTIONS)
+    offsets_s = itertools.cycle((_CLOCK_OFFSETS_S[0], _CLOCK_OFFSETS_S[-1]))
     for size in range(1, (len(hosts) + 1) // 2):
         for minority in itertools.combinations(hosts, size):
             with run.injector.partition_hosts(next(directions), minority):
+                run.injector.set_clock(minority[0], offset_s := next(offsets_s))
+                run.deployment.wait_for_clock(minority[0], offset_s)
                 run.workload.wait_for_new_sweep()
             run.deployment.wait_until_caught_up()
 
@@ -259,20 +266,40 @@ def measure_failover(run: Run) -> None:
         observer, *others = generator.sample(
             [host for host in deployment.hosts if host is not leader], len(deployment.hosts) // 2
         )
-        with create_fault(run, action, target, [leader, *others]):
-            start_s = time.monotonic()
+        with (
+            create_fault(run, action, target, [leader, *others]),
+            run.measure_duration(f"next commit after {action} {target}"),
+        ):
             probe.wait_for_commit(observer)
-            delay_s = time.monotonic() - start_s
-            run.workload.history.add_note("measurement", f"{action} {target}", f"{delay_s:.3f}")
+
+
+def restrict_resources(deployment: Deployment) -> None:
+    """Give the cluster few open files, 4 GiB of address space and a home that cannot be written."""
+    deployment.command_prefix = (
+        "prlimit",
+        f"--nofile={client_outages.FILE_LIMIT}",
+        f"--as={4 << 30}",
+    )
+    deployment.environment |= etcd_outages.get_kernel_environment() | {
+        "QPUNET_ETCD": str(find_etcd()),
+        "XDG_CACHE_HOME": "/proc/read-only",
+        "TMPDIR": str(deployment.directory),
+    }
 
 
 @dataclass(frozen=True)
 class Scenario:
-    """A schedule with its cluster. `has_network` gives each host its own machine."""
+    """A schedule with its cluster.
+
+    Attributes:
+        has_network: gives each host its own machine.
+        prepare: runs before the cluster starts.
+    """
 
     schedule: Callable[[Run], None]
     host_count: int
     has_network: bool = False
+    prepare: Callable[[Deployment], None] = lambda _: None
 
 
 CAMPAIGN_SCENARIOS = {
@@ -290,6 +317,16 @@ CAMPAIGN_SCENARIOS = {
     "growth": Scenario(grow_under_faults, 3),
     "founder": Scenario(roll_back_founder, 1),
     "fork": Scenario(fork_founder, 1),
+    "backlog": Scenario(client_outages.queue_many_sweeps, 3),
+    "busy-user": Scenario(client_outages.overload_one_host, 3),
+    "idle-connections": Scenario(client_outages.hold_idle_connections, 1, True, restrict_resources),
+    "rolling-restart": Scenario(client_outages.restart_hosts_in_turn, 3),
+    "resource-limits": Scenario(client_outages.restart_hosts_in_turn, 3, False, restrict_resources),
+    "paused-replay": Scenario(client_outages.pause_host_during_replay, 3),
+    "broken-etcd": Scenario(etcd_outages.break_etcd_program, 3, prepare=install_etcd_wrapper),
+    "mixed-etcd": Scenario(etcd_outages.mix_etcd_versions, 3, prepare=install_etcd_wrapper),
+    "deleted-cache": Scenario(etcd_outages.delete_user_cache, 3, prepare=install_etcd_wrapper),
+    "shared-directory": Scenario(share_output_directory, 1),
 }
 """The longest come first, so that all of a campaign's clusters end at about the same time."""
 
