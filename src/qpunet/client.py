@@ -34,8 +34,6 @@ if TYPE_CHECKING:
 
 _LONG_POLL_S = 3
 _MIN_POLL_INTERVAL_S = 0.1
-_SUBMISSION_BYTES_PER_SECOND = 1 << 20
-_REPLAY_TIMEOUT_S = 1800.0
 
 
 def _get_sweep_path(sweep_id: str) -> str:
@@ -92,8 +90,7 @@ class Client:
         json: object = None,
     ) -> httpx.Response:
         """Send a request of the HTTP API with failover. Raise `QpunetError` unless it succeeds."""
-        work_time = len(json) / _SUBMISSION_BYTES_PER_SECOND if isinstance(json, bytes) else 0
-        return self._connection.request(method, path, params=params, json=json, work_time=work_time)
+        return self._connection.request(method, path, params=params, json=json)
 
     def submit(self, sweep: Sweep, *, idempotency_key: str | None = None) -> str:
         """Return the sweep's ID once it is durable.
@@ -123,9 +120,11 @@ class Client:
         """Submit `sweep` and return its final results."""
         return self.wait_for_results(self.submit(sweep), show_progress=show_progress)
 
-    def list_sweeps(self, *, user: str | None = None, limit: int = 1000) -> list[Document]:
-        """Return summaries of the group's sweeps, or of one user's, newest first."""
-        params = {"limit": limit} if user is None else {"limit": limit, "user": user}
+    def list_sweeps(
+        self, *, user: str | None = None, limit: int = 1000, is_active: bool = False
+    ) -> list[Document]:
+        """Return the group's or one user's sweeps, newest first. `is_active` omits ended ones."""
+        params = {"limit": limit, "user": user or "", "active": is_active}
         return list(self._get_document("/v1/sweeps", params)["sweeps"])
 
     def get_progress(self, sweep_id: str) -> Document:
@@ -137,12 +136,10 @@ class Client:
         yield (progress := self.get_progress(sweep_id))
         while progress["state"] not in FINAL_STATES:
             revision, uncommitted_shots = progress["revision"], progress.get("uncommitted_shots")
-            progress = self._connection.request(
-                "GET",
+            progress = self._get_document(
                 f"{_get_sweep_path(sweep_id)}/progress",
-                params={"revision": revision, "wait": _LONG_POLL_S},
-                work_time=_LONG_POLL_S,
-            ).json()
+                {"revision": revision, "wait": _LONG_POLL_S},
+            )
             is_unchanged = (
                 progress["revision"] == revision
                 and progress.get("uncommitted_shots") == uncommitted_shots
@@ -187,13 +184,8 @@ class Client:
         """Return one committed batch's raw shots, replayed and checked against its digest."""
         from qpunet.api.samples import SampleBatch
 
-        # A replay may take long, so a quick request first finds a host that is not paused.
-        self.list_sweeps(limit=1)
         path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
-        reply = self._connection.request(
-            "GET", path, params={"kind": kind}, work_time=_REPLAY_TIMEOUT_S
-        )
-        return SampleBatch.from_response(reply)
+        return SampleBatch.from_response(self.request("GET", path, params={"kind": kind}))
 
     def get_cluster_status(self) -> Document:
         """Return the cluster's processes, hosts and users' shares."""

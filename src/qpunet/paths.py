@@ -1,9 +1,35 @@
 """Per-user directories."""
 
+import contextlib
 import os
+import stat
+import tempfile
 from pathlib import Path
+
+from qpunet.errors import QpunetError
+
+
+def get_home_cache_directory() -> Path:
+    """Return the user's own cache directory, which may be missing or read-only."""
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "qpunet"
 
 
 def get_cache_directory() -> Path:
-    """Return the directory for compiled kernels and downloaded programs."""
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "qpunet"
+    """Create and return a writable directory for compiled kernels and downloaded programs.
+
+    It is in the temporary directory if the home is read-only, as on many compute nodes.
+    """
+    directory = get_home_cache_directory()
+    with contextlib.suppress(OSError):
+        directory.mkdir(parents=True, exist_ok=True)
+        if os.access(directory, os.W_OK):
+            return directory
+    substitute = Path(tempfile.gettempdir(), f"qpunet-cache-{os.getuid()}")
+    substitute.mkdir(0o700, exist_ok=True)
+    status = substitute.lstat()  # The cache holds code, and anyone can create this path.
+    if status.st_uid != os.getuid() or stat.S_IMODE(status.st_mode) & 0o077:
+        raise QpunetError(
+            f"{directory} cannot be written, and {substitute} is not private to this user; "
+            "set XDG_CACHE_HOME to a writable directory"
+        )
+    return substitute

@@ -12,7 +12,7 @@ import httpx
 import psutil
 import pytest
 
-from qpunet import Client
+from qpunet import Client, LocalCluster
 from qpunet.cluster import launcher
 from qpunet.cluster.client_file import read_client_file
 from qpunet.cluster.machine import DataDirectory
@@ -94,6 +94,18 @@ def test_an_interrupted_run_leaves_no_process(tmp_path, stop_signal):
         run.communicate()
     assert len(processes) > 5
     wait_until(lambda: not any(map(is_alive, processes)))
+
+
+def test_a_shared_cluster_ends_with_its_last_user_unless_it_is_detached(create_directory):
+    directory = create_directory()
+    first = LocalCluster(directory, hosts=1, cores=1)
+    with LocalCluster(directory) as second:
+        first.close()
+        assert second.client.list_sweeps() == []
+    assert not launcher.is_local_cluster_running(directory)
+    with LocalCluster(directory, cores=1):
+        run_qpunet("cluster", "up", "--data-dir", directory)
+    assert launcher.is_local_cluster_running(directory)
 
 
 def test_a_taken_port_is_named(create_directory):

@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from faults.history import read_history
-from faults.network import is_network_available
+from faults.network import NETWORK_REQUIREMENTS, is_network_available
 from faults.runner import HISTORY_FILE_NAME, build_report, run_scenario
+from faults.scenario_steps import DIRECTIONS
 from faults.scenarios import SCENARIOS
 
 SEED = 1
@@ -22,12 +23,19 @@ def test_promises_hold_under_random_faults(tmp_path, truths):
     assert report.partial_result_count
 
 
-@pytest.mark.skipif(not is_network_available(), reason="needs root, iproute2 and nftables")
-def test_promises_hold_while_each_host_is_cut_off(tmp_path, truths):
-    command = [sys.executable, "-m", "faults", "run", "partitioned-3", "--output", tmp_path]
+@pytest.mark.skipif(not is_network_available(), reason=f"needs {NETWORK_REQUIREMENTS}")
+@pytest.mark.parametrize(
+    ("name", "expected_faults"),
+    [
+        ("partitioned-3", {"jump clock", *(f"partition {direction}" for direction in DIRECTIONS)}),
+        ("idle-connections", {"idle connections"}),
+    ],
+)
+def test_promises_hold_on_a_network(tmp_path, truths, name, expected_faults):
+    command = [sys.executable, "-m", "faults", "run", name, "--output", tmp_path]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
-    report = build_report(read_history(tmp_path / "partitioned-3-1" / HISTORY_FILE_NAME), truths)
-    assert len(report.fault_counts) == 3
+    report = build_report(read_history(tmp_path / f"{name}-1" / HISTORY_FILE_NAME), truths)
+    assert report.fault_counts.keys() == expected_faults
     assert report.partial_result_count
 
 

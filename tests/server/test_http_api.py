@@ -9,10 +9,8 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from qpunet.cluster.client_file import POSITION_HEADER
-from qpunet.cluster.launcher import ClusterSize
-from qpunet.server.context import RateLimiter
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES
-from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
 
@@ -142,24 +140,6 @@ def test_what_does_not_exist_is_named(shared_cluster):
     ]:
         reply = shared_cluster.open_session().get(f"/v1/sweeps/{path}")
         assert (reply.status_code, expected_message in reply.json()["detail"]) == (404, True)
-
-
-def test_the_rate_limit_allows_a_burst_and_then_the_rate():
-    limiter = RateLimiter(rate=4)
-    assert [limiter.acquire("ada", now=100) for _ in range(22)] == [0] * 20 + [0.25] * 2
-    assert limiter.acquire("grace", now=100) == 0
-    assert [limiter.acquire("ada", now=100.5) for _ in range(3)] == [0, 0, 0.25]
-
-
-def test_a_flood_is_limited_for_its_user_only(tmp_path):
-    with RunningCluster(tmp_path, ClusterSize(hosts=1, cores=1, request_rate=1)) as cluster:
-        _, client = cluster.add_user()
-        session = cluster.open_session(token=client.settings.token)
-        replies = (session.get("/v1/sweeps") for _ in range(100))
-        limited = next(reply for reply in replies if reply.status_code == 429)
-        assert limited.headers["Retry-After"] == "1"
-        assert cluster.open_session().get("/v1/sweeps").status_code == 200
-        assert client.list_sweeps() == []
 
 
 def test_the_largest_sweep_is_accepted_and_a_large_bad_one_gets_its_cause(shared_cluster):

@@ -2,6 +2,7 @@
 
 import gc
 import itertools
+import logging
 import os
 import random
 import ssl
@@ -15,20 +16,31 @@ from typing import Any
 import httpx
 import msgspec
 
-from qpunet.cluster.client_file import CLIENT_FILE_NAME, POSITION_HEADER, ClientSettings
+from qpunet.cluster.client_file import (
+    CLIENT_FILE_NAME,
+    HEARTBEAT_HEADER,
+    POSITION_HEADER,
+    ClientSettings,
+)
 from qpunet.errors import InvalidInputError, QpunetError
 
 CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 
-_REPLY_TIMEOUTS_S = (2.0, 5.0, 15.0)
+_SILENCE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
-so the first is short. A live host answers or declines within the last."""
+while a working one sends heartbeats for as long as a request takes."""
 
 _FIRST_CONTACT_TIMEOUT_S = 5.0
+_WARNING_DELAY_S = 8.0
 _MAX_RETRY_DELAY_S = 1.0
 _BODY_CHUNK_SIZE = 1 << 18
+_MAX_INTERNAL_ERROR_COUNT = 3
+"""Replies with status 500 after which the request is the likely cause, and not a host."""
+
 _INVALID_INPUT_STATUSES = (400, 413, 422)
-_UNAVAILABLE_STATUSES = (502, 503, 504)
+_RETRY_STATUSES = (408, 429, 500, 502, 503, 504)
+
+_logger = logging.getLogger(__name__)
 
 
 class ClusterUnavailableError(QpunetError):
@@ -84,7 +96,7 @@ def _build_body_options(json: object) -> dict[str, object]:
 def _open_session(settings: ClientSettings) -> httpx.Client:
     try:
         return httpx.Client(
-            headers={"Authorization": f"Bearer {settings.token}"},
+            headers={"Authorization": f"Bearer {settings.token}", HEARTBEAT_HEADER: "1"},
             verify=ssl.create_default_context(cadata=settings.ca_certificate),
             trust_env=False,  # A proxy from the environment would see the token of plain HTTP.
         )
@@ -92,6 +104,35 @@ def _open_session(settings: ClientSettings) -> httpx.Client:
         raise InvalidInputError(
             f"the client's token or ca_certificate is invalid: {error}"
         ) from None
+
+
+class _FailureLog:
+    """Why each host has not answered one request."""
+
+    def __init__(self) -> None:
+        self.internal_error_count = 0
+        self._causes: dict[str, str] = {}
+        self._start_time = 0.0
+        self._has_warned = False
+
+    @property
+    def duration_s(self) -> float:
+        """The time since the first failure. A host may have worked for long before that."""
+        return time.monotonic() - self._start_time
+
+    def add_failure(self, endpoint: str, cause: str) -> None:
+        if not self._causes:
+            self._start_time = time.monotonic()
+        self._causes[endpoint] = cause
+        if self.duration_s > _WARNING_DELAY_S and not self._has_warned:
+            self._has_warned = True
+            _logger.warning("Waiting for the cluster (%s)", self.format_causes())
+
+    def format_causes(self) -> str:
+        endpoints: dict[str, list[str]] = {}
+        for endpoint, cause in sorted(self._causes.items()):
+            endpoints.setdefault(cause, []).append(endpoint)
+        return "; ".join(f"{', '.join(group)}: {cause}" for cause, group in endpoints.items())
 
 
 class Connection:
@@ -120,28 +161,25 @@ class Connection:
         *,
         params: Mapping[str, Any] | None = None,
         json: object = None,
-        work_time: float = 0.0,
     ) -> httpx.Response:
         """Return the successful response of the first host that gives one.
 
         Args:
             json: the body. `bytes` are sent as already encoded JSON.
-            work_time: seconds that the request itself may take, beyond the usual timeout.
         """
         options: dict[str, Any] = {"params": params, **_build_body_options(json)}
-        failures: dict[str, str] = {}
-        start_time = time.monotonic()
+        failures = _FailureLog()
         for pass_index in itertools.count():
-            timeout = _REPLY_TIMEOUTS_S[min(pass_index, len(_REPLY_TIMEOUTS_S) - 1)]
-            options["timeout"] = httpx.Timeout(timeout + work_time, connect=timeout)
+            options["timeout"] = _SILENCE_TIMEOUTS_S[min(pass_index, len(_SILENCE_TIMEOUTS_S) - 1)]
             if response := self._try_endpoints(method, path, options, failures):
                 _raise_for_status(response)
                 return response
-            if time.monotonic() - start_time >= self._get_retry_timeout():
+            if failures.duration_s >= self._get_retry_timeout():
                 break
             time.sleep(min(0.05 * (pass_index + 1), _MAX_RETRY_DELAY_S))
-        causes = "; ".join(f"{endpoint}: {cause}" for endpoint, cause in failures.items())
-        raise ClusterUnavailableError(f"no host of the cluster answered ({causes})")
+        raise ClusterUnavailableError(
+            f"no host of the cluster answered ({failures.format_causes()})"
+        )
 
     def _get_retry_timeout(self) -> float:
         """A cluster that has never been reached is more likely stopped than failing over."""
@@ -150,7 +188,7 @@ class Connection:
         return min(self._retry_timeout, _FIRST_CONTACT_TIMEOUT_S)
 
     def _try_endpoints(
-        self, method: str, path: str, options: dict[str, Any], failures: dict[str, str]
+        self, method: str, path: str, options: dict[str, Any], failures: _FailureLog
     ) -> httpx.Response | None:
         """Ask each host once, until one gives a final answer. Record the others in `failures`."""
         first_index = self._preferred_index
@@ -161,16 +199,19 @@ class Connection:
                 response = self._send(method, endpoint + path, options)
             except (httpx.RequestError, httpx.InvalidURL) as error:
                 self._has_reached_host |= isinstance(error, httpx.ReadTimeout)
-                failures[endpoint] = str(error) or type(error).__name__
+                failures.add_failure(endpoint, str(error) or type(error).__name__)
                 continue
-            if response.status_code == HTTPStatus.TOO_MANY_REQUESTS:
-                failures[endpoint] = _get_error_message(response)
-                time.sleep(float(response.headers.get("Retry-After", _MAX_RETRY_DELAY_S)))
-                return None
-            if response.status_code not in _UNAVAILABLE_STATUSES:
+            code = response.status_code
+            failures.internal_error_count += code == HTTPStatus.INTERNAL_SERVER_ERROR
+            is_repeated = failures.internal_error_count >= _MAX_INTERNAL_ERROR_COUNT
+            if code not in _RETRY_STATUSES or is_repeated:
                 self._preferred_index = index
                 return response
-            failures[endpoint] = _get_error_message(response)
+            failures.add_failure(endpoint, _get_error_message(response))
+            if code == HTTPStatus.TOO_MANY_REQUESTS:
+                delay_s = float(response.headers.get("Retry-After", _MAX_RETRY_DELAY_S))
+                time.sleep(delay_s * random.uniform(1, 1.5))
+                return None
         return None
 
     def _send(self, method: str, url: str, options: dict[str, Any]) -> httpx.Response:
@@ -182,7 +223,7 @@ class Connection:
         response = self._session.request(method, url, headers=headers, **options)
         self._has_reached_host = True
         # A host may be declining this client's position, which a retry must then send again.
-        is_declined = response.status_code in _UNAVAILABLE_STATUSES
+        is_declined = response.status_code in _RETRY_STATUSES
         if (position := response.headers.get(POSITION_HEADER)) and not is_declined:
             with self._position_lock:
                 self._position = max(self._position, tuple(map(int, position.split("."))))

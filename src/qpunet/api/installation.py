@@ -14,7 +14,7 @@ from typing import Any
 from qpunet.api.workers import run_in_workers
 from qpunet.cluster.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
 
-_NODE_MODULES = ("decoding.tally", "engine.links", "engine.frames")
+_NODE_MODULES = ("decoding.models", "decoding.tally", "engine.links", "engine.frames")
 
 
 def _load_node_kernels(module_name: str) -> None:

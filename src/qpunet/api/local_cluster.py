@@ -16,8 +16,8 @@ from qpunet.cluster.client_file import CLIENT_FILE_NAME
 class LocalCluster:
     """Starts every process of a cluster on this machine, and returns when it is ready.
 
-    The processes end with `close`, or with the calling process. A cluster that was already
-    running in `data_directory` is used as it is, and left running.
+    The processes end with `close`, or with the calling process. Users of one `data_directory`
+    share its cluster, which ends with the last of them. One from `cluster up` is left running.
 
     Args:
         data_directory: where sweeps and results are kept. A later cluster resumes from it. By
@@ -54,9 +54,8 @@ class LocalCluster:
                 cleanup.callback(shutil.rmtree, data_directory, ignore_errors=True)
             self.data_directory = Path(data_directory).absolute()
             self.client_file = self.data_directory / CLIENT_FILE_NAME
-            if not launcher.is_local_cluster_running(self.data_directory):
-                cleanup.callback(launcher.stop_local_cluster, self.data_directory)
             settings = launcher.start_local_cluster(self.data_directory, size, etcd_path=etcd_path)
+            cleanup.callback(launcher.release_local_cluster, self.data_directory)
             self.client = cleanup.enter_context(Client(settings))
             self._cleanup = cleanup.pop_all()
         atexit.register(self.close)

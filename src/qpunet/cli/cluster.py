@@ -195,9 +195,17 @@ def show_status(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes and the users' shares."""
-    client_file = data_directory and data_directory / CLIENT_FILE_NAME
-    with qpunet.Client(client_file, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
-        status = client.get_cluster_status()
+    from qpunet.api.connection import ClusterUnavailableError, find_client_file
+    from qpunet.cluster.machine import DataDirectory
+
+    client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()
+    try:
+        with qpunet.Client(client_file, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
+            status = client.get_cluster_status()
+    except ClusterUnavailableError:
+        assert client_file is not None
+        DataDirectory(client_file.parent).raise_recent_failure()
+        raise
     if output_format == Format.JSON:
         print_json(status)
     else:
@@ -228,4 +236,4 @@ def _print_status(status: dict[str, Any]) -> None:
         print_rich(build_table(("user", "CPU seconds", "running batches", "queued"), users))
     for host in status["hosts"]:
         if host["reason"]:
-            print_message(f"{host['host']} is not ready: {host['reason']}")
+            print_message(f"{host['host']}: {host['reason']}")

@@ -26,11 +26,13 @@ from qpunet.cli.output import (
     print_message,
     print_results,
 )
-from qpunet.errors import InvalidInputError
+from qpunet.cli.run_records import RunRecords
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.spec.states import FINAL_STATES
 
 
 @contextlib.contextmanager
-def _connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
+def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
     from qpunet.api.connection import find_client_file
 
@@ -47,6 +49,27 @@ def _connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator
     else:
         with qpunet.Client(client_file) as client:
             yield client
+
+
+def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
+    """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
+    from qpunet.api.connection import find_client_file
+
+    other_ids = set(records.list_sweep_ids())
+    if find_client_file() is None:
+        other_ids.update(summary["sweep_id"] for summary in client.list_sweeps(is_active=True))
+    for other_id in sorted(other_ids - {sweep_id}):
+        with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
+            if client.get_progress(other_id)["state"] in FINAL_STATES:
+                records.delete_record(other_id)
+            elif records.is_interrupted_version(other_id):
+                client.cancel(other_id)
+                print_message(f"Cancelled sweep {other_id}, an interrupted version of this file")
+            else:
+                print_message(
+                    f"Sweep {other_id} is unfinished and runs too. The output files hold the "
+                    "results of the last `run` to end."
+                )
 
 
 def run_sweep(
@@ -68,10 +91,10 @@ def run_sweep(
     """Run a sweep to its end and write its results and report.
 
     Uses the configured cluster, else starts a local one and stops it. After an interruption, the
-    same command resumes the sweep.
+    same command resumes the sweep, or cancels it if the file has changed.
     """
     sweep = qpunet.Sweep.from_file(sweep_file)
-    output.mkdir(parents=True, exist_ok=True)
+    records = RunRecords(output, sweep_file)
     options = {
         "hosts": hosts,
         "qpu_nodes": qpu_nodes,
@@ -81,15 +104,18 @@ def run_sweep(
         "etcd": etcd,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
-    with _connect_or_start(output / "cluster", given_options) as client:
+    with connect_or_start(output / "cluster", given_options) as client:
         sweep_id = client.submit_or_resume(sweep, scope=str(output.resolve()))
-        print_message(f"Running sweep {sweep_id}")
         try:
-            results = client.wait_for_results(sweep_id, show_progress=True)
+            with records.hold_record(sweep_id):
+                _settle_other_sweeps(client, records, sweep_id)
+                print_message(f"Running sweep {sweep_id}")
+                results = client.wait_for_results(sweep_id, show_progress=True)
         except KeyboardInterrupt:
             print_message(f"Sweep {sweep_id} is not cancelled: the same command resumes it.")
             raise
-    results.write_files(output)
+    with records.lock_output():
+        results.write_files(output)
     print_results(results, output_format)
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
     exit_with_verdict(results.configurations, ("failed", "cancelled"))

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from qpunet.cluster.control.etcd_binary import DEGRADED
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.control.identity import load_identity
 from qpunet.cluster.control.rpc import Method
@@ -121,17 +122,17 @@ class Agent:
             await asyncio.gather(self._nodes.stop(), self.host.stop())
 
     def get_unready_reason(self) -> str | None:
-        """Return why this host cannot run a sweep yet, or None if it can."""
+        """Return why this host cannot run a sweep yet or is degraded, or None."""
         if not (status := self.host.get_status()).is_ready:
             return status.reason or "the ledger is starting"
         if not (self._are_nodes_ready and self.workers.is_ready):
             return LOADING_KERNELS
-        return None
+        return status.reason
 
     def get_status(self) -> AgentStatus:
         """Return this host's status."""
         name, reason, etcd_pid = self.host.name, self.get_unready_reason(), self.host.etcd_pid
-        state = "starting" if reason else "running"
+        state = "starting" if reason and not reason.startswith(DEGRADED) else "running"
         processes = [NodeProcess(f"{name}/agent", "agent", name, os.getpid(), state)]
         if etcd_pid is not None:
             processes.append(NodeProcess(f"{name}/etcd", "etcd", name, etcd_pid, "running"))

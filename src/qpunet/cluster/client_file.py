@@ -11,6 +11,9 @@ CLIENT_FILE_NAME = "client.toml"
 POSITION_HEADER = "Qpunet-Position"
 """The header in which replies state a ledger position, `<epoch>.<index>`, and clients return it."""
 
+HEARTBEAT_HEADER = "Qpunet-Heartbeat"
+"""A request with this header gets `102 Processing` twice a second until its reply starts."""
+
 _FORMAT_VERSION = 1
 
 

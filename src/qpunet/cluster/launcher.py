@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import http.client
 import json
+import logging
 import os
 import signal
 import ssl
@@ -21,7 +22,7 @@ from msgspec.structs import asdict, replace
 
 from qpunet.cluster import provisioning
 from qpunet.cluster.client_file import ClientSettings
-from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.cluster.control.etcd_binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.cluster.control.identity import JOIN_FILE_NAME, delete_host, list_identities
 from qpunet.cluster.machine import (
     LOADING_KERNELS,
@@ -29,14 +30,21 @@ from qpunet.cluster.machine import (
     MachineOptions,
     MachineSettings,
 )
+from qpunet.cluster.node_options import NodeCounts
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.files import write_durably
+from qpunet.resource_limits import append_limits, require_file_limit
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
-_RECOVERY_TIMEOUT_S = 8
+_OPERATOR_TIMEOUT_S = 5
+_WARNING_DELAY_S = 10
 _NO_ANSWER = "it does not answer"
+
+_logger = logging.getLogger(__name__)
+_usages: dict[Path, list[contextlib.ExitStack]] = {}
+"""This process's registrations as a user, by data directory."""
 
 
 @dataclass(frozen=True)
@@ -81,23 +89,31 @@ def start_local_cluster(
 
     Args:
         port: the first host's HTTP port; the others follow. By default ports are chosen.
-        detach: if false, the cluster stops when the calling process ends, however it ends.
+        detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
+            calling process and its other users have ended, however they end.
     """
-    with _lock_directory(data_directory) as directory:
-        watchdog_pid = _find_watchdog(directory)
-        settings, client = _prepare(directory, size, port, etcd_path, watchdog_pid is not None)
-        if watchdog_pid:
-            os.kill(watchdog_pid, signal.SIGHUP)
-        else:
-            _spawn_watchdog(directory, detach)
-    try:
-        _wait_until_ready(directory, settings, client)
-    except BaseException as error:
-        needs_operator = isinstance(error, _NotReadyError) and detach
-        if not watchdog_pid and not needs_operator:
-            stop_local_cluster(data_directory)
-        raise
+    with contextlib.ExitStack() as usage:
+        with _lock_directory(data_directory) as directory:
+            usage.enter_context(_register_user(directory))
+            watchdog_pid = directory.get_watchdog_pid()
+            settings, client = _prepare(directory, size, port, etcd_path, watchdog_pid is not None)
+            if watchdog_pid:
+                os.kill(watchdog_pid, signal.SIGHUP)
+            else:
+                _spawn_watchdog(directory)
+        unready_reason = _wait_until_ready(directory, settings, client)
+        if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
+            directory.users_file.unlink(missing_ok=True)
+        if unready_reason:
+            raise QpunetError(unready_reason)
+        if not detach:
+            _usages.setdefault(directory.path, []).append(usage.pop_all())
     return client
+
+
+def release_local_cluster(data_directory: Path) -> None:
+    """Undo one `start_local_cluster`. If that was the last user, return once the cluster ends."""
+    _usages[data_directory.absolute()].pop().close()
 
 
 def run_in_foreground(
@@ -105,8 +121,9 @@ def run_in_foreground(
 ) -> NoReturn:
     """Replace this process with the watchdog of `data_directory`, for a service manager."""
     with _lock_directory(data_directory) as directory:
-        if _find_watchdog(directory):
+        if directory.get_watchdog_pid():
             raise QpunetError(f"the cluster in {data_directory} is already running")
+        directory.users_file.unlink(missing_ok=True)
         _prepare(directory, size, port, etcd_path, is_running=False)
         os.execv(sys.executable, _get_watchdog_command(directory))
 
@@ -154,24 +171,25 @@ def delete_last_host(data_directory: Path) -> None:
 
 def is_local_cluster_running(data_directory: Path) -> bool:
     """Return whether the watchdog of `data_directory` is running."""
-    return _find_watchdog(DataDirectory(data_directory)) is not None
+    return DataDirectory(data_directory).get_watchdog_pid() is not None
 
 
-def _find_watchdog(directory: DataDirectory) -> int | None:
-    """Return the watchdog's process ID. If its owner has exited, wait until it has stopped."""
-    if (pid := directory.get_watchdog_pid()) is None:
-        return None
-    with contextlib.suppress(psutil.NoSuchProcess, IndexError):
-        watchdog = psutil.Process(pid)
-        last_argument = watchdog.cmdline()[-1]
-        if not last_argument.isdigit() or int(last_argument) == watchdog.ppid():
-            return pid
-    stop_local_cluster(directory.path)
-    return None
-
-
-class _NotReadyError(QpunetError):
-    """The hosts run, but wait for other hosts or for an operator."""
+@contextlib.contextmanager
+def _register_user(directory: DataDirectory) -> Iterator[None]:
+    """Keep the cluster running inside a block. If it is already stopping, wait until it has."""
+    if directory.get_watchdog_pid() and not directory.users_file.exists():
+        yield
+        return
+    with open(os.open(directory.users_file, os.O_RDWR | os.O_CREAT, 0o600)) as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                if os.fstat(lock.fileno()).st_nlink:
+                    stop_local_cluster(directory.path)
+            fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
 
 
 @contextlib.contextmanager
@@ -207,6 +225,8 @@ def _prepare(
     if not is_running:
         etcd = str(find_etcd(etcd_path).absolute())
         settings = replace(settings, options=size.get_options(), etcd_path=etcd)
+    counts = NodeCounts.from_core_count(settings.options.cores, settings.options.qpu_nodes)
+    require_file_limit(sum(counts.to_dict().values()), len(settings.ports))
     directory.write_settings(settings)
     for name in settings.ports:
         directory.get_error_file(name).unlink(missing_ok=True)
@@ -232,13 +252,13 @@ def _get_watchdog_command(directory: DataDirectory) -> list[str]:
     return [sys.executable, "-P", "-m", "qpunet.cluster.watchdog", str(directory.path)]
 
 
-def _spawn_watchdog(directory: DataDirectory, detach: bool) -> None:
+def _spawn_watchdog(directory: DataDirectory) -> None:
     """Return once it holds its lock. In its own session it gets no Ctrl-C from the terminal."""
     log_file = directory.get_log_file("watchdog")
     # `os.posix_spawn` cannot start a session in conda's Python.
     with open(os.open(log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600), "ab") as log:
         watchdog = subprocess.Popen(
-            _get_watchdog_command(directory) + ([] if detach else [str(os.getpid())]),
+            _get_watchdog_command(directory),
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
@@ -246,7 +266,7 @@ def _spawn_watchdog(directory: DataDirectory, detach: bool) -> None:
         )
     while directory.get_watchdog_pid() is None:
         if watchdog.poll() is not None:
-            raise QpunetError(f"the watchdog exited; see {log_file}")
+            raise QpunetError(f"{append_limits('the watchdog exited')}; see {log_file}")
         time.sleep(_POLL_INTERVAL_S)
 
 
@@ -280,21 +300,30 @@ def _get_unready_reasons(
 
 def _wait_until_ready(
     directory: DataDirectory, settings: MachineSettings, client: ClientSettings
-) -> None:
+) -> str | None:
+    """Return why the hosts wait for other hosts or for an operator, or None once they serve."""
     certificate = client.ca_certificate
     context = ssl.create_default_context(cadata=certificate) if certificate else None
-    started_at = time.monotonic()
-    last_timeout = deadline = 0.0
+    started_at = phase_started_at = time.monotonic()
+    last_timeout, has_warned = 0.0, False
     while reasons := _get_unready_reasons(settings, context):
-        _raise_agent_errors(directory, settings)
+        directory.raise_recent_failure()
+        if directory.get_watchdog_pid() is None:
+            raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
+        if not (waiting := {n: r for n, r in reasons.items() if not r.startswith(DEGRADED)}):
+            _logger.warning("%s is %s", *reasons.popitem())
+            break
         now = time.monotonic()
-        timeout, name = _choose_timeout(reasons, settings.is_standalone)
+        timeout, name = _choose_timeout(waiting, settings.is_standalone)
         if timeout != last_timeout:
-            last_timeout, deadline = timeout, now + timeout
-        if now > deadline:
-            log_file = directory.get_log_file(name)
-            raise _NotReadyError(f"{name} is not ready: {reasons[name]}; see {log_file}")
+            last_timeout, phase_started_at, has_warned = timeout, now, False
+        if now > phase_started_at + timeout:
+            return f"{name} is not ready: {reasons[name]}; see {directory.get_log_file(name)}"
+        if now > phase_started_at + _WARNING_DELAY_S and not has_warned:
+            _logger.warning("Waiting for %s: %s", name, reasons[name])
+            has_warned = True
         time.sleep(_POLL_INTERVAL_S * len(settings.ports) + (now - started_at) / 200)
+    return None
 
 
 def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float, str]:
@@ -304,16 +333,6 @@ def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float
         return _KERNEL_TIMEOUT_S, next(iter(reasons))
     if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
         for name, reason in others.items():
-            if "cluster recover" in reason:
-                return _RECOVERY_TIMEOUT_S, name
+            if "cluster recover" in reason or ETCD_FAILURE in reason:
+                return _OPERATOR_TIMEOUT_S, name
     return _READY_TIMEOUT_S, next(iter(others))
-
-
-def _raise_agent_errors(directory: DataDirectory, settings: MachineSettings) -> None:
-    if directory.get_watchdog_pid() is None:
-        raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
-    for name in settings.ports:
-        if (error_file := directory.get_error_file(name)).exists():
-            log_file = directory.get_log_file(name)
-            cause = error_file.read_text() or "its agent exited"
-            raise QpunetError(f"{name} failed to start: {cause}; see {log_file}")

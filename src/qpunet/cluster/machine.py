@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import socket
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -57,11 +56,6 @@ class MachineSettings(msgspec.Struct, frozen=True):
         return f"{'https' if self.uses_tls else 'http'}://{address}:{self.ports[host_name]}"
 
 
-def get_address_family(address: str) -> socket.AddressFamily:
-    """Return the family of an IP address. A host name counts as IPv4."""
-    return socket.AF_INET6 if ":" in address else socket.AF_INET
-
-
 @dataclass(frozen=True)
 class DataDirectory:
     """The paths of a data directory, apart from the hosts' identities and state."""
@@ -98,13 +92,30 @@ class DataDirectory:
         """The watchdog's process ID. The watchdog holds a lock on it for as long as it runs."""
         return self.path / "watchdog.pid"
 
+    @property
+    def users_file(self) -> Path:
+        """Exists if the cluster is to stop once no process holds a shared lock on this file."""
+        return self.path / "users.lock"
+
     def get_log_file(self, process_name: str) -> Path:
         """Return the log of a host's processes, or of the watchdog."""
         return self.path / "logs" / f"{process_name}.log"
 
     def get_error_file(self, host_name: str) -> Path:
-        """Return the file in which an agent leaves the error that ended it."""
+        """Return the file in which the watchdog leaves the cause of an agent's recent failure."""
         return self.path / "logs" / f"{host_name}.error"
+
+    def read_failure(self, host_name: str) -> str | None:
+        """Return why the agent of `host_name` failed, if it did so recently."""
+        with contextlib.suppress(FileNotFoundError):
+            return self.get_error_file(host_name).read_text()
+        return None
+
+    def raise_recent_failure(self) -> None:
+        """Raise `QpunetError` with the cause if an agent has failed recently."""
+        for name in settings.ports if (settings := self.read_settings()) else ():
+            if cause := self.read_failure(name):
+                raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
 
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""

@@ -107,7 +107,7 @@ class NodePool:
             if len(exit_codes) >= max_exit_count:
                 raise QpunetError(
                     f"the nodes of {self._options.host} cannot start: their fork server ended "
-                    f"with exit code {exit_codes[-1]}; see the host's log"
+                    f"with exit code {exit_codes[-1]}"
                 )
             await asyncio.sleep(_POLL_INTERVAL_S)
 

@@ -103,7 +103,8 @@ class ProgramTransfer:
         if errors:
             raise UnavailableError(
                 f"{own_name} cannot rebuild programs {plan.program_digest}, and no "
-                f"reachable host has them: {errors.popitem()[1]}"
+                f"reachable host has them: {errors.popitem()[1]}; if a host is lost for good, "
+                "remove it with `qpunet cluster leave --host`"
             )
         return False
 

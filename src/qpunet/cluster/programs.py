@@ -80,7 +80,7 @@ class ProgramBuilder:
             task = SampleTask(
                 str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
             )
-            return await self._workers.run(task, Samples)
+            return await self._workers.run(task, Samples, CpuAccount(is_urgent=False))
 
     async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
         with self._cache.create_directory() as directory:

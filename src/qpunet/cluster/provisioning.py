@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from qpunet.cluster.client_file import ClientSettings
 from qpunet.cluster.control import identity
+from qpunet.cluster.control.listener import get_address_family
 from qpunet.cluster.machine import (
     LOOPBACK_ADDRESS,
     DataDirectory,
     MachineSettings,
-    get_address_family,
 )
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.entries import AddUser

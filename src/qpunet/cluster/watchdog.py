@@ -1,7 +1,7 @@
 """The parent of a machine's agents. It restarts them, and ends every descendant when it stops.
 
-Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY [OWNER_PID]`. It stops on SIGTERM or
-SIGINT, or when the process `OWNER_PID` exits. SIGHUP starts and stops hosts to match the
+Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY`. It stops on SIGTERM or SIGINT, or when
+the directory has a `users_file` that nobody locks. SIGHUP starts and stops hosts to match the
 settings. If it is killed, the kernel kills the agents, and their children in turn.
 """
 
@@ -18,6 +18,8 @@ from pathlib import Path
 
 import psutil
 
+from qpunet.cluster.control.etcd_binary import ETCD_VARIABLE
+from qpunet.cluster.exit_causes import describe_failure
 from qpunet.cluster.machine import DataDirectory
 from qpunet.ledger.files import write_durably
 from qpunet.logs import configure_logging
@@ -29,6 +31,8 @@ _RESTART_DELAY_S = 2.0
 _STOP_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 0.2
 _MAX_LOG_BYTES = 64 << 20
+_LOG_TAIL_BYTES = 64 << 10
+_FAILURE_RETENTION_S = 60.0
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 _SIGNALS = {signal.SIGCHLD, signal.SIGHUP, *_STOP_SIGNALS}
 
@@ -42,12 +46,18 @@ class Watchdog:
         self._host_names: set[str] = set()
         self._start_times: dict[str, float] = {}
         """When to start each host whose agent is not running."""
+        self._log_offsets: dict[str, int] = {}
+        """The size of each host's log when its agent started."""
+        self._failure_times: dict[str, float] = {}
+        self._environment = os.environ | SINGLE_THREAD_ENVIRONMENT
 
-    def run(self, owner_pid: int | None) -> None:
-        """Supervise until a stop signal arrives, or until the parent is not `owner_pid`."""
+    def run(self) -> None:
+        """Supervise until a stop signal arrives, or until the last user has gone."""
+        self._retain_etcd()
         self._read_hosts()
-        while owner_pid in (None, os.getppid()):
+        while self._is_in_use():
             self._reap_children()
+            self._expire_failures()
             self._start_due_agents()
             self._rotate_logs()
             received = signal.sigtimedwait(_SIGNALS, _CHECK_INTERVAL_S)
@@ -70,6 +80,25 @@ class Watchdog:
                 child.kill()
             psutil.wait_procs(children)
 
+    def _is_in_use(self) -> bool:
+        """If not, keep the exclusive lock, so that a new user waits until this process exits."""
+        try:
+            descriptor = os.open(self._directory.users_file, os.O_RDWR)
+        except FileNotFoundError:
+            return self._directory.path.exists()
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            return True
+        return False
+
+    def _retain_etcd(self) -> None:
+        """Keep the etcd program open, so that agents can still run it if its file is deleted."""
+        if settings := self._directory.read_settings():
+            descriptor = os.open(settings.etcd_path, os.O_PATH)
+            self._environment[ETCD_VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
+
     def _read_hosts(self) -> None:
         settings = self._directory.read_settings()
         self._host_names = set(settings.ports if settings else ())
@@ -90,8 +119,25 @@ class Watchdog:
                 _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
                 self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
                 with contextlib.suppress(OSError):
-                    if exit_code > 0:
-                        self._directory.get_error_file(name).touch()
+                    self._record_failure(name, exit_code)
+
+    def _record_failure(self, name: str, exit_code: int) -> None:
+        with self._directory.get_log_file(name).open("rb") as log:
+            log.seek(max(self._log_offsets[name], log.seek(0, os.SEEK_END) - _LOG_TAIL_BYTES))
+            if log.tell() > self._log_offsets[name]:
+                log.readline()
+            cause = describe_failure(exit_code, log.read().decode(errors="replace"))
+        if cause:
+            _logger.error("an agent failed", extra={"host": name, "cause": cause})
+            self._failure_times[name] = time.monotonic()
+            write_durably(self._directory.get_error_file(name), cause.encode())
+
+    def _expire_failures(self) -> None:
+        for name, failure_time in list(self._failure_times.items()):
+            if time.monotonic() > failure_time + _FAILURE_RETENTION_S:
+                del self._failure_times[name]
+                with contextlib.suppress(OSError):
+                    self._directory.get_error_file(name).unlink()
 
     def _start_due_agents(self) -> None:
         for name in [n for n, due in self._start_times.items() if due <= time.monotonic()]:
@@ -110,12 +156,13 @@ class Watchdog:
         """
         command = [sys.executable, "-P", "-m", "qpunet.server.main"]
         with self._directory.get_log_file(name).open("ab") as log:
+            self._log_offsets[name] = log.tell()
             return subprocess.Popen(
                 [*command, self._directory.path, name, str(os.getpid())],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                env=self._environment,
                 start_new_session=True,
                 preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
             )
@@ -132,7 +179,6 @@ class Watchdog:
 def main() -> None:
     """Run the watchdog with the command line's arguments."""
     directory = DataDirectory(Path(sys.argv[1]))
-    owner_pid = int(sys.argv[2]) if len(sys.argv) > 2 else None
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
     os.umask(0o077)
     os.closerange(3, 1 << 20)  # An inherited pipe would keep its reader waiting.
@@ -144,7 +190,7 @@ def main() -> None:
         watchdog = Watchdog(directory)
         shutil.rmtree(directory.cache_directory, ignore_errors=True)
         try:
-            watchdog.run(owner_pid)
+            watchdog.run()
         finally:
             watchdog.stop()
             shutil.rmtree(directory.cache_directory, ignore_errors=True)

@@ -128,4 +128,4 @@ def _replay(task: SampleTask) -> Samples:
     readout = map_arrays(directory / "readout.bin")
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
     samples = extract_samples(readout, records, task.shot_count, task.kind, reference)
-    return Samples(samples.tobytes(), get_bit_count(readout, task.kind))
+    return Samples(memoryview(samples.tobytes()), get_bit_count(readout, task.kind))

@@ -70,9 +70,13 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `SampleTask`: `bit_count` bits a shot, in Stim's `b8` format."""
+    """The result of a `SampleTask`: `bit_count` bits a shot, in Stim's `b8` format.
 
-    content: bytes
+    Attributes:
+        content: a view, so that decoding a reply copies nothing on the agent's event loop.
+    """
+
+    content: memoryview
     bit_count: int
 
 

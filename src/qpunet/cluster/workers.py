@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import mmap
 import os
 import signal
 import socket
@@ -134,7 +135,7 @@ class WorkerPool:
                     with contextlib.suppress(ProcessLookupError):
                         process.kill()
                 exit_code = await process.wait()
-            if exit_code > 0 and not has_started:
+            if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not has_started:
                 raise QpunetError(f"the compiler process exited with status {exit_code}")
             _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
             await asyncio.sleep(_CHECK_INTERVAL_S)
@@ -168,7 +169,8 @@ class WorkerPool:
                 file.seek(0)
                 worker = _Worker(asyncio.get_running_loop().create_future(), account)
                 if (exit_code := await self._run_worker(worker, file)) == 0:
-                    content = os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0)
+                    size = os.fstat(file.fileno()).st_size
+                    content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
                     reply = msgspec.msgpack.decode(content, type=Reply)
                     worker.update_cpu_time(reply.cpu_seconds)
                     return reply

@@ -164,7 +164,7 @@ class TlsConnection(Connection):
     def __init__(self, stream: socket.socket, is_revoked: Callable[[str], bool]) -> None:
         super().__init__(stream)
         self._is_revoked = is_revoked
-        self._is_verified = False
+        self.is_verified = False
 
     def _send(self) -> int:
         header, payload = self._get_unsent_part()
@@ -180,9 +180,9 @@ class TlsConnection(Connection):
             size = super()._receive(target)
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
             raise BlockingIOError from error
-        if not self._is_verified:
+        if not self.is_verified:
             serial = self.socket.getpeercert()["serialNumber"]  # type: ignore[attr-defined]
             if self._is_revoked(serial):
                 raise ConnectionError(f"the peer's certificate {serial} is revoked")
-            self._is_verified = True
+            self.is_verified = True
         return size

@@ -5,6 +5,7 @@ full buffers can form. Queues are bounded because coordinators bound the batches
 """
 
 import logging
+import resource
 import select
 import socket
 import ssl
@@ -17,6 +18,7 @@ import msgspec
 from qpunet.nodes.connection import Connection, FrameHandler, TlsConnection
 from qpunet.nodes.messages import Label, NodeAddress, TlsFiles
 from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_tls_context
+from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION, get_limit
 
 _READ_BUFFER_SIZE = 1 << 16
 _SEND_BUFFER_SIZE = 1 << 21
@@ -71,6 +73,7 @@ class Transport:
         self._unflushed: dict[Connection, None] = {}
         self._unflushed_size = 0
         self._blocked: set[Connection] = set()
+        self._newest_accepted: dict[Connection, TlsConnection] = {}
         self.machine = directory.get_machine_id()
         listener, self.socket_name = directory.create_listener()
         self._add_listener(listener)
@@ -141,6 +144,7 @@ class Transport:
         self._epoll.unregister(connection.socket)
         connection.socket.close()
         self._blocked.discard(connection)
+        self._newest_accepted.pop(connection, None)
         self._unflushed.pop(connection, None)
         self._outgoing = {
             name: other for name, other in self._outgoing.items() if other is not connection
@@ -171,9 +175,18 @@ class Transport:
                     self._add_connection(Connection(stream))
                 else:
                     tls_stream = _wrap_socket(stream, self._tls.server_context, is_server=True)
-                    self._add_connection(TlsConnection(tls_stream, self._tls.is_revoked))
+                    self._add_unverified(TlsConnection(tls_stream, self._tls.is_revoked))
         except (BlockingIOError, ConnectionError, ssl.SSLError):
             pass
+
+    def _add_unverified(self, connection: TlsConnection) -> None:
+        """Anyone can connect, so only the newest connections may lack a verified certificate."""
+        self._add_connection(connection)
+        self._newest_accepted[connection] = connection
+        if len(self._newest_accepted) > HANDSHAKE_FILE_FRACTION * get_limit(resource.RLIMIT_NOFILE):
+            oldest = self._newest_accepted.pop(next(iter(self._newest_accepted)))
+            if not oldest.is_verified:
+                self.close(oldest)
 
     def _connect(self, node: NodeAddress) -> Connection:
         if node.machine == self.machine:

@@ -2,32 +2,24 @@
 
 import asyncio
 import json
-import logging
-import time
 from importlib.metadata import version
 from typing import Any
 
 from fastapi import FastAPI, Request, Response, status
 from fastapi.exceptions import RequestValidationError
 from pydantic.json_schema import models_json_schema
-from starlette.datastructures import MutableHeaders
 from starlette.requests import ClientDisconnect
-from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.cluster.agent import Agent
-from qpunet.cluster.client_file import POSITION_HEADER
 from qpunet.cluster.workers import WorkerUnavailableError
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.server import cluster_routes, dashboard, models, sweep_routes, user_routes
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
-from qpunet.server.context import DEFAULT_REQUEST_RATE, RateLimiter
 from qpunet.server.metrics import Metrics
 from qpunet.server.views import SweepViews
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
-
-_logger = logging.getLogger(__name__)
 
 _MAX_CONCURRENT_REPLAYS = 4
 
@@ -43,37 +35,8 @@ _STATUS_CODES: dict[type[Exception], int] = {
 
 _ERROR_RESPONSES: dict[int | str, dict[str, Any]] = {
     "4XX": {"model": models.ErrorReply, "description": "Do not retry, except after 429."},
-    "5XX": {"model": models.ErrorReply, "description": "After 503, retry on another host."},
+    "5XX": {"model": models.ErrorReply, "description": "After 500 or 503, retry on another host."},
 }
-
-
-class _ReplyMiddleware:
-    """Adds the ledger position to every reply, and records the request."""
-
-    def __init__(self, app: ASGIApp, agent: Agent, metrics: Metrics) -> None:
-        self._app = app
-        self._agent = agent
-        self._metrics = metrics
-
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        started_at = time.monotonic()
-
-        async def send_with_headers(message: Message) -> None:
-            if message["type"] == "http.response.start":
-                headers = MutableHeaders(scope=message)
-                headers[POSITION_HEADER] = str(self._agent.host.state.position)
-                headers["X-Content-Type-Options"] = "nosniff"
-                self._record_request(scope, message["status"], time.monotonic() - started_at)
-            await send(message)
-
-        await self._app(scope, receive, send_with_headers)
-
-    def _record_request(self, scope: Scope, status_code: int, seconds: float) -> None:
-        route = getattr(scope.get("endpoint"), "__name__", "other")
-        self._metrics.request_seconds.labels(route, status_code).observe(seconds)
-        if scope["method"] != "GET" and (user := scope.get("state", {}).get("user_name")):
-            fields = {"user": user, "route": route, "path": scope["path"], "status": status_code}
-            _logger.info("request", extra=fields)
 
 
 async def _reply_with_error(_: Request, error: Exception) -> Response:
@@ -114,11 +77,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.agent = agent
     app.state.views = SweepViews(agent.host)
     app.state.metrics = Metrics(agent)
-    app.state.rate_limiter = RateLimiter(
-        agent.settings.options.request_rate or DEFAULT_REQUEST_RATE
-    )
     app.state.replay_slots = asyncio.Semaphore(_MAX_CONCURRENT_REPLAYS)
-    app.add_middleware(_ReplyMiddleware, agent=agent, metrics=app.state.metrics)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)

@@ -4,6 +4,7 @@ FastAPI reads a declared body before it checks the token, and without a size lim
 therefore call `read_body`, and declare the schema with `describe_body`.
 """
 
+import asyncio
 from typing import Any
 
 import msgspec
@@ -11,6 +12,8 @@ from fastapi import HTTPException, Request, Response, status
 from pydantic import BaseModel
 
 SCHEMA_REFERENCE = "#/components/schemas/{model}"
+_CHUNK_TIMEOUT_S = 30
+"""A stalled upload would hold one of its user's slots."""
 
 
 class JsonResponse(Response):
@@ -36,8 +39,14 @@ async def read_body(request: Request, max_size: int) -> bytes:
     if int(request.headers.get("content-length", 0)) > max_size:
         raise too_large
     body = bytearray()
-    async for chunk in request.stream():
-        body += chunk
-        if len(body) > max_size:
-            raise too_large
+    try:
+        async with asyncio.timeout(_CHUNK_TIMEOUT_S) as timeout:
+            async for chunk in request.stream():
+                timeout.reschedule(asyncio.get_running_loop().time() + _CHUNK_TIMEOUT_S)
+                body += chunk
+                if len(body) > max_size:
+                    raise too_large
+    except TimeoutError:
+        detail = f"no part of the body arrived for {_CHUNK_TIMEOUT_S} s"
+        raise HTTPException(status.HTTP_408_REQUEST_TIMEOUT, detail) from None
     return bytes(body)

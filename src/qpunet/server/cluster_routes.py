@@ -8,7 +8,9 @@ import prometheus_client
 from fastapi import APIRouter, Request, Response, status
 
 from qpunet.cluster.agent import Agent, AgentStatus
+from qpunet.cluster.control.etcd_binary import DEGRADED
 from qpunet.cluster.leases import SchedulerStatus
+from qpunet.cluster.machine import DataDirectory
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum
@@ -19,20 +21,37 @@ _SHARES_TIMEOUT_S = 1.0
 router = APIRouter(tags=["cluster"])
 
 
+def _is_serving(reason: str | None) -> bool:
+    return reason is None or reason.startswith(DEGRADED)
+
+
+def _describe_failure(agent: Agent, name: str) -> str | None:
+    """Return why the agent of a host of this machine has just failed, if it has."""
+    cause = DataDirectory(agent.identity.data_directory).read_failure(name)
+    return cause and f"it restarts after a failure: {cause}"
+
+
 def _summarize_host(agent: Agent, name: str, found: AgentStatus | None) -> models.HostSummary:
     is_leader = name == agent.host.leader_name
     if found is None:
-        return models.HostSummary(host=name, state="unreachable", is_leader=is_leader)
+        reason = _describe_failure(agent, name) or "it does not answer"
+        if agent.host.leader_name:
+            reason += f"; if it is lost for good, run `qpunet cluster leave --host {name}`"
+        return models.HostSummary(
+            host=name, state="unreachable", is_leader=is_leader, reason=reason
+        )
     member = agent.host.state.members.get(name)
-    if found.reason or member is None or not member.is_voter:
+    if not _is_serving(found.reason) or member is None or not member.is_voter:
         state = "starting"
+    elif member.is_draining:
+        state = "draining"
     else:
-        state = "draining" if member.is_draining else "running"
+        state = DEGRADED if found.reason else "running"
     return models.HostSummary(
         host=name,
         state=state,
         is_leader=is_leader,
-        reason=found.reason,
+        reason=found.reason and (_describe_failure(agent, name) or found.reason),
         endpoint=found.endpoint,
         machine=found.machine,
     )
@@ -66,8 +85,8 @@ async def get_cluster_status(
     processes = [p for name in names if name in statuses for p in statuses[name].processes]
     reason = statuses[agent.host.name].reason
     return models.ClusterStatus(
-        is_ready=reason is None,
-        reason=reason,
+        is_ready=_is_serving(reason),
+        reason=None if _is_serving(reason) else reason,
         hosts=[_summarize_host(agent, name, statuses.get(name)) for name in names],
         processes=msgspec.to_builtins(processes),
         users=_list_user_shares(agent, scheduler_status),
@@ -80,7 +99,7 @@ async def get_health(agent: AgentDependency) -> Response:
     reason = agent.get_unready_reason()
     health = models.Health(
         is_ready=reason is None,
-        reason=reason,
+        reason=reason and (_describe_failure(agent, agent.host.name) or reason),
         host=agent.host.name,
         machine=agent.settings.machine_id,
     )

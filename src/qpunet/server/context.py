@@ -1,8 +1,6 @@
 """What every route depends on: the agent, a current replica and an authenticated user."""
 
 import contextlib
-import math
-import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -15,26 +13,7 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Position, User
 from qpunet.server.views import SweepViews
 
-DEFAULT_REQUEST_RATE = 200
-_BURST_S = 5
 _STATUS_TIMEOUT_S = 1.0
-
-
-class RateLimiter:
-    """A token bucket for each user. It gains `rate` tokens a second, for `_BURST_S` seconds."""
-
-    def __init__(self, rate: int) -> None:
-        self.rate = rate
-        self._refill_times: dict[str, float] = {}
-        """When each user's bucket is full again."""
-
-    def acquire(self, user_name: str, now: float) -> float:
-        """Take a token and return 0, or return the seconds until there is one."""
-        refill_time = max(now, self._refill_times.get(user_name, now)) + 1 / self.rate
-        if (delay := refill_time - now - _BURST_S) > 0:
-            return delay
-        self._refill_times[user_name] = refill_time
-        return 0.0
 
 
 async def _get_agent(request: Request) -> Agent:
@@ -71,13 +50,6 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
     if (user := agent.host.state.authenticate(token)) is None:
         raise _reject_token("the token is unknown or revoked")
     request.state.user_name = user.name
-    limiter: RateLimiter = request.app.state.rate_limiter
-    if delay := limiter.acquire(user.name, time.monotonic()):
-        raise HTTPException(
-            status.HTTP_429_TOO_MANY_REQUESTS,
-            f"{user.name} exceeds the limit of {limiter.rate} requests a second",
-            {"Retry-After": str(math.ceil(delay))},
-        )
     return user
 
 
@@ -89,6 +61,7 @@ async def _authenticate(
     A host that repairs its replica starts again from an older state, which no read may return.
     """
     await agent.host.synchronize(Position.parse(position))
+    request.state.open_request.needs_ledger = request.method != "GET"
     state = agent.host.state
     try:
         yield _identify_user(request, agent, token)

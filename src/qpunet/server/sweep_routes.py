@@ -13,6 +13,7 @@ from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
 from qpunet.server import models
+from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
@@ -124,6 +125,8 @@ async def get_results(
 
 @router.get("/{sweep_id}/progress", response_model=models.SweepProgress)
 async def get_progress(
+    request: Request,
+    agent: AgentDependency,
     views: ViewsDependency,
     sweep: SweepDependency,
     revision: str = "",
@@ -131,7 +134,9 @@ async def get_progress(
 ) -> Response:
     """Return the progress, after waiting up to `wait` seconds for it to differ from `revision`."""
     if revision:
-        await views.wait_for_change(sweep.sweep_id, revision, wait)
+        async with suspend_request(request):
+            await views.wait_for_change(sweep.sweep_id, revision, wait)
+        await agent.host.synchronize()
     return JsonResponse(await views.build_progress(sweep.sweep_id))
 
 

@@ -85,7 +85,6 @@ class SweepViews:
                         await asyncio.sleep(earliest - time.monotonic())
                         break
                     await self._changes.setdefault(sweep_id, asyncio.Event()).wait()
-        await self._host.synchronize()
 
     def _notify_watchers(self, keys: set[ConfigurationKey] | None) -> None:
         for sweep_id in list(self._changes) if keys is None else {key.sweep_id for key in keys}:

@@ -67,6 +67,7 @@ class Election:
         self._rpc = participant.rpc
         self._name = participant.member.name
         self._failed_etcd_epoch: int | None = None
+        self._epoch_failure: str | None = None
         self._forced_deadline = 0.0
         self._poll_time = time.monotonic()
         self._vacancy_time: float | None = None
@@ -88,6 +89,7 @@ class Election:
         self._vacancy_time = self._failed_etcd_epoch = None
         self._poll_time = time.monotonic()
         self.obstacle = "the leader does not answer"
+        self._epoch_failure = self._participant.epoch_failure
         if self._participant.admission == "admitted":
             self._forced_deadline = 0.0
 
@@ -246,7 +248,7 @@ class Election:
     async def _start_epoch(self, poll: Poll) -> None:
         """Fence all earlier epochs, and continue the ledger in a new etcd."""
         self._vacancy_time = None
-        coordinator = EpochCoordinator(self._participant, poll)
+        coordinator = EpochCoordinator(self._participant, poll, self._epoch_failure)
         promises = await coordinator.collect_promises(self._is_forced)
         renewal = self._participant.tasks.start(coordinator.renew_promises())
         try:
@@ -257,9 +259,12 @@ class Election:
                 reports = await self._rpc.call_all(hosts, protocol.REPORT, None, POLL_TIMEOUT_S)
                 record = await self._write_first_record(log)
                 renewal.cancel()
-                self._forced_deadline = 0.0
+                self._forced_deadline, self._epoch_failure = 0.0, None
                 founders = [report.incarnation for report in promises.reports.values()]
                 await self._lead(log, record, reports, founders)
+        except UnavailableError as error:
+            self._epoch_failure = str(error)
+            raise
         finally:
             renewal.cancel()
 

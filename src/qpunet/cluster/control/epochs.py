@@ -27,12 +27,16 @@ _logger = logging.getLogger(__name__)
 class EpochCoordinator:
     """One attempt to start an epoch above the highest one in `poll`."""
 
-    def __init__(self, participant: Participant, poll: Poll) -> None:
+    def __init__(self, participant: Participant, poll: Poll, last_failure: str | None) -> None:
         highest_epoch = max(report.promised_epoch for report in poll.reports.values())
         self.epoch = choose_next_epoch(poll.members, highest_epoch)
         self._participant = participant
         self._peers = [report.member for report in poll.reports.values()]
-        self._request = PromiseRequest(self.epoch, participant.member, secrets.token_hex(8))
+        etcd_failures = (report.etcd.failure for report in poll.reports.values())
+        failure = next(filter(None, etcd_failures), last_failure)
+        self._request = PromiseRequest(
+            self.epoch, participant.member, secrets.token_hex(8), failure
+        )
 
     async def _request_promises(self, timeout: float) -> dict[str, Report]:
         rpc = self._participant.rpc

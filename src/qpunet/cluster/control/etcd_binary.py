@@ -1,8 +1,9 @@
 """Finds the etcd program, and installs it on first use."""
 
 import asyncio
+import contextlib
 import fcntl
-import functools
+import json
 import logging
 import os
 import re
@@ -13,13 +14,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.paths import get_cache_directory
+from qpunet.paths import get_cache_directory, get_home_cache_directory
+from qpunet.resource_limits import append_limits
 
 _PACKAGE_SPEC = "etcd >=3.4.16,<3.5"
 _MIN_VERSION = (3, 4, 16)
 _UNSUPPORTED_VERSION = (3, 8)
 """It is announced to drop `--max-snapshots`. Version 3.3 lacks several of the flags in use."""
 _VERSION_TIMEOUT_S = 60
+_MAX_ERROR_LENGTH = 300
+
+ETCD_VARIABLE = "QPUNET_ETCD"
+ETCD_FAILURE = "etcd cannot run"
+DEGRADED = "degraded"
+"""Starts the reason of a host that serves, but whose etcd member cannot run."""
 
 ETCD_ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
 """The environment is not inherited: ETCD_* and proxy variables alter etcd."""
@@ -27,26 +35,44 @@ ETCD_ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
 _logger = logging.getLogger(__name__)
 
 
-@functools.cache
+def find_etcd_error(output: str) -> str:
+    """Return the cause of a failure in etcd's `output`, without the stack traces that follow it."""
+    lines = [line for line in output.splitlines() if "ETCD_UNSUPPORTED_ARCH" not in line]
+    for line in lines:
+        with contextlib.suppress(ValueError):
+            match json.loads(line):
+                case {"level": "fatal" | "panic", "msg": message, **fields}:
+                    return f"{message}: {fields['error']}" if "error" in fields else str(message)
+    return next((line[:_MAX_ERROR_LENGTH] for line in lines if line and line[0] != "{"), "")
+
+
 def read_etcd_version(program: Path) -> tuple[int, ...]:
     """Return the version of `program`, or raise `InvalidInputError` unless it is supported."""
     try:
-        output = subprocess.check_output(
-            [program, "--version"], env=ETCD_ENVIRONMENT, timeout=_VERSION_TIMEOUT_S
-        ).decode(errors="replace")
+        output = subprocess.run(
+            [program, "--version"],
+            env=ETCD_ENVIRONMENT,
+            timeout=_VERSION_TIMEOUT_S,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            check=True,
+        ).stdout.decode(errors="replace")
+    except subprocess.CalledProcessError as error:
+        cause = find_etcd_error(error.output.decode(errors="replace")) or error
+        raise InvalidInputError(append_limits(f"cannot run etcd at {program}: {cause}")) from error
     except (OSError, subprocess.SubprocessError) as error:
         raise InvalidInputError(f"cannot run etcd at {program}: {error}") from error
     match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     version = tuple(map(int, match.groups())) if match else ()
     if not _MIN_VERSION <= version < _UNSUPPORTED_VERSION:
-        first_line = output.partition("\n")[0]
+        first_line = match[0] if match else output.partition("\n")[0]
         raise InvalidInputError(f"{program} reports {first_line!r}, expected 3.4.16 to 3.7")
     return version
 
 
 def find_etcd(option: Path | None = None) -> Path:
     """Return etcd from `option`, `QPUNET_ETCD`, `PATH` or the cache, filled from conda-forge."""
-    if requested := option or os.environ.get("QPUNET_ETCD"):
+    if requested := option or os.environ.get(ETCD_VARIABLE):
         found = shutil.which(requested)
         if found is None:
             raise InvalidInputError(f"etcd path {str(requested)!r} is not an executable file")
@@ -58,6 +84,8 @@ def find_etcd(option: Path | None = None) -> Path:
             return program
         except InvalidInputError as error:
             _logger.warning("Ignoring the etcd on PATH: %s", error)
+    if os.path.exists(installed := get_home_cache_directory() / "bin" / "etcd"):
+        return installed
     target = get_cache_directory() / "bin" / "etcd"
     if not target.exists():
         target.parent.mkdir(parents=True, exist_ok=True)

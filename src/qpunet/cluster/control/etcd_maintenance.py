@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -23,6 +24,7 @@ from qpunet.ledger.model import Member
 
 _REPLACEMENT_DELAY_S = 10.0
 _PROMOTION_TIMEOUT_S = 10.0
+_FAILURE_RETRY_DELAY_S = 10.0
 _DEFRAGMENTATION_INTERVAL_S = 60.0
 _MAX_UNUSED_BYTES = 64 << 20
 
@@ -35,13 +37,16 @@ def get_etcd_size(members: Mapping[str, Member]) -> int:
 
 
 def list_etcd_candidates(members: Mapping[str, Member], reports: Iterable[Report]) -> list[Report]:
-    """Return the voters that can run etcd, best first: with disk space, on separate machines."""
+    """Return the voters that can run etcd, best first: in good order, on separate machines."""
     voter_names = {voter.name for voter in list_voters(members)}
     voters = sorted(
         (r for r in reports if r.member.name in voter_names), key=lambda r: r.member.name
     )
     addresses = [report.member.address for report in voters]
-    ranks = [(not r.has_space, addresses[:i].count(addresses[i]), i) for i, r in enumerate(voters)]
+    ranks = [
+        (bool(r.etcd.failure), not r.has_space, addresses[:i].count(addresses[i]), i)
+        for i, r in enumerate(voters)
+    ]
     return [voters[index] for *_, index in sorted(ranks)]
 
 
@@ -60,6 +65,7 @@ class EtcdMaintenance:
         self._client.list_endpoints = self._list_endpoints
         self._learner_url: str | None = None
         self._voter_urls: set[str] = set()
+        self._attempt_times: dict[str, float] = {}
 
     def _list_endpoints(self) -> list[str]:
         reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
@@ -120,7 +126,11 @@ class EtcdMaintenance:
             members, self._leader.list_reports(LEADER_TIMEOUT_S).values()
         )
         hosts = {get_peer_url(report.member): report for report in answering}
-        spares = [host for url, host in hosts.items() if url not in member_ids and host.has_space]
+        spares = [
+            host
+            for url, host in hosts.items()
+            if url not in member_ids and host.has_space and self._is_due(host)
+        ]
         # A silent host keeps its member for a while, and for good unless another can replace it.
         has_substitute = bool(spares) or len(member_ids) > size
         silent_names = (
@@ -138,10 +148,31 @@ class EtcdMaintenance:
                 "cluster/member/remove", {"ID": member_ids[obsolete_urls[0]]}
             )
         elif spares and (obsolete_urls or len(member_ids) < size):
+            self._require_compatible(spares[0], filter(self._runs_member, answering))
+            self._attempt_times[spares[0].member.name] = time.monotonic()
             await self._add_member(spares[0])
         else:
             return False
         return True
+
+    def _is_due(self, host: Report) -> bool:
+        """Return whether to start a member on `host` now. One that keeps failing has to wait."""
+        attempt_time = self._attempt_times.get(host.member.name, -math.inf)
+        return not host.etcd.failure or time.monotonic() > attempt_time + _FAILURE_RETRY_DELAY_S
+
+    def _require_compatible(self, host: Report, running: Iterable[Report]) -> None:
+        """End the epoch if the etcd of `host` is one minor version behind all `running` members.
+
+        etcd adopts its oldest member's version, and then refuses older members. A new etcd accepts
+        members of two adjacent versions.
+        """
+        oldest = min((report.etcd.minor_version for report in running), default=0)
+        has_other_failure = host.etcd.failure and "incompatible" not in host.etcd.failure
+        if host.etcd.minor_version == oldest - 1 and not has_other_failure:
+            reason = f"host {host.member.name} has an older etcd, which needs a new epoch"
+            self._leader.has_lost_etcd = True
+            self._leader.resign(reason)
+            raise UnavailableError(reason)
 
     async def _add_member(self, host: Report) -> None:
         """Add an empty member as a learner, which has no vote until it has caught up."""

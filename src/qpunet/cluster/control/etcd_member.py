@@ -8,25 +8,43 @@ new member ID, and the hosts' replicas are the durable copy. For the same reason
 import asyncio
 import logging
 import os
+import resource
 import secrets
 import shutil
+import signal
 import subprocess
+import time
+from collections import deque
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from yarl import URL
 
-from qpunet.cluster.control.etcd_binary import ETCD_ENVIRONMENT, read_etcd_version
+from qpunet.cluster.control.etcd_binary import (
+    ETCD_ENVIRONMENT,
+    ETCD_FAILURE,
+    find_etcd,
+    find_etcd_error,
+    read_etcd_version,
+)
 from qpunet.cluster.control.identity import HostIdentity
 from qpunet.cluster.control.protocol import EtcdReport, StartEtcdRequest
-from qpunet.errors import InvalidInputError
+from qpunet.errors import QpunetError
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Member
 from qpunet.processes import exit_with_parent
+from qpunet.resource_limits import append_limits, get_limit
 
 _SERVING_TIMEOUT_S = 1.0
+_STARTUP_PERIOD_S = 3.0
+_FAILURE_RETENTION_S = 30.0
+"""Two failures within this time are reported. One alone may be due to another host's fault."""
+
+_MAX_QUOTA_BYTES = 2_000_000_000
+_QUOTA_FRACTION = 0.1
+"""Of the limit on the address space."""
 
 _logger = logging.getLogger(__name__)
 
@@ -41,6 +59,11 @@ def get_peer_url(member: Member) -> str:
     return str(URL.build(scheme="https", host=member.address, port=member.port + 2))
 
 
+def _get_quota_bytes() -> int:
+    """etcd maps a little more than its quota, but 10 GiB for the default quota of 2 GiB."""
+    return int(min(_MAX_QUOTA_BYTES, _QUOTA_FRACTION * get_limit(resource.RLIMIT_AS)))
+
+
 class EtcdMember:
     """Runs at most one etcd process, which ends with this process."""
 
@@ -52,6 +75,12 @@ class EtcdMember:
         self._epoch = 0
         self._start_token = secrets.token_hex(8)
         self._lock = asyncio.Lock()
+        self._log_file = self._directory.with_suffix(".log")
+        self._minor_version = 0
+        self._start_time: float | None = None
+        """Of the process, until its start has succeeded or failed."""
+        self._failure = f"etcd was killed on host {identity.name}"
+        self._failure_times = deque[float](maxlen=2)
 
     @property
     def pid(self) -> int | None:
@@ -60,9 +89,13 @@ class EtcdMember:
 
     def get_report(self) -> EtcdReport:
         """Return what other hosts need to know."""
-        return EtcdReport(self._epoch if self.pid else None, self._start_token)
+        self._check_start()
+        oldest_time = time.monotonic() - _FAILURE_RETENTION_S
+        is_failing = sum(failed_at > oldest_time for failed_at in self._failure_times) > 1
+        epoch, failure = self._epoch if self.pid else None, self._failure if is_failing else None
+        return EtcdReport(epoch, self._start_token, self._minor_version, failure)
 
-    def _build_command(self, request: StartEtcdRequest, version: tuple[int, ...]) -> list[str]:
+    def _build_command(self, request: StartEtcdRequest) -> list[str]:
         member, credentials = self._identity.member, self._identity.credentials
         options: dict[str, object] = {
             "name": member.name,
@@ -85,12 +118,13 @@ class EtcdMember:
             "snapshot-count": 2000,
             "max-wals": 2,
             "max-snapshots": 2,
+            "quota-backend-bytes": _get_quota_bytes(),
             "logger": "zap",
             "log-level": "error",
         }
         # The check requires a peer's source address to be in its certificate, but etcd does not
         # bind that address, and a machine may have several. The certificate authority still counts.
-        stability = "" if version >= (3, 6) else "experimental-"
+        stability = "" if self._minor_version >= 6 else "experimental-"
         options[f"{stability}peer-skip-client-san-verification"] = "true"
         for prefix in ("", "peer-"):
             options[f"{prefix}client-cert-auth"] = "true"
@@ -109,23 +143,48 @@ class EtcdMember:
             self._start_token = secrets.token_hex(8)
             await self._kill()
             try:
-                version = await asyncio.to_thread(read_etcd_version, self._program)
-                create_private_directory(self._directory)
-                with self._directory.with_suffix(".log").open("wb") as log_file:
-                    self._process = subprocess.Popen(
-                        self._build_command(request, version),
-                        env=ETCD_ENVIRONMENT,
-                        stdin=subprocess.DEVNULL,
-                        stdout=log_file,
-                        stderr=log_file,
-                        start_new_session=True,
-                        preexec_fn=partial(exit_with_parent, os.getpid()),
-                    )
-            except (OSError, InvalidInputError) as error:
-                raise UnavailableError(f"cannot start {self._program}: {error}") from error
-            self._epoch = request.epoch
+                await self._spawn(request)
+            except (OSError, QpunetError) as error:
+                raise UnavailableError(self._record_failure(str(error))) from error
+            self._epoch, self._start_time = request.epoch, time.monotonic()
             _logger.info("started etcd for epoch %d with pid %s", request.epoch, self.pid)
             await self._wait_until_serving()
+
+    async def _spawn(self, request: StartEtcdRequest) -> None:
+        if not self._program.exists():
+            self._program = await asyncio.to_thread(find_etcd)
+        _, self._minor_version, _ = await asyncio.to_thread(read_etcd_version, self._program)
+        create_private_directory(self._directory)
+        with self._log_file.open("wb") as log_file:
+            self._process = subprocess.Popen(
+                self._build_command(request),
+                env=ETCD_ENVIRONMENT,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+                preexec_fn=partial(exit_with_parent, os.getpid()),
+            )
+
+    def _record_failure(self, cause: str) -> str:
+        self._failure_times.append(time.monotonic())
+        self._failure = f"{ETCD_FAILURE} on host {self._identity.name}: {cause}"
+        _logger.warning("%s", self._failure)
+        return self._failure
+
+    def _check_start(self) -> None:
+        """Decide whether the last start has succeeded or failed. A killed process did neither."""
+        if self._start_time is None or self._process is None:
+            return
+        if time.monotonic() > self._start_time + _STARTUP_PERIOD_S and self.pid:
+            self._start_time = None
+            self._failure_times.clear()
+        elif (exit_code := self._process.poll()) not in (None, -signal.SIGKILL, -signal.SIGTERM):
+            self._start_time = None
+            cause = f"exit code {exit_code}"
+            with suppress(OSError):
+                cause = find_etcd_error(self._log_file.read_text(errors="replace")) or cause
+            self._record_failure(append_limits(f"version 3.{self._minor_version}: {cause}"))
 
     async def _wait_until_serving(self) -> None:
         """Wait briefly until the process completes a TLS handshake on its peer port."""
@@ -140,8 +199,8 @@ class EtcdMember:
                         writer.transport.abort()
                         return
         if not self.pid:
-            output = self._directory.with_suffix(".log").read_text(errors="replace")
-            raise UnavailableError(f"etcd ended on host {self._identity.name}: {output[-300:]}")
+            self._check_start()
+            raise UnavailableError(self._failure)
 
     async def _kill(self) -> None:
         if self._process:

@@ -11,6 +11,7 @@ from qpunet.cluster.control import peer_confirmation, protocol
 from qpunet.cluster.control.concurrency import run_first
 from qpunet.cluster.control.election import Election
 from qpunet.cluster.control.enrollment import Enrollment
+from qpunet.cluster.control.etcd_binary import DEGRADED
 from qpunet.cluster.control.identity import HostIdentity, lock_identity
 from qpunet.cluster.control.leader import Leader
 from qpunet.cluster.control.participant import Participant, Subscriber
@@ -37,7 +38,7 @@ _RECOVERY_TIMEOUT_S = 30.0
 
 
 class HostStatus(msgspec.Struct, frozen=True):
-    """A host's view of the ledger. `reason` says why it is not ready."""
+    """A host's view of the ledger. `reason` says why it is not ready, or why it is degraded."""
 
     name: str
     is_ready: bool
@@ -76,6 +77,9 @@ class LedgerHost:
         participant = self._participant
         await participant.open()
         await participant.rpc.listen()
+        participant.rpc.handle_disconnection = lambda: participant.tasks.start_once(
+            "probe leader", self._probe_leader
+        )
         for loop in (
             self._revocations.store_serials,
             lambda: self._revocations.register_certificate(self.append),
@@ -127,7 +131,11 @@ class LedgerHost:
         """Return this host's view, without asking any other host."""
         participant = self._participant
         reason = None
-        if participant.leader is None:
+        if participant.epoch_failure:
+            reason = f"no epoch can start: {participant.epoch_failure}"
+            if participant.leader is None and self._election.obstacle not in reason:
+                reason += f"; {self._election.obstacle}"
+        elif participant.leader is None:
             reason = self._election.obstacle
         elif participant.promised_epoch > self.term.epoch:
             reason = f"epoch {participant.promised_epoch} is starting"
@@ -135,10 +143,11 @@ class LedgerHost:
             reason = f"the host is catching up with leader {self.leader_name}"
         elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
             reason = "the host is joining the cluster"
+        etcd_failure = participant.etcd.get_report().failure
         return HostStatus(
             name=self.name,
             is_ready=reason is None,
-            reason=reason,
+            reason=reason or (etcd_failure and f"{DEGRADED}: {etcd_failure}"),
             position=self.state.position,
             leader_name=self.leader_name,
             has_space=participant.disk.has_space,
@@ -206,6 +215,12 @@ class LedgerHost:
         finally:
             if not call.cancel() and not call.cancelled():
                 call.exception()  # Marks it as retrieved if this task was cancelled.
+
+    async def _probe_leader(self) -> None:
+        """Notice at once if the leader has ended. Its port may close just after its connections."""
+        await asyncio.sleep(RETRY_DELAY_S / 2)
+        with suppress(UnavailableError):
+            await self.call_leader(protocol.REPORT, None)
 
     async def _retry(self, attempt: Callable[[], Awaitable[Response]], timeout: float) -> Response:
         """Repeat an idempotent `attempt` until it succeeds or `timeout` seconds pass."""

@@ -56,7 +56,10 @@ class Membership:
                 return await self._set_member(name, replace(change.member, is_voter=False))
             if (existing.address, existing.port) == (change.member.address, change.member.port):
                 return Outcome("duplicate")
-            reason = f"host {name} is already a member, at {existing.address} port {existing.port}"
+            reason = (
+                f"host {name} is already a member, at {existing.address} port {existing.port}; "
+                f"if that one is lost, run `qpunet cluster leave --host {name}` on a member"
+            )
             return Outcome("rejected", reason)
         if change.action == "remove":
             return await self._set_member(name, None)

@@ -119,6 +119,12 @@ class Participant:
         """The lowest epoch whose leaders this host accepts."""
         return max(self.replica.promised_epoch, self._highest_term.epoch)
 
+    @property
+    def epoch_failure(self) -> str | None:
+        """Why the attempts before the promised epoch failed, until that epoch has a leader."""
+        is_starting = self._promise and self._promise.epoch > self.term.epoch
+        return self._promise.previous_failure if self._promise and is_starting else None
+
     def accepts_term(self, term: Position) -> bool:
         """Return whether this host follows the leader of `term`."""
         return term >= self.term and term.epoch >= self.promised_epoch

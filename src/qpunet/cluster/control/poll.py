@@ -65,6 +65,8 @@ class Poll:
                 " after a restart; if the others are lost and no disk of these hosts was rolled "
                 "back, run `qpunet cluster recover`"
             )
+        else:
+            reason += "; start the others, or use `qpunet cluster restore` if their disks are lost"
         return reason
 
 

@@ -51,10 +51,14 @@ class EtcdReport(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         epoch: the epoch of the running process, or None if none runs.
         start_token: permits one start. An empty member must never reuse an earlier one's ID.
+        minor_version: of the program, or 0 until it has been started.
+        failure: why it has lately failed to start, repeatedly.
     """
 
     epoch: int | None
     start_token: str
+    minor_version: int = 0
+    failure: str | None = None
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True):
@@ -138,11 +142,17 @@ class CombinedCalls(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PromiseRequest(msgspec.Struct, frozen=True):
-    """Asks a host to refuse all epochs below `epoch`. `attempt` is unique to one attempt."""
+    """Asks a host to refuse all epochs below `epoch`.
+
+    Attributes:
+        attempt: unique to one attempt.
+        previous_failure: why earlier attempts failed, for the hosts' status.
+    """
 
     epoch: int
     coordinator: Member
     attempt: str
+    previous_failure: str | None = None
 
 
 class StartEtcdRequest(msgspec.Struct, frozen=True):

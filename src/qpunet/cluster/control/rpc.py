@@ -6,7 +6,6 @@ A frame is a 4-byte length and a MessagePack `_Frame`, so integers are limited t
 import asyncio
 import itertools
 import logging
-import socket
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -18,10 +17,11 @@ import msgspec
 
 from qpunet.cluster.control.concurrency import TaskSet
 from qpunet.cluster.control.identity import HostIdentity
+from qpunet.cluster.control.listener import AcceptedConnection, Listener
 from qpunet.cluster.control.tls import get_server_name
-from qpunet.errors import QpunetError
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import Member
+from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
@@ -162,6 +162,7 @@ class RpcEndpoint:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
         is_revoked: says whether to refuse the calls of the certificate with a serial number.
         is_refused: a peer has refused this endpoint's certificate as revoked.
+        handle_disconnection: called when a peer has closed its connection to this endpoint.
     """
 
     def __init__(self, identity: HostIdentity, fence: EpochFence | None = None) -> None:
@@ -169,11 +170,12 @@ class RpcEndpoint:
         self.sent_bytes: Counter[str] = Counter()
         self.is_revoked: Callable[[str], bool] = lambda _: False
         self.is_refused = False
+        self.handle_disconnection: Callable[[], object] = lambda: None
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | OSError]] = {}
-        self._server: asyncio.Server | None = None
+        self._listener: Listener | None = None
         self._tasks = TaskSet()
 
     def register(
@@ -186,35 +188,27 @@ class RpcEndpoint:
 
     async def listen(self) -> None:
         """Accept connections on the host's address and port."""
-        address, port = self._identity.address, self._identity.port
+        address = self._identity.address, self._identity.port
         context = self._identity.credentials.create_context(is_server=True)
-        try:
-            self._server = await asyncio.start_server(
-                self._accept, address, port, ssl=context, backlog=1024
-            )
-        except OSError as error:
-            raise QpunetError(f"cannot listen on {address} port {port}: {error}") from error
+        self._listener = Listener(address, self._create_protocol, context, HANDSHAKE_FILE_FRACTION)
 
     async def close(self) -> None:
         """Stop listening, and drop every connection and running handler."""
-        if self._server:
-            self._server.close()
+        if self._listener:
+            await self._listener.close()
         await self._tasks.cancel()
 
-    def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if self._server and self._server.is_serving():
+    def _create_protocol(self, connection: AcceptedConnection) -> asyncio.Protocol:
+        def start_serving(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            connection.release()  # The handshake has verified the peer's certificate.
             self._tasks.start(self._serve_connection(reader, writer))
-        else:
-            writer.transport.abort()
+
+        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), start_serving)
 
     async def _serve_connection(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         try:
-            with suppress(OSError, AttributeError):  # The peer may have closed the socket already.
-                writer.get_extra_info("socket").setsockopt(
-                    socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1
-                )
             serial = writer.get_extra_info("peercert")["serialNumber"]
             greeting = await _read_frame(reader)
             while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
@@ -223,6 +217,7 @@ class RpcEndpoint:
                     _write_frame(writer, frame.call_id, _REVOKED_LABEL, message)
                 else:
                     self._tasks.start(self._serve_frame(frame, writer))
+            self.handle_disconnection()
         finally:
             writer.transport.abort()
 
@@ -294,7 +289,7 @@ class RpcEndpoint:
         """Call `method` on `peer` once. Every failure raises `UnavailableError`."""
         try:
             async with asyncio.timeout(timeout):
-                if self._server and peer.name == self._identity.name:
+                if self._listener and peer.name == self._identity.name:
                     response: Response = await self._invoke(method.name, request)
                     return response
                 connection = await self._get_connection(peer)

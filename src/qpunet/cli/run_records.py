@@ -1,0 +1,58 @@
+"""What the `run` commands of one output directory know of each other.
+
+Each unfinished sweep has a file in `.runs/` that holds the path of its sweep file. A command keeps
+a shared lock on it while it waits, so a file without a lock belongs to an interrupted command.
+"""
+
+import contextlib
+import fcntl
+from collections.abc import Iterator
+from pathlib import Path
+
+_SUFFIX = ".sweep"
+
+
+class RunRecords:
+    """The records in `output_directory`, as the command that runs `sweep_file` uses them."""
+
+    def __init__(self, output_directory: Path, sweep_file: Path) -> None:
+        self._directory = output_directory / ".runs"
+        self._directory.mkdir(parents=True, exist_ok=True)
+        self._source = bytes(sweep_file.resolve())
+
+    @contextlib.contextmanager
+    def lock_output(self) -> Iterator[None]:
+        """Exclude the other commands, so that files that belong together are written together."""
+        with (self._directory / "lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
+    @contextlib.contextmanager
+    def hold_record(self, sweep_id: str) -> Iterator[None]:
+        """Record that this process waits for `sweep_id`. After an exception the record stays."""
+        with self._get_path(sweep_id).open("w+b", buffering=0) as record:
+            fcntl.flock(record, fcntl.LOCK_SH)
+            record.write(self._source)
+            yield
+            self.delete_record(sweep_id)
+
+    def delete_record(self, sweep_id: str) -> None:
+        """Forget a sweep that has ended."""
+        self._get_path(sweep_id).unlink(missing_ok=True)
+
+    def list_sweep_ids(self) -> list[str]:
+        """Return the sweeps of all running and interrupted commands."""
+        return sorted(path.stem for path in self._directory.glob(f"*{_SUFFIX}"))
+
+    def is_interrupted_version(self, sweep_id: str) -> bool:
+        """Return whether `sweep_id` is from this sweep file, and no command waits for it."""
+        with (
+            contextlib.suppress(FileNotFoundError, BlockingIOError),
+            self._get_path(sweep_id).open("r+b") as record,
+        ):
+            fcntl.flock(record, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return record.read() == self._source
+        return False
+
+    def _get_path(self, sweep_id: str) -> Path:
+        return self._directory / f"{sweep_id}{_SUFFIX}"

@@ -1,0 +1,235 @@
+"""Decides when each request runs, so that no user's requests delay those of another.
+
+Every user has a few slots for each kind of request, and further requests queue. A request that this
+host cannot serve, because it stops or has no leader, gets 503 so that the client tries another.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import Literal
+
+from fastapi import Request, status
+from fastapi.security.utils import get_authorization_scheme_param
+from starlette.datastructures import Headers
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from qpunet.cluster.client_file import HEARTBEAT_HEADER
+from qpunet.cluster.control.host import LedgerHost
+from qpunet.server.bodies import JsonResponse
+from qpunet.server.http_connection import HttpConnection
+
+DEFAULT_REQUEST_RATE = 200
+_BURST_S = 5
+
+_RequestKind = Literal["read", "status", "write", "replay"]
+_SLOT_COUNTS: dict[_RequestKind, int] = {"read": 4, "status": 4, "write": 32, "replay": 2}
+"""Writes mostly wait for the disks, and share a sync if they are concurrent."""
+
+_PACED_KINDS = ("read", "status")
+_MAX_PAUSE_FACTOR = 15
+_MAX_PAUSE_S = 0.5
+_HEARTBEAT_INTERVAL_S = 0.5
+_MAX_UNREADY_INTERVAL_COUNT = 4
+"""Of `_HEARTBEAT_INTERVAL_S`. Most elections end sooner."""
+
+
+class RateLimiter:
+    """A token bucket for each user. It gains `rate` tokens a second, for `_BURST_S` seconds."""
+
+    def __init__(self, rate: int) -> None:
+        self.rate = rate
+        self._refill_times: dict[str, float] = {}
+        """When each user's bucket is full again."""
+
+    def acquire(self, user_name: str, now: float) -> float:
+        """Take a token and return 0, or return the seconds until there is one."""
+        refill_time = max(now, self._refill_times.get(user_name, now)) + 1 / self.rate
+        if (delay := refill_time - now - _BURST_S) > 0:
+            return delay
+        self._refill_times[user_name] = refill_time
+        return 0.0
+
+
+class _SlotQueue:
+    """One user's slots for one kind of request.
+
+    A few slots can still saturate the event loop. So while reads queue, a released slot stays
+    unused for a multiple of the CPU time that the loop spent while the slot was held.
+    """
+
+    def __init__(self, kind: _RequestKind) -> None:
+        self._semaphore = asyncio.Semaphore(_SLOT_COUNTS[kind])
+        self._factor_per_waiter = 1 / _SLOT_COUNTS[kind] if kind in _PACED_KINDS else 0
+        self._waiter_count = 0
+
+    @contextlib.asynccontextmanager
+    async def hold_slot(self) -> AsyncIterator[None]:
+        self._waiter_count += 1
+        try:
+            await self._semaphore.acquire()
+        finally:
+            self._waiter_count -= 1
+        start_cpu_s = time.thread_time()
+        try:
+            yield
+        finally:
+            factor = min(self._factor_per_waiter * self._waiter_count, _MAX_PAUSE_FACTOR)
+            pause_s = min(factor * (time.thread_time() - start_cpu_s), _MAX_PAUSE_S)
+            asyncio.get_running_loop().call_later(pause_s, self._semaphore.release)
+
+
+@dataclass(eq=False)
+class OpenRequest:
+    """A request whose reply has not started.
+
+    Attributes:
+        needs_ledger: whether it still waits for a confirmation or a commit by other hosts.
+    """
+
+    connection: HttpConnection
+    queue: _SlotQueue
+    has_heartbeat: bool
+    needs_ledger: bool
+    unready_interval_count: int = 0
+    decline_reason: str | None = None
+
+    def __post_init__(self) -> None:
+        self._timeout = asyncio.timeout(None)
+        self._slot = contextlib.AsyncExitStack()
+        self.is_queued = True
+
+    @contextlib.asynccontextmanager
+    async def run_in_slot(self) -> AsyncIterator[None]:
+        """Run a block in a slot. `decline` interrupts it with `TimeoutError`."""
+        async with self._timeout, self._slot:
+            await self.acquire_slot()
+            yield
+
+    async def acquire_slot(self) -> None:
+        """Wait for the user's turn."""
+        self.is_queued = True
+        await self._slot.enter_async_context(self.queue.hold_slot())
+        self.is_queued = False
+
+    async def release_slot(self) -> None:
+        """Let the user's next request run."""
+        await self._slot.aclose()
+
+    def decline(self, reason: str) -> None:
+        """Cancel the request, which then gets 503 with `reason`."""
+        if self.decline_reason is None:
+            self.decline_reason = reason
+            self._timeout.reschedule(0)
+
+
+@contextlib.asynccontextmanager
+async def suspend_request(request: Request) -> AsyncIterator[None]:
+    """Run a block that only waits outside the user's slot, and then queue for one again."""
+    open_request: OpenRequest = request.state.open_request
+    await open_request.release_slot()
+    open_request.needs_ledger = True
+    yield
+    await open_request.acquire_slot()
+
+
+def _classify_request(scope: Scope) -> _RequestKind:
+    if scope["method"] != "GET":
+        return "write"
+    if scope["path"] == "/v1/cluster":
+        return "status"
+    return "replay" if scope["path"].endswith("/samples") else "read"
+
+
+class Admission:
+    """An ASGI application that limits, queues and supervises the requests to `app`."""
+
+    def __init__(self, app: ASGIApp, host: LedgerHost, request_rate: int | None) -> None:
+        self._app = app
+        self._host = host
+        self._limiter = RateLimiter(request_rate or DEFAULT_REQUEST_RATE)
+        self._queues: dict[tuple[str | None, _RequestKind], _SlotQueue] = {}
+        self._requests: set[OpenRequest] = set()
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """The replica may be stale here, so routes authenticate the token again."""
+        _, token = get_authorization_scheme_param(Headers(scope=scope).get("authorization"))
+        user = self._host.state.authenticate(token)
+        user_name = user.name if user else None
+        scope["state"]["connection"].record_use(user_name)
+        if not scope["path"].startswith("/v1/"):
+            await self._app(scope, receive, send)
+        elif user_name and (delay_s := self._limiter.acquire(user_name, time.monotonic())):
+            detail = f"{user_name} exceeds the limit of {self._limiter.rate} requests a second"
+            headers = {"Retry-After": str(math.ceil(delay_s))}
+            response = JsonResponse({"detail": detail}, status.HTTP_429_TOO_MANY_REQUESTS, headers)
+            await response(scope, receive, send)
+        else:
+            await self._run_request(self._create_request(scope, user_name), scope, receive, send)
+
+    def _create_request(self, scope: Scope, user_name: str | None) -> OpenRequest:
+        kind = _classify_request(scope)
+        if (user_name, kind) not in self._queues:
+            self._queues[user_name, kind] = _SlotQueue(kind)
+        return OpenRequest(
+            scope["state"]["connection"],
+            self._queues[user_name, kind],
+            has_heartbeat=HEARTBEAT_HEADER in Headers(scope=scope)
+            and scope["http_version"] == "1.1",
+            needs_ledger=kind != "status",
+        )
+
+    async def _run_request(
+        self, request: OpenRequest, scope: Scope, receive: Receive, send: Send
+    ) -> None:
+        async def send_outside_slot(message: Message) -> None:
+            """A client that reads slowly holds no slot."""
+            self._requests.discard(request)
+            await request.release_slot()
+            await send(message)
+
+        scope["state"]["open_request"] = request
+        self._requests.add(request)
+        try:
+            async with request.run_in_slot():
+                await self._app(scope, receive, send_outside_slot)
+        except TimeoutError:
+            if request.decline_reason is None:
+                raise
+            if request in self._requests:
+                body = {"detail": request.decline_reason}
+                response = JsonResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE)
+                await response(scope, receive, send_outside_slot)
+        finally:
+            self._requests.discard(request)
+
+    async def supervise_requests(self) -> None:
+        """Send heartbeats and decline stalled requests until cancelled, and then decline all."""
+        try:
+            while True:
+                earlier_requests = set(self._requests)
+                await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
+                host_status = self._host.get_status()
+                for request in earlier_requests & self._requests:
+                    self._check_request(
+                        request, None if host_status.is_ready else host_status.reason
+                    )
+        finally:
+            for request in self._requests:
+                request.decline(f"host {self._host.name} is stopping")
+
+    def _check_request(self, request: OpenRequest, unready_reason: str | None) -> None:
+        """A running request without a heartbeat is left to the ledger's own, longer timeouts."""
+        is_stalled = (
+            unready_reason and request.needs_ledger and (request.has_heartbeat or request.is_queued)
+        )
+        request.unready_interval_count = request.unready_interval_count + 1 if is_stalled else 0
+        if request.connection.transport.is_closing():
+            request.decline("the client closed the connection")
+        elif request.unready_interval_count >= _MAX_UNREADY_INTERVAL_COUNT:
+            request.decline(f"the ledger is unavailable: {unready_reason}")
+        elif request.has_heartbeat:
+            request.connection.send_heartbeat()
