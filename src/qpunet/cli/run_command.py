@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any
-
-import typer
+from typing import Any
 
 import qpunet
 from qpunet.cli.cluster_options import (
@@ -20,6 +19,7 @@ from qpunet.cli.cluster_options import (
 )
 from qpunet.cli.file_commands import SweepFileArgument
 from qpunet.cli.output import (
+    OutputDirectoryOption,
     ResultsFormat,
     ResultsFormatOption,
     exit_with_verdict,
@@ -74,12 +74,7 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
 
 def run_sweep(
     sweep_file: SweepFileArgument,
-    output: Annotated[
-        Path,
-        typer.Option(
-            "--output", "-o", file_okay=False, help="For results.json, results.csv and report.html."
-        ),
-    ],
+    output: OutputDirectoryOption,
     hosts: HostsOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
@@ -116,6 +111,6 @@ def run_sweep(
             raise
     with records.lock_output():
         results.write_files(output)
-    print_results(results, output_format)
+    print_results(results, output_format, sweep_argument=shlex.quote(str(output)))
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
     exit_with_verdict(results.configurations, ("failed", "cancelled"))
