@@ -57,7 +57,7 @@ def _append_candidate(state: State, vertex: int, candidate: int) -> None:
 
 
 @inline_int64_kernel
-def _add_edge(state: State, source: int, target: int, path: int) -> None:
+def add_edge(state: State, source: int, target: int, path: int) -> None:
     _append_candidate(state, source, path << 32 | target)
     _append_candidate(state, target, path << 32 | source)
 
@@ -104,7 +104,7 @@ def collect_candidates(state: State, syndrome: Syndrome) -> None:
             number, column, hits = _pop_hit(hits)
             node = nodes[first + number]
             target = syndrome.vertices[node + rows[node].offsets[column]]
-            _add_edge(state, first + number, target, rows[node].paths[column])
+            add_edge(state, first + number, target, rows[node].paths[column])
 
 
 @inline_int64_kernel
@@ -127,7 +127,7 @@ def _add_far_edge(state: State, syndrome: Syndrome, vertex: int, node: int, path
     """Add the edge from `vertex` to the defect at `node`, unless that defect's reach covers it."""
     target = syndrome.vertices[node]
     if path >> LABEL_BITS >= state.regions[target].reach:
-        _add_edge(state, vertex, target, path)
+        add_edge(state, vertex, target, path)
 
 
 @inline_int64_kernel
