@@ -18,7 +18,14 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import LINK_SAMPLED, NOISE1, Circuit, Parities
 from qpunet.decoding.error_model import propagate_deterministic
 from qpunet.decoding.fault_sites import FaultSites, list_fault_sites
-from qpunet.decoding.set_pool import EMPTY_SET, SetPool, get_table, has_room, run_with_pool, xor_sets
+from qpunet.decoding.set_pool import (
+    EMPTY_SET,
+    SetPool,
+    get_table,
+    has_room,
+    run_with_pool,
+    xor_sets,
+)
 from qpunet.decoding.set_table import SetTable
 from qpunet.estimation.random_numbers import compute_hazard
 from qpunet.jit import inline_kernel, kernel, leaf_kernel
@@ -49,7 +56,9 @@ class FaultModel(NamedTuple):
 
     @classmethod
     def from_arrays(cls, arrays: ArrayBundle) -> "FaultModel":
-        return cls._make(arrays[name] if arrays[name].ndim else int(arrays[name]) for name in cls._fields)
+        return cls._make(
+            arrays[name] if arrays[name].ndim else int(arrays[name]) for name in cls._fields
+        )
 
     def list_bits(self, start: int, stop: int) -> SetTable:
         """Return each fault's bits from `start` to before `stop`."""
@@ -212,7 +221,7 @@ def _convert_constant_sites(sites: FaultSites, set_ids: Array) -> tuple[_Cases, 
 
 @kernel
 def _convert_channels(set_ids: Array, values: Array) -> tuple[Array, Array]:
-    """Replace probabilities by intensities. Returns each site's likeliest case and exclusiveness."""
+    """Replace probabilities by intensities. Returns the likeliest cases and `is_exclusive`."""
     site_count, case_count = values.shape
     likeliest, is_exclusive = np.zeros(site_count, np.int64), np.zeros(site_count, np.bool_)
     probabilities = np.empty(case_count)

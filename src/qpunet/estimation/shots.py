@@ -76,7 +76,9 @@ def build_hop_table(model: FaultModel) -> HopTable:
     order = np.argsort(nodes.elements, kind="stable")
     faults = nodes.list_rows()[order]
     table = SetTable.from_sizes(np.bincount(nodes.elements, minlength=model.node_count), faults)
-    return HopTable(*table, accumulate_weights(table.offsets, model.intensities[faults] / nodes.sizes[faults]))
+    return HopTable(
+        *table, accumulate_weights(table.offsets, model.intensities[faults] / nodes.sizes[faults])
+    )
 
 
 @kernel
@@ -145,8 +147,12 @@ def draw_hop(generator: Generator, noise: Noise, timeline: int, fault: int, scal
         return fault
     node = model.bits[start + int(draw_uniform(generator) * (stop - start))]
     other: int = hops.faults[draw_entry(generator, hops.offsets, hops.weights, node)]
-    current = scale_intensity(get_intensity(noise, timeline, fault), scale) * model.intensities[other]
-    proposed = scale_intensity(get_intensity(noise, timeline, other), scale) * model.intensities[fault]
+    current = (
+        scale_intensity(get_intensity(noise, timeline, fault), scale) * model.intensities[other]
+    )
+    proposed = (
+        scale_intensity(get_intensity(noise, timeline, other), scale) * model.intensities[fault]
+    )
     return other if draw_uniform(generator) * current < proposed else fault
 
 
@@ -196,7 +202,11 @@ def compute_rows(model: FaultModel, faults: SetTable) -> Array:
 
 @kernel
 def _change_faults(
-    generator: Generator, noise: Noise, shots: Shots, scales: tuple[float, float, float], hop_probability: float
+    generator: Generator,
+    noise: Noise,
+    shots: Shots,
+    scales: tuple[float, float, float],
+    hop_probability: float,
 ) -> SetTable:
     old_scale, kept_scale, new_scale = scales
     old_offsets, old_faults = shots.faults
@@ -209,7 +219,9 @@ def _change_faults(
             faults[size], uniform = old_faults[index], draw_uniform(generator)
             if uniform * old_scale >= kept_scale:
                 intensity = get_intensity(noise, timeline, faults[size])
-                if uniform * scale_intensity(intensity, old_scale) >= scale_intensity(intensity, kept_scale):
+                if uniform * scale_intensity(intensity, old_scale) >= scale_intensity(
+                    intensity, kept_scale
+                ):
                     continue
             if hop_probability and draw_uniform(generator) < hop_probability:
                 faults[size] = draw_hop(generator, noise, timeline, faults[size], kept_scale)
@@ -226,7 +238,11 @@ def _change_faults(
 
 
 def change_shots(
-    generator: Generator, noise: Noise, shots: Shots, scales: tuple[float, float, float], hop_probability: float = 0.0
+    generator: Generator,
+    noise: Noise,
+    shots: Shots,
+    scales: tuple[float, float, float],
+    hop_probability: float = 0.0,
 ) -> Shots:
     """Thin the faults, move some of the rest, and add new ones.
 

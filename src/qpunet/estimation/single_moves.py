@@ -48,8 +48,8 @@ from qpunet.estimation.shots import (
 )
 from qpunet.jit import inline_int64_kernel, int64_kernel, kernel
 
-import os
-_HOP_RATE = float(os.environ.get("HOP", 2.0))
+_HOP_RATE = 2.0
+_SWEEP_COUNT = 1.0
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between
 two logical classes, about one in 10,000 still has it."""
@@ -71,7 +71,8 @@ class _Chain(NamedTuple):
 class PerturbedMatcher:
     """A matching decoder with random perturbations of its own, which moves shots that it fails."""
 
-    def __init__(self, generator: Generator, model: FaultModel, decoder_model: ArrayBundle) -> None:
+    def __init__(self, generator: Generator, noise: Noise, decoder_model: ArrayBundle) -> None:
+        model = noise.model
         edge_flips = np.unpackbits(
             decoder_model["edge_observables"].view(np.uint8), axis=1, bitorder="little"
         )
@@ -92,24 +93,20 @@ class PerturbedMatcher:
             np.zeros(len(model.intensities), np.int32),
             np.zeros(1, np.int64),
         )
-        self._generator = generator
+        self._generator, self._noise = generator, noise
 
-    def find_failures(self, noise: Noise, shots: Shots) -> Array:
+    def find_failures(self, shots: Shots) -> Array:
         """Return whether this decoder mispredicts each shot."""
-        return self._run_chains(noise, shots, noise.scale, 0.0)[1] > 0
+        return self._run_chains(self._noise, shots, (1.0, 0.0, 0.0))[1] > 0
 
-    def lower_scale(
-        self, noise: Noise, shots: Shots, low_scale: float, sweep_count: float
-    ) -> tuple[Shots, Array]:
+    def lower_scale(self, noise: Noise, shots: Shots, low_scale: float) -> tuple[Shots, Array]:
         """Move failing shots from `noise.scale` to `low_scale`. Returns them and their weights."""
-        return self._run_chains(noise, shots, low_scale, sweep_count)
+        return self._run_chains(noise, shots, (low_scale, _SWEEP_COUNT, _HOP_RATE))
 
     def _run_chains(
-        self, noise: Noise, shots: Shots, low_scale: float, sweep_count: float
+        self, noise: Noise, shots: Shots, schedule: tuple[float, float, float]
     ) -> tuple[Shots, Array]:
-        faults, weights = _move_shots(
-            self._generator, self._chain, noise, shots, (low_scale, sweep_count, _HOP_RATE)
-        )
+        faults, weights = _move_shots(self._generator, self._chain, noise, shots, schedule)
         if self._chain.matching.is_abandoned:
             raise MatchingRangeError
         return Shots(faults, shots.timelines), weights

@@ -230,7 +230,9 @@ def extend_ball(state: State, balls: Balls, vertex: int) -> None:
     if not shell.start:
         _search_shell(balls, balls.nodes[vertex], region.level, node_count)
     for index in range(shell.middle, shell.stop):
-        neighbor_count = _list_neighbors(balls, cache[index].target, cache[index].path, neighbor_count)
+        neighbor_count = _list_neighbors(
+            balls, cache[index].target, cache[index].path, neighbor_count
+        )
     for index in range(shell.start, shell.middle):
         _cover_node(balls, vertex, cache[index].target, cache[index].path)
     region.reach, region.boundary_path = shell.reach, shell.boundary_path

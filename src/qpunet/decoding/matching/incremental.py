@@ -17,7 +17,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.balls import LABEL_MASK, Balls, allocate_balls, create_ball, extend_ball, remove_ball
+from qpunet.decoding.matching.balls import (
+    LABEL_MASK,
+    Balls,
+    allocate_balls,
+    create_ball,
+    extend_ball,
+    remove_ball,
+)
 from qpunet.decoding.matching.blossoms import NO_REGION, expand_blossom, form_blossom, label_region
 from qpunet.decoding.matching.candidates import add_edge
 from qpunet.decoding.matching.events import (
@@ -102,10 +109,13 @@ def create_matching(
     return IncrementalMatching(
         state,
         allocate_balls(node_count, edge_nodes, paths, capacity),
-        *np.zeros((3, node_count), np.int32),
-        *np.zeros((2, capacity), np.int32),
-        np.empty(capacity, np.int64),
-        progress,
+        vertices=np.empty(node_count, np.int32),
+        toggle_counts=np.empty(node_count, np.int32),
+        toggled=np.empty(node_count, np.int32),
+        roots=np.empty(capacity, np.int32),
+        positions=np.empty(capacity, np.int32),
+        stack=np.empty(capacity, np.int64),
+        progress=progress,
     )
 
 
@@ -186,8 +196,13 @@ def _set_first_radius(state: State, vertex: int) -> None:
     """Later vertices have no radius yet, and are left half of each edge."""
     radius = get_max_radius(state.regions[vertex])
     for index in range(state.lists[vertex].start, state.lists[vertex].stop):
-        other, length = state.candidates[index] & LOW_HALF, get_length(state.candidates[index] >> 32)
-        radius = min(radius, length >> 1 if other > vertex else length - state.regions[other].radius)
+        other, length = (
+            state.candidates[index] & LOW_HALF,
+            get_length(state.candidates[index] >> 32),
+        )
+        radius = min(
+            radius, length >> 1 if other > vertex else length - state.regions[other].radius
+        )
     state.regions[vertex].radius = radius
 
 
@@ -230,18 +245,24 @@ def _compute_inner_label(matching: IncrementalMatching, blossom: int, base: int)
 
 
 @inline_int64_kernel
+def _toggle_match_label(matching: IncrementalMatching, index: int) -> None:
+    """Add or remove what top-level region `index` contributes to the matching's label."""
+    match, progress = matching.state.regions[index].match, matching.progress
+    if match.target < match.source:  # Count each edge once.
+        progress.label ^= match.path & LABEL_MASK
+    if progress.has_inner_labels and index != match.source:
+        progress.label ^= _compute_inner_label(matching, index, match.source)
+
+
+@inline_int64_kernel
 def _replace_match(matching: IncrementalMatching, edge: Edge) -> int:
     """Match the region at the source of `edge` through it, and return its previous target."""
-    index, progress = get_top(matching.state, edge[0]), matching.progress
-    match = matching.state.regions[index].match
-    previous = load_edge(match)
-    for source, target, path in ((np.int64(previous[0]), np.int64(previous[1]), np.int64(previous[2])), edge):
-        if target < source:  # Count each edge once.
-            progress.label ^= path & LABEL_MASK
-        if progress.has_inner_labels and index != source:
-            progress.label ^= _compute_inner_label(matching, index, source)
-    store_edge(match, edge)
-    return previous[1]
+    index = get_top(matching.state, edge[0])
+    previous: int = matching.state.regions[index].match.target
+    _toggle_match_label(matching, index)
+    store_edge(matching.state.regions[index].match, edge)
+    _toggle_match_label(matching, index)
+    return previous
 
 
 @int64_kernel
@@ -289,7 +310,7 @@ def _grow_tree(matching: IncrementalMatching, root: int, pass_index: int) -> Non
             expand_blossom(state, index, time)
             continue
         region, is_augmenting = state.regions[index], False
-        edge = (index, np.int64(BOUNDARY), np.int64(region.boundary_path))
+        edge = (index, BOUNDARY, region.boundary_path)
         if region.event >= 0:
             candidate = state.candidates[region.event]
             edge = (index, candidate & LOW_HALF, candidate >> 32)

@@ -1,0 +1,1 @@
+"""Logical error rates below the reach of sampling: a prediction, and unbiased estimates."""

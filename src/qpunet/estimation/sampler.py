@@ -1,0 +1,68 @@
+"""Draws a configuration's shots at any noise scale, and tests them with its own decoder."""
+
+import numpy as np
+
+from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.decoders import load_decoder
+from qpunet.estimation.fault_model import FaultModel
+from qpunet.estimation.random_numbers import create_generator, draw_integers
+from qpunet.estimation.shots import (
+    Noise,
+    Shots,
+    build_hop_table,
+    build_noise,
+    compute_rows,
+    draw_shots,
+)
+from qpunet.estimation.timelines import Timelines, TimelineSampler
+
+
+class Sampler:
+    """The state that the parts of a run share.
+
+    Attributes:
+        generator: the only source of random numbers.
+        timelines: independent timelines, of which each new shot gets a random one.
+        decode_count: the shots decoded since `restart`.
+    """
+
+    def __init__(self, arrays: ArrayBundle, decoder_model: ArrayBundle) -> None:
+        """Load the arrays of `estimation.bin` and `decoder.bin`. Call `restart` next."""
+        self.model, self.decoder_model = FaultModel.from_arrays(arrays), decoder_model
+        self.timeline_sampler = TimelineSampler(arrays)
+        self._hops = build_hop_table(self.model)
+        self._predict = load_decoder(decoder_model, int(arrays["observable_count"]))
+        self._node_words = -(-self.model.node_count // 64)
+        self.has_postselection = 64 * self._node_words < self.model.observable_start
+
+    def restart(self, key: int) -> None:
+        """Make everything that follows a function of `key`."""
+        self.generator, self.decode_count, self.has_discards = create_generator(key), 0, False
+        self.timelines = self.timeline_sampler.draw_timelines(self.generator)
+
+    def build_noise(self, scale: float, timelines: Timelines | None = None) -> Noise:
+        return build_noise(self.model, self._hops, (timelines or self.timelines).intensities, scale)
+
+    def draw_timeline_indices(self, count: int) -> Array:
+        return draw_integers(self.generator, count, len(self.timelines.intensities))
+
+    def draw_shots(self, noise: Noise, count: int) -> Shots:
+        return draw_shots(self.generator, noise, self.draw_timeline_indices(count))
+
+    def classify_shots(self, shots: Shots) -> tuple[Array, Array]:
+        """Return whether each shot is kept, and whether it is kept and mispredicted."""
+        rows = compute_rows(self.model, shots.faults)
+        sections = [self._node_words, self.model.observable_start // 64]
+        syndromes, postselected, mistakes = np.hsplit(rows, sections)
+        is_kept: Array = np.count_nonzero(postselected, axis=1) == 0
+        if self._predict is not None and len(kept := np.flatnonzero(is_kept)):
+            flips, discards = np.hsplit(self._predict(syndromes[kept]), [mistakes.shape[1]])
+            mistakes[kept] ^= flips
+            is_kept[kept] = ~discards.any(axis=1)
+            self.decode_count += len(kept)
+        self.has_discards |= not is_kept.all()
+        return is_kept, is_kept & mistakes.any(axis=1)
+
+    def find_failures(self, shots: Shots) -> Array:
+        """Return whether each shot is kept and mispredicted."""
+        return self.classify_shots(shots)[1]

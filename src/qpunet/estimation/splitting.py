@@ -1,0 +1,96 @@
+"""Splitting over the noise scale: a population of failing shots follows the noise down to scale 1.
+
+The result is a set of weighted shots. For any function of a shot, their weighted sum is an unbiased
+estimate of its mean over all shots, where shots that do not fail count as 0.
+"""
+
+import contextlib
+import functools
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.estimation import block_moves
+from qpunet.estimation.random_numbers import draw_uniforms
+from qpunet.estimation.sampler import Sampler
+from qpunet.estimation.settings import RunSettings, can_move_single_faults
+from qpunet.estimation.shots import Noise, Shots
+from qpunet.estimation.single_moves import MatchingRangeError, PerturbedMatcher
+
+
+class Population(NamedTuple):
+    """Failing shots, the noise that their timeline indices refer to, and their weights."""
+
+    noise: Noise
+    shots: Shots
+    weights: Array
+
+
+def sample_failures(sampler: Sampler, settings: RunSettings) -> Population:
+    """Return failing shots at scale 1, whose weights sum to an estimate of the failure rate."""
+    noise = sampler.build_noise(settings.start_scale)
+    if can_move_single_faults(sampler) and settings.start_scale > 1:
+        with contextlib.suppress(MatchingRangeError):
+            matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
+            start = _sample_start(sampler, settings, noise, matcher.find_failures)
+            population = _run_levels(sampler, settings, start, matcher.lower_scale)
+            del matcher
+            return _remove_perturbation(sampler, population)
+    lower_scale = functools.partial(block_moves.lower_scale, sampler)
+    start = _sample_start(sampler, settings, noise, sampler.find_failures)
+    return _run_levels(sampler, settings, start, lower_scale)
+
+
+def _run_levels(
+    sampler: Sampler,
+    settings: RunSettings,
+    start: Population,
+    lower_scale: Callable[[Noise, Shots, float], tuple[Shots, Array]],
+) -> Population:
+    noise, shots, weights = start
+    timelines, count = sampler.timelines, settings.particle_count
+    while noise.scale > 1 and shots.shot_count:
+        positions = (np.arange(count) + draw_uniforms(sampler.generator, 1)) / count
+        totals = np.cumsum(weights)
+        shots = shots.select(np.searchsorted(totals, positions * totals[-1]))
+        scale = max(noise.scale * settings.level_factor, 1.0)
+        shots, ratios = lower_scale(noise, shots, scale)
+        weights = ratios * (math.fsum(weights) / count)
+        timelines, shots = sampler.timeline_sampler.move_timelines(
+            sampler.generator, timelines, shots, scale
+        )
+        noise = sampler.build_noise(scale, timelines)
+    return Population(noise, shots, weights)
+
+
+def _sample_start(
+    sampler: Sampler, settings: RunSettings, noise: Noise, find_failures: Callable[[Shots], Array]
+) -> Population:
+    """Sample up to, and without, one failure more than needed. That keeps the rate unbiased."""
+    parts, missing_count, shot_count = [], settings.particle_count, 0
+    while missing_count >= 0 and shot_count < settings.max_start_count:
+        shots = sampler.draw_shots(noise, 4 * settings.particle_count)
+        failures = np.flatnonzero(find_failures(shots))
+        parts.append(shots.select(failures[:missing_count]))
+        is_last = len(failures) > missing_count
+        shot_count += int(failures[missing_count]) if is_last else shots.shot_count
+        missing_count -= len(failures)
+    shots = Shots.from_parts(parts)
+    return Population(noise, shots, np.full(shots.shot_count, 1 / shot_count))
+
+
+def _remove_perturbation(sampler: Sampler, population: Population) -> Population:
+    """Keep the shots that the real decoder fails, and weight each by 1 / P(a perturbed one does).
+
+    The number of new perturbations until one fails the shot is an unbiased estimate of that.
+    """
+    noise, shots, weights = population
+    counts, pending = np.zeros(len(weights)), np.flatnonzero(sampler.find_failures(shots))
+    while len(pending):
+        counts[pending] += 1
+        matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
+        pending = pending[~matcher.find_failures(shots.select(pending))]
+    return Population(noise, shots, weights * counts)

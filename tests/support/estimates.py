@@ -1,0 +1,20 @@
+"""Executes a configuration's estimation runs in this process."""
+
+from qpunet.compiler.fault_model import write_estimation_file
+from qpunet.compiler.pipeline import write_decoder_file
+from qpunet.estimation.runs import Estimator
+from qpunet.spec.estimates import EstimateInputs, decide_estimate
+
+
+def create_estimator(compiled, directory):
+    write_decoder_file(compiled.build_decoder_model(), directory)
+    write_estimation_file(compiled, directory)
+    return Estimator(directory)
+
+
+def finish_estimate(estimator, stream_key, precision=1.3):
+    """Return the final `estimate` document and its runs."""
+    runs, inputs = [], EstimateInputs(precision=precision)
+    while not (decision := decide_estimate(runs, inputs)).is_finished:
+        runs.append(estimator.execute_run(stream_key, len(runs)))
+    return decision.document, runs
