@@ -38,6 +38,8 @@ from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_d
 from qpunet.decoding.readout import build_readout
 from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import RefusalError
+from qpunet.planner.plan_files.reader import read_plan_file
+from qpunet.planner.plan_files.writer import write_plan_file
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 
 
@@ -132,6 +134,10 @@ class CompiledConfiguration:
         annotations = read_annotations(self.circuit_text)
         return export_circuit(self.plan.evaluation.noisy, self.circuit, annotations)
 
+    def export_plan(self) -> str:
+        """Return the plan file that reproduces the plan."""
+        return write_plan_file(self.circuit, self.plan.routing, self.plan.options)
+
     def get_reference_sample(self) -> Array:
         """Return one noiseless result of every measurement, which records are flips against."""
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
@@ -207,7 +213,11 @@ def compile_configuration(
         raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
     circuit = parse_circuit(circuit_text)
     hardware = Hardware.from_configuration(configuration)
-    if recipe is None:
+    if recipe is None and configuration.plan.file:
+        if plan_file_text is None:
+            raise ValueError("plan_file_text is None, but configuration.plan.file is set")
+        plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
+    elif recipe is None:
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
         plan = choose_plan(circuit, configuration, hardware, cache)
     else:

@@ -57,6 +57,14 @@ _STATE = np.dtype(
 )
 
 
+class MissingRouteError(RefusalError):
+    """The pair of the routing's action `action_index` has no route."""
+
+    def __init__(self, message: str, action_index: int = -1) -> None:
+        super().__init__(message)
+        self.action_index = action_index
+
+
 @dataclasses.dataclass(frozen=True)
 class DistributedCircuit:
     """A circuit on physical qubits in which only `PAIR` and noise span QPUs.
@@ -467,7 +475,8 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         if failed_index >= 0:
             action = actions[failed_index]
             source = get_qpu(writer.slots, int(writer.roots[action["qubit"]]))
-            raise RefusalError(_describe_missing_route(hardware, source, action["qpu"]))
+            message = _describe_missing_route(hardware, source, action["qpu"])
+            raise MissingRouteError(message, failed_index)
         state = writer.state[0]
         counts = (state["operation_count"], state["route_length"], state["wait_count"])
         if np.less_equal(counts, sizes).all():

@@ -1,0 +1,95 @@
+"""Applies a plan file to a circuit and a network."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit.model import Circuit
+from qpunet.circuit.products import sort_products
+from qpunet.compiler.budget import check_budget
+from qpunet.compiler.evaluation import evaluate_routing
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.planning.planner import Plan
+from qpunet.compiler.protocols import MissingRouteError
+from qpunet.compiler.routing_actions import Routing
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.planner.plan_files.expansion import expand_entries
+from qpunet.planner.plan_files.schema import PlanFile, parse_plan_file
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.validation import format_value
+
+
+def _read_placement(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> Array:
+    entries = plan_file.placement
+    qpus = entries if isinstance(entries, dict) else dict(enumerate(entries))
+    labels = circuit.qubit_labels.tolist()
+    for label in labels:
+        if (qpu := qpus.get(label)) is None:
+            raise InvalidInputError(f"placement has no QPU for the circuit's qubit {label}")
+        if qpu >= hardware.qpu_count:
+            raise RefusalError(
+                f"placement[{label}] = {qpu} is outside network.qpu_count = {hardware.qpu_count}"
+            )
+    placement = np.array([qpus[label] for label in labels], np.int32)
+    for qpu, count in enumerate(np.bincount(placement).tolist()):
+        if count > hardware.data_qubits[qpu]:
+            raise RefusalError(
+                f"placement puts {count} qubits on QPU {qpu}, which has network.data_qubits = "
+                f"{hardware.data_qubits[qpu]}"
+            )
+    return placement
+
+
+def _read_purification(plan_file: PlanFile, hardware: Hardware) -> Array:
+    indices: dict[frozenset[int], int] = {}
+    for index, entry in enumerate(plan_file.purification):
+        if (first := indices.setdefault(frozenset(entry.qpus), index)) != index:
+            raise InvalidInputError(f"purification[{index}]: purification[{first}] has this link")
+        if max(entry.qpus) >= hardware.qpu_count or hardware.link_classes[entry.qpus] < 0:
+            raise RefusalError(f"purification[{index}]: QPUs {list(entry.qpus)} have no link")
+    rows = [(*entry.qpus, entry.rounds) for entry in plan_file.purification]
+    return np.array(rows, np.int32).reshape(-1, 3)
+
+
+def _read_options(plan_file: PlanFile) -> ScheduleOptions:
+    names = [field.name for field in dataclasses.fields(ScheduleOptions)]
+    for key in plan_file.schedule:
+        if key not in names:
+            raise InvalidInputError(f"schedule: {format_value(key)} is not one of {names}")
+    try:
+        return msgspec.convert(plan_file.schedule, ScheduleOptions)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"schedule = {format_value(plan_file.schedule)}: {error}") from None
+
+
+def _evaluate_plan_file(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> Plan:
+    placement, options = _read_placement(plan_file, circuit, hardware), _read_options(plan_file)
+    circuit = sort_products(circuit, placement)
+    actions, sources = expand_entries(plan_file, circuit, placement, hardware)
+    routing = Routing(placement, actions, _read_purification(plan_file, hardware))
+    try:
+        return Plan(routing, options, evaluate_routing(circuit, routing, hardware, options), [])
+    except MissingRouteError as error:
+        raise RefusalError(f"{sources[error.action_index]}: {error}") from None
+
+
+def read_plan_file(
+    text: bytes, circuit: Circuit, configuration: Configuration, hardware: Hardware
+) -> Plan:
+    """Return the plan in `text`, which is the content of `configuration.plan.file`.
+
+    Raises:
+        InvalidInputError: `text` is malformed or does not match `circuit`.
+        RefusalError: the plan does not fit the network or the budget.
+    """
+    assert configuration.plan.file is not None
+    try:
+        plan = _evaluate_plan_file(parse_plan_file(text), circuit, hardware)
+    except (InvalidInputError, RefusalError) as error:
+        raise type(error)(f"plan.file = {configuration.plan.file.name!r}: {error}") from None
+    if violation := check_budget(plan.evaluation, configuration.budget):
+        raise RefusalError(violation)
+    return plan

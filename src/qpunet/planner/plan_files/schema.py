@@ -1,0 +1,125 @@
+"""The JSON form of a plan. Qubits have their Stim indices, and gate g is the g-th `GATE2`."""
+
+import json
+import re
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from qpunet.compiler import routing_actions
+from qpunet.errors import InvalidInputError
+from qpunet.spec.validation import format_value
+
+PLAN_FILE_VERSION = 1
+
+ACTION_KINDS = {
+    "copy": routing_actions.OPEN_COPY,
+    "close": routing_actions.CLOSE_COPY,
+    "move": routing_actions.TELEPORT,
+    "store": routing_actions.STORE,
+    "release": routing_actions.RELEASE,
+}
+"""A "move" to a QPU that has a copy of the qubit is a `PROMOTE_COPY`."""
+
+_Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+
+
+class _Entry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Action(_Entry):
+    """`action` is a key of `ACTION_KINDS`."""
+
+    action: str
+    qubit: _Index
+    qpu: _Index
+
+
+class GateEntry(_Entry):
+    gate: _Index
+    qubits: tuple[_Index, _Index] | None = None
+    protocol: Literal["gate", "state"] = "gate"
+    operand: _Index | None = None
+    slot: Literal["data", "comm"] | None = None
+    pair: int | str | None = None
+    keep: bool = False
+    returns: Literal["never", "after_gate", "at_reset"] = "never"
+    before: list[Action] = msgspec.field(default_factory=list)
+    after: list[Action] = msgspec.field(default_factory=list)
+
+
+class ResetEntry(_Entry):
+    """At its last reset before its gate `next_gate`, `qubit` takes a data slot of `qpu`."""
+
+    qubit: _Index
+    next_gate: _Index
+    qpu: _Index
+    before: list[Action] = msgspec.field(default_factory=list)
+
+
+class PurificationEntry(_Entry):
+    qpus: tuple[_Index, _Index]
+    rounds: Annotated[int, msgspec.Meta(ge=0, le=16)]
+
+
+class PlanFile(_Entry, kw_only=True):
+    version: int
+    comment: str = ""
+    gate_count: _Index | None = None
+    placement: list[_Index | None] | dict[_Index, _Index]
+    schedule: dict[str, Any] = msgspec.field(default_factory=dict)
+    purification: list[PurificationEntry] = msgspec.field(default_factory=list)
+    gates: list[GateEntry] = msgspec.field(default_factory=list)
+    resets: list[ResetEntry] = msgspec.field(default_factory=list)
+
+
+def _build_object(items: list[tuple[str, Any]]) -> dict[str, Any]:
+    """JSON parsers keep the last of two equal keys, which would hide an edit."""
+    result: dict[str, Any] = {}
+    for key, value in items:
+        if key in result:
+            raise ValueError(f"{format_value(dict(items))} has the key {format_value(key)} twice")
+        result[key] = value
+    return result
+
+
+def _describe_error(document: Any, message: str) -> str:
+    """Put the path of msgspec's `message` first, and add the value there, which it omits."""
+    match = re.fullmatch(r"(.*) - at (?:`key` in )?`\$\.([\w.\[\]]*)`", message, re.DOTALL)
+    if match is None:
+        return message[:200]
+    path, value = match[2].removesuffix("[...]"), document
+    for key in re.findall(r"\w+", path):
+        value = value[int(key)] if isinstance(value, list) else value.get(key, {})
+    return f"{path} = {format_value(value)}: {match[1]:.200}"
+
+
+def parse_plan_file(text: bytes) -> PlanFile:
+    """Parse `text`, or raise `InvalidInputError` with the line or the entry at fault."""
+    try:
+        document = json.loads(text, object_pairs_hook=_build_object)
+    except (ValueError, RecursionError) as error:
+        raise InvalidInputError(str(error)) from None
+    version = document.get("version") if isinstance(document, dict) else None
+    if version != PLAN_FILE_VERSION:
+        raise InvalidInputError(
+            f'expected an object with "version": {PLAN_FILE_VERSION}, found '
+            f"{format_value(document if version is None else version)}"
+        )
+    try:
+        return msgspec.convert(document, PlanFile, strict=False, str_keys=True)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(_describe_error(document, str(error))) from None
+
+
+def format_plan_file(plan_file: PlanFile) -> str:
+    """Return JSON with one entry on each line."""
+    members = []
+    for key, value in msgspec.to_builtins(plan_file).items():
+        if isinstance(value, list):
+            text = "[\n    " + ",\n    ".join(map(json.dumps, value)) + "\n  ]"
+        else:
+            text = json.dumps(value)
+        members.append(f'  "{key}": {text}')
+    return "{\n" + ",\n".join(members) + "\n}\n"

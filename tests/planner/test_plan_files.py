@@ -1,0 +1,214 @@
+"""Plan files: saved plans replay exactly, and hand-written ones run correctly or are refused."""
+
+import copy
+import json
+import random
+
+import numpy as np
+import pytest
+
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.spec.configuration import hash_circuit_text
+from tests.support.distributions import assert_same_support, sample_measurements
+from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
+from tests.support.simulation import (
+    IDEAL_NETWORK,
+    build_configuration,
+    compile_text,
+    simulate_batch,
+)
+
+ACTION_NAMES = ["copy", "close", "move", "store", "release", "place", "promote"]
+PLANS = [
+    {},
+    {"remote_gate": "state"},
+    {"remote_gate": "gate", "packing": "full"},
+    {"objective": "ebits"},
+]
+CIRCUIT = "H 0\nCX 0 2 0 4\nMX 0\nR 0\nCX 0 2\nM 0 2 4"
+NETWORK = {"qpu_count": 2, "data_qubits": 3, "comm_qubits": 2}
+
+
+def compile_plan_file(text, plan, *layers):
+    plan_text = plan if isinstance(plan, str) else json.dumps({"version": 1} | plan)
+    file = {"digest": hash_circuit_text(plan_text), "name": "cut.plan.json"}
+    configuration = build_configuration(text, *layers, {"plan": {"file": file}})
+    return compile_configuration(configuration, text, plan_file_text=plan_text.encode())
+
+
+def compile_small_plan(plan, **sections):
+    plan = plan if isinstance(plan, str) else {"placement": {"0": 0, "2": 1, "4": 1}} | plan
+    return compile_plan_file(CIRCUIT, plan, {"network": NETWORK}, sections)
+
+
+def build_random_case(seed):
+    """Return a circuit, and a network that has at most two spare slots."""
+    generate = (generate_reuse_circuit, generate_random_circuit)[seed // 4 % 2]
+    network = {"qpu_count": 3, "data_qubits": 3, "comm_qubits": 2 + seed % 3}
+    network["topology"] = "line" if seed % 5 == 0 else "all_to_all"
+    return generate(seed, 7 + seed % 3, 80, "certain"), IDEAL_NETWORK | {"network": network}
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_saved_plan_replays_with_the_same_digest(seed):
+    text, sections = build_random_case(seed)
+    compiled = compile_text(text, sections, {"plan": PLANS[seed % 4]})
+    replayed = compile_plan_file(text, compiled.export_plan(), sections)
+    np.testing.assert_array_equal(replayed.plan.routing.actions, compiled.plan.routing.actions)
+    assert replayed.program_digest == compiled.program_digest
+    assert replayed.stream_key == compiled.stream_key
+
+
+@pytest.mark.parametrize("plan", PLANS)
+@pytest.mark.parametrize(("saved_noise", "noise"), [(0, 0.001), (0.001, 0), (0.001, 0.002)])
+def test_saved_plan_applies_to_the_other_basis_and_other_links(plan, saved_noise, noise):
+    saved_text = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, saved_noise)
+    text = generate_circuit_text("surface_code:rotated_memory_z", 5, 3, noise)
+    sections = {"network": {"qpu_count": 3, "data_qubits": 17}}
+    saved = compile_text(saved_text, sections, {"plan": plan})
+    applied = compile_plan_file(text, saved.export_plan(), sections, {"link": {"fidelity": 0.9}})
+    fields = ["kind", "qubit", "qpu"]
+    expected = saved.plan.routing.actions[fields]
+    np.testing.assert_array_equal(applied.plan.routing.actions[fields], expected)
+
+
+def edit_plan(plan, rng):
+    """Change, add to or delete one entry."""
+    entries = rng.choice([plan["gates"], plan["gates"], plan.get("resets") or plan["gates"]])
+    entry = entries.pop(rng.randrange(len(entries)))
+    qubit = int(rng.choice(entry.get("qubits", []) + list(plan["placement"])))
+    action = {"action": rng.choice(ACTION_NAMES[:5]), "qubit": qubit, "qpu": rng.randrange(3)}
+    changes = [{"before": [action]}, {"qpu": rng.randrange(3)}]
+    if "gate" in entry:
+        changes[1:] = [
+            {"after": [action]},
+            {"operand": rng.choice(entry["qubits"])},
+            {"protocol": "state", "returns": rng.choice(["never", "after_gate", "at_reset"])},
+            {"keep": True},
+            {"slot": rng.choice(["data", "comm"])},
+        ]
+    if rng.random() < 0.9:
+        entries.append(entry | rng.choice(changes))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_edited_plan_keeps_the_distribution_or_names_an_entry(seed):
+    text, sections = build_random_case(seed)
+    saved = json.loads(compile_text(text, sections, {"plan": PLANS[seed % 4]}).export_plan())
+    expected, rng, accepted_count = sample_measurements(text, 256), random.Random(seed), 0
+    for _ in range(25):
+        edit_plan(plan := copy.deepcopy(saved), rng)
+        try:
+            compiled = compile_plan_file(text, plan, sections)
+        except (InvalidInputError, RefusalError) as error:
+            assert (
+                str(error)
+                .split(": ")[1]
+                .startswith(("gates[", "resets[", "the default", "the reset"))
+            )
+        else:
+            assert_same_support(simulate_batch(compiled, 256).get_samples("measurements"), expected)
+            accepted_count += 1
+    assert accepted_count
+
+
+@pytest.mark.parametrize(
+    ("plan", "expected"),
+    [
+        ({}, "copy 0 1, close 0 1, copy 0 1, close 0 1, copy 0 1, close 0 1"),
+        (
+            {
+                "gates": [
+                    {"gate": 2, "operand": 2},
+                    {"gate": 1, "pair": "a"},
+                    {"gate": 0, "pair": "a"},
+                ]
+            },
+            "copy 0 1, store 0 1, close 0 1, copy 2 0, close 2 0",
+        ),
+        (
+            {"gates": [{"gate": 0, "keep": True, "slot": "comm"}]},
+            "copy 0 1, close 0 1, copy 0 1, close 0 1",
+        ),
+        ({"gates": [{"gate": 0, "protocol": "state"}]}, "move 0 1, store 0 1"),
+        (
+            {
+                "gates": [
+                    {"gate": 0, "protocol": "state", "returns": "at_reset"},
+                    {"gate": 2, "protocol": "state", "operand": 2, "returns": "after_gate"},
+                ]
+            },
+            "move 0 1, store 0 1, release 0 1, place 0 0, move 2 0, move 2 1, store 2 1",
+        ),
+        (
+            {
+                "placement": [0, None, 1, None, 0],
+                "resets": [{"qubit": 0, "next_gate": 2, "qpu": 1}],
+            },
+            "copy 0 1, close 0 1, release 0 0, place 0 1",
+        ),
+    ],
+)
+def test_hand_written_entries_expand_to_their_actions(plan, expected):
+    actions = compile_small_plan(plan).plan.routing.actions[["kind", "qubit", "qpu"]].tolist()
+    assert (
+        ", ".join(f"{ACTION_NAMES[k]} {2 * qubit} {qpu}" for k, qubit, qpu in actions) == expected
+    )
+
+
+def test_purification_is_saved_and_applied():
+    entries = [{"qpus": [0, 1], "rounds": 1}]
+    compiled = compile_small_plan({"purification": entries})
+    assert json.loads(compiled.export_plan())["purification"] == entries
+    assert compiled.summary["ebits_per_shot"] > 2 * compile_small_plan({}).summary["ebits_per_shot"]
+
+
+@pytest.mark.parametrize(
+    ("plan", "message"),
+    [
+        ('{"version": 1,\n"placement": [0,]}', "line 2"),
+        ('{"version": 1, "placement": {"0": 0, "0": 1}}', "key .0. twice"),
+        ("[0, 1]", 'expected an object with "version": 1'),
+        ("[" * 100_000, "recursion"),
+        ({"version": 2}, "found 2"),
+        ({"placement": [0, 0, 0]}, "no QPU for the circuit's qubit 4"),
+        ({"gate_count": 4}, "gate_count = 4, but the circuit has 3"),
+        ({"schedule": {"speed": 1}}, "schedule: .speed. is not one of"),
+        ({"gates": [{"gate": 0, "protocl": "state"}]}, r"gates\[0\].*protocl"),
+        ({"gates": [{"gate": 0, "protocol": "cat"}]}, r"gates\[0\].protocol.*cat"),
+        ({"gates": [{"gate": -7}]}, r"gates\[0\].gate = -7"),
+        ({"gates": [{"gate": 3}]}, r"gates\[0\]: gate 3 is not among"),
+        ({"gates": [{"gate": 1, "qubits": [0, 2]}]}, r"gates\[0\]: gate 1 acts on qubits \[0, 4\]"),
+        ({"gates": [{"gate": 1}, {"gate": 1}]}, r"gates\[1\]: gates\[0\] already has gate 1"),
+        ({"gates": [{"gate": 1, "pair": 5}, {"gate": 2, "pair": 5}]}, r"gates\[1\]: pair 5 is not"),
+        (
+            {"gates": [{"gate": 1, "after": [{"action": "release", "qubit": 0, "qpu": 0}]}]},
+            r"gates\[0\].after\[0\]: qubit 0 has another operation",
+        ),
+        (
+            {"resets": [{"qubit": 2, "next_gate": 2, "qpu": 0}]},
+            r"resets\[0\]: qubit 2 has no reset",
+        ),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_invalid_plan_names_the_entry(plan, message):
+    with pytest.raises(InvalidInputError, match=f"cut.plan.json.*{message}"):
+        compile_small_plan(plan)
+
+
+@pytest.mark.parametrize(
+    ("sections", "message"),
+    [
+        ({"network": {"qpu_count": 1}}, r"placement\[2\] = 1 is outside"),
+        ({"network": {"data_qubits": 1}}, "placement puts 2 qubits on QPU 1"),
+        ({"network": {"data_qubits": 2}}, r"gates\[0\]: qubit 0 needs a slot of QPU 1"),
+        ({"link": {"purification_rounds": 2}}, r"gates\[0\]: .* no route"),
+        ({"budget": {"max_ebits": 2}}, "budget.max_ebits = 2"),
+    ],
+)
+def test_plan_that_does_not_fit_is_refused(sections, message):
+    with pytest.raises(RefusalError, match=message):
+        compile_small_plan({"gates": [{"gate": 0, "slot": "data"}]}, **sections)
