@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.circuit.model import LINK_SAMPLED, NOISE1, Circuit, Parities
+from qpunet.circuit.model import CORRELATED, LINK_SAMPLED, NOISE1, Circuit, Parities
 from qpunet.decoding.error_model import propagate_deterministic
 from qpunet.decoding.fault_sites import FaultSites, list_fault_sites
 from qpunet.decoding.set_pool import (
@@ -111,26 +111,10 @@ def build_fault_model(
     base_bits[starts[2] :][: len(circuit.observables)] = flips[len(circuit.detectors) :]
 
     circuit = _select_detectors(circuit, np.append(nodes, postselected))
-    sensitivities = propagate_deterministic(circuit)
-    pool, groups = list_fault_sites(circuit, sensitivities, should_factor=False)
-    operations, first = circuit.operations, groups[0]
-    is_sampled = operations["flags"][operations["kind"] == NOISE1] & LINK_SAMPLED != 0
-    groups[:1] = (
-        first._replace(generator_sets=first.generator_sets[mask], rows=first.rows[mask])
-        for mask in (is_sampled, ~is_sampled)
-    )
-    parts = []
-    for sites in groups:
-        pool, set_ids = _list_case_sets(pool, sites)
-        if sites is groups[0]:
-            parts.append(_convert_timeline_sites(sites, set_ids, is_general))
-            continue
-        cases, certain_sets = _convert_constant_sites(sites, set_ids)
-        np.bitwise_xor.at(base_bits, target_bits[get_table(pool).select(certain_sets).elements], 1)
-        parts.append(cases)
-    cases = _Cases(*map(np.concatenate, zip(*parts, strict=True)))
+    sets, cases, certain_sets = _list_all_cases(circuit, is_general)
+    np.bitwise_xor.at(base_bits, target_bits[sets.select(certain_sets).elements], 1)
 
-    faults, fault_sets, site_starts = _number_faults(get_table(pool), cases)
+    faults, fault_sets, site_starts = _number_faults(sets, cases)
     is_constant = cases.timeline_slots < 0
     site_faults = np.full((len(is_general), 3), -1, np.int32)
     site_faults.ravel()[cases.timeline_slots[~is_constant]] = faults[~is_constant]
@@ -156,6 +140,49 @@ def _select_detectors(circuit: Circuit, indices: Array) -> Circuit:
     return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
 
 
+def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cases, Array]:
+    """Return all sets, the cases, and the ids of the sets that a shot without faults flips.
+
+    Cases are relative to the likeliest one of their site. Raised noise must make rare events
+    likelier, and the absence of a likely error is one.
+    """
+    sensitivities = propagate_deterministic(circuit)
+    pool, (singles, pairs, flips, heralds) = list_fault_sites(
+        circuit, sensitivities, should_factor=False
+    )
+    kinds, flags, codes = (circuit.operations[name] for name in ("kind", "flags", "code"))
+    is_sampled = flags[kinds == NOISE1] & LINK_SAMPLED != 0
+    is_first_member = codes[kinds == CORRELATED] == 0
+    is_member = np.arange(len(flips.rows)) >= len(flips.rows) - len(is_first_member)
+
+    sampled = _select_sites(singles, is_sampled)
+    pool, set_ids = _list_case_sets(pool, sampled.generator_sets)
+    # Each shot replaces these intensities, so they only need to be near the mean.
+    parts = [_list_cases(set_ids, sampled.probabilities[sampled.rows], is_general)]
+    pool, chains, chain_sets = _convert_chains(
+        pool, _select_sites(flips, is_member), is_first_member
+    )
+    certain_sets = [chain_sets]
+    for sites in (
+        _select_sites(singles, ~is_sampled),
+        pairs,
+        _select_sites(flips, ~is_member),
+        heralds,
+    ):
+        pool, set_ids = _list_case_sets(pool, sites.generator_sets)
+        values = sites.probabilities[sites.rows]
+        likeliest, is_exclusive = _convert_channels(set_ids, values)
+        parts.append(_list_cases(set_ids, values, is_exclusive))
+        parts[-1].timeline_slots[:] = -1
+        certain_sets.append(set_ids[likeliest > 0, likeliest[likeliest > 0]])
+    cases = _Cases(*map(np.concatenate, zip(*parts, chains, strict=True)))
+    return get_table(pool), cases, np.concatenate(certain_sets)
+
+
+def _select_sites(sites: FaultSites, mask: Array) -> FaultSites:
+    return sites._replace(generator_sets=sites.generator_sets[mask], rows=sites.rows[mask])
+
+
 def _number_faults(sets: SetTable, cases: _Cases) -> tuple[Array, SetTable, Array]:
     """Return each case's fault, each fault's targets, and `site_starts`.
 
@@ -172,10 +199,11 @@ def _number_faults(sets: SetTable, cases: _Cases) -> tuple[Array, SetTable, Arra
     return faults, sets.select(np.append(merged, cases.set_ids[exclusive])), site_starts
 
 
-def _list_case_sets(pool: SetPool, sites: FaultSites) -> tuple[SetPool, Array]:
+def _list_case_sets(pool: SetPool, generator_sets: Array) -> tuple[SetPool, Array]:
     """Return the grown pool, and the set id of each case of each site."""
-    set_ids = np.zeros((len(sites.rows), sites.probabilities.shape[1]), np.int32)
-    set_ids[:, 1 << np.arange(sites.generator_sets.shape[1])] = sites.generator_sets
+    site_count, rank = generator_sets.shape
+    set_ids = np.zeros((site_count, 1 << rank), np.int32)
+    set_ids[:, 1 << np.arange(rank)] = generator_sets
     pool = run_with_pool(pool, len(set_ids), lambda pool, site: _combine_sets(pool, site, set_ids))
     return pool, set_ids
 
@@ -190,8 +218,8 @@ def _combine_sets(pool: SetPool, site: int, set_ids: Array) -> int:
     return site
 
 
-def _list_cases(set_ids: Array, intensities: Array, is_exclusive: Array, is_kept: Array) -> _Cases:
-    sites, cases = np.nonzero(is_kept & (set_ids != EMPTY_SET))
+def _list_cases(set_ids: Array, intensities: Array, is_exclusive: Array) -> _Cases:
+    sites, cases = np.nonzero((intensities > 0) & (set_ids != EMPTY_SET))
     return _Cases(
         set_ids[sites, cases],
         intensities[sites, cases],
@@ -201,22 +229,46 @@ def _list_cases(set_ids: Array, intensities: Array, is_exclusive: Array, is_kept
     )
 
 
-def _convert_timeline_sites(sites: FaultSites, set_ids: Array, is_general: Array) -> _Cases:
-    """Keep every case apart, with intensities that only need to be near the mean."""
-    probabilities = sites.probabilities[sites.rows]
-    return _list_cases(set_ids, probabilities, is_general, probabilities > 0)
+def _convert_chains(
+    pool: SetPool, members: FaultSites, is_first: Array
+) -> tuple[SetPool, _Cases, Array]:
+    """Make a site of each chain of correlated errors. Also returns their likeliest sets."""
+    sets, values = members.generator_sets[:, 0], members.probabilities[members.rows, 1]
+    likeliest_sets = _convert_members(np.flatnonzero(np.append(is_first, True)), sets, values)
+    pool, set_ids = _list_case_sets(pool, np.column_stack((sets, likeliest_sets)))
+    kept = np.flatnonzero(values > 0)
+    starts_site = np.diff(np.cumsum(is_first)[kept], prepend=0) > 0
+    cases = _Cases(
+        set_ids[kept, 3],
+        values[kept],
+        np.ones(len(kept), np.bool_),
+        starts_site,
+        np.full(len(kept), -1),
+    )
+    return pool, cases, likeliest_sets[is_first]
 
 
-def _convert_constant_sites(sites: FaultSites, set_ids: Array) -> tuple[_Cases, Array]:
-    """Return the cases relative to each site's likeliest one, and the set ids of those.
+@kernel
+def _convert_members(offsets: Array, sets: Array, values: Array) -> Array:
+    """Replace probabilities by intensities, and return the likeliest set of each member's chain.
 
-    Raised noise must make rare events likelier, and the absence of a likely error is one.
+    A member that is likelier than no error is replaced by that.
     """
-    values = sites.probabilities[sites.rows]
-    likeliest, is_exclusive = _convert_channels(set_ids, values)
-    cases = _list_cases(set_ids, values, is_exclusive, values > 0)
-    cases.timeline_slots[:] = -1
-    return cases, set_ids[likeliest > 0, likeliest[likeliest > 0]]
+    likeliest_sets = np.zeros(len(sets), np.int32)
+    for chain in range(len(offsets) - 1):
+        start, stop = offsets[chain], offsets[chain + 1]
+        likeliest_set, likeliest_value = np.int32(EMPTY_SET), 1.0
+        for member in range(start, stop):
+            likeliest_value = max(likeliest_value - values[member], 0.0)
+        for member in range(start, stop):
+            if values[member] > likeliest_value:
+                sets[member], likeliest_set = likeliest_set, sets[member]
+                values[member], likeliest_value = likeliest_value, values[member]
+        for member in range(start, stop):
+            likeliest_sets[member] = likeliest_set
+            values[member] *= sets[member] != likeliest_set
+        convert_exclusive_cases(values[start:stop], values[start:stop])
+    return likeliest_sets
 
 
 @kernel

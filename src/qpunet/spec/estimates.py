@@ -160,11 +160,12 @@ def _compute_student_quantile(degrees: int) -> float:
 
 
 def _compute_interval(mean: float, variance: float, run_count: int) -> _Interval:
-    """Student's interval for the logarithm of the mean, which allows for the runs' skew."""
+    """Return Student's interval for the logarithm of the mean."""
     if mean <= 0:
         return _Interval(0.0, math.inf)
     relative_error = math.sqrt(variance / run_count) / mean
     half_width = _compute_student_quantile(max(run_count - 1, 1)) * relative_error
+    half_width *= 1 + relative_error  # Widely spread runs are skewed, and understate their spread.
     return _Interval(min(mean, 1.0), round(math.exp(min(half_width, 100.0)), 6))
 
 

@@ -1,0 +1,73 @@
+"""Circuits whose logical error rates under minimum-weight decoding have closed forms."""
+
+import functools
+import itertools
+import math
+
+import numpy as np
+
+
+def compute_majority_failure(distance, probability):
+    """A tie fails half of the time, whichever way the decoder breaks it."""
+    return sum(
+        math.comb(distance, count)
+        * probability**count
+        * (1 - probability) ** (distance - count)
+        / (1 + (2 * count == distance))
+        for count in range((distance + 1) // 2, distance + 1)
+    )
+
+
+def build_repetition_codes(*codes, has_one_observable=False, is_ring=False):
+    """Return Stim text and its rate, for codes (distance, flip probability) with ideal readout.
+
+    A ring has no boundary. With `has_one_observable`, that is the product of all the codes' own.
+    """
+    lines, start, rate = [], 0, 0.0
+    for index, (distance, probability) in enumerate(codes):
+        qubits = " ".join(map(str, range(start, start + distance)))
+        records = [f"rec[{offset}]" for offset in (*range(-distance, 0), *[-distance] * is_ring)]
+        lines += [
+            f"X_ERROR({probability!r}) {qubits}",
+            f"M {qubits}",
+            *(f"DETECTOR {first} {second}" for first, second in itertools.pairwise(records)),
+            f"OBSERVABLE_INCLUDE({0 if has_one_observable else index}) {records[distance // 2]}",
+        ]
+        start += distance
+        failure = compute_majority_failure(distance, probability)
+        rate += failure * (1 - (1 + has_one_observable) * rate)
+    return "\n".join(lines), rate
+
+
+def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
+    """Return Stim text, sweep-file sections and the rate of a code that dephases while it waits.
+
+    It waits for `pair_count` consecutive pairs, each over `hop_count` links. Long waits cause
+    nearly all failures, so the rate is far above that for the mean wait.
+    """
+    data, success, attempt_s = " ".join(map(str, range(2, distance + 2))), 0.05, 1e-3
+    barrier = f"I[barrier] 0 1 {data}"
+    lines = [f"RX {data}", barrier, *["CX 0 1", "H 0 1", barrier] * pair_count, f"MX {data}"]
+    lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, distance)]
+    operations = ("one_qubit_gate", "two_qubit_gate", "measurement", "reset")
+    sections = {
+        "network": {"qpu_count": hop_count + 1, "topology": "line"},
+        "link": {
+            "fidelity": 1,
+            "memory_t2": "inf",
+            "cutoff": "inf",
+            "success_probability": success,
+            "attempt_time": attempt_s,
+        },
+        "qpu": {"t2": t2, "protocol_error": 0, **{f"{name}_time": 0 for name in operations}},
+        "plan": {
+            "partition": [hop_count] + [0] * (distance + 1),
+            "remote_gate": "gate",
+            "prefetch": False,
+        },
+    }
+    attempts = np.arange(2000)
+    one_pair = np.diff((1 - (1 - success) ** attempts) ** hop_count, prepend=0)
+    probabilities = functools.reduce(np.convolve, [one_pair] * pair_count)[: len(attempts)]
+    failures = compute_majority_failure(distance, -np.expm1(-attempts * attempt_s / t2) / 2)
+    return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections, probabilities @ failures

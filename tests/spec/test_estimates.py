@@ -1,0 +1,86 @@
+import numpy as np
+import pytest
+from scipy import stats
+
+from qpunet.spec.estimates import (
+    MAX_RUN_COUNT,
+    MIN_RUN_COUNT,
+    EstimateInputs,
+    RunResult,
+    decide_estimate,
+    needs_estimate,
+)
+
+INPUTS = EstimateInputs(precision=1.3)
+
+
+def draw_runs(rate, deviation, seed=0, count=MAX_RUN_COUNT):
+    """Return log-normal runs with the mean `rate`."""
+    values = np.random.default_rng(seed).lognormal(-(deviation**2) / 2, deviation, count)
+    return [RunResult(rate * value, 0.0, 0.0, 1) for value in values.tolist()]
+
+
+def test_later_runs_never_change_a_decision():
+    runs = draw_runs(1e-9, 0.7)
+    final = decide_estimate(runs, INPUTS)
+    run_count = final.document["run_count"]
+    assert MIN_RUN_COUNT < run_count == final.target_run_count
+    assert decide_estimate(runs[:run_count], INPUTS) == final
+    for count in range(run_count):
+        partial = decide_estimate(runs[:count], INPUTS)
+        assert not partial.is_finished
+        assert partial.document["run_count"] == count < partial.target_run_count
+        assert (partial.document["confidence_interval"] is None) == (count < MIN_RUN_COUNT)
+
+
+def test_interval_is_students_for_the_logarithm():
+    runs = draw_runs(1e-9, 0.2, count=MIN_RUN_COUNT)
+    rates = [run.rate for run in runs]
+    error = stats.sem(rates) / np.mean(rates)
+    widths = stats.t.interval(0.95, len(runs) - 1, scale=error * (1 + error))
+    interval = decide_estimate(runs, INPUTS).document["confidence_interval"]
+    np.testing.assert_allclose(interval, np.mean(rates) * np.exp(widths), rtol=1e-3)
+
+
+@pytest.mark.parametrize("deviation", [0.2, 0.5, 0.8])
+def test_intervals_cover_despite_stopping_and_skew(deviation):
+    decisions = (decide_estimate(draw_runs(1e-9, deviation, seed), INPUTS) for seed in range(500))
+    low, high = np.transpose([decision.document["confidence_interval"] for decision in decisions])
+    assert (high / low <= 1.3**2 + 1e-9).all()
+    assert np.mean((low <= 1e-9) & (high >= 1e-9)) > 0.91
+
+
+def test_work_limit_gives_the_wider_interval():
+    document = decide_estimate(draw_runs(1e-9, 1, count=999), EstimateInputs(precision=1.01))[2]
+    assert (document["state"], document["run_count"]) == ("limited", MAX_RUN_COUNT)
+    assert document["confidence_interval"][1] > 1.05 * document["logical_error_rate"]
+    assert "precision = 1.01" in document["reason"]
+
+
+def test_rate_below_the_floor_stops_with_an_upper_bound():
+    document = decide_estimate(draw_runs(1e-20, 1), INPUTS).document
+    assert (document["state"], document["run_count"]) == ("completed", MIN_RUN_COUNT)
+    assert 1.3 * document["logical_error_rate"] < document["confidence_interval"][1] < 1e-15
+
+
+@pytest.mark.parametrize(
+    ("rate", "evidence", "expected_reason"),
+    [
+        (1e-9, {"errors": 3, "kept_shots": 10**6}, "3 errors in 1,000,000"),
+        (1e-4, {"errors": 0, "kept_shots": 10**6}, "0 errors in 1,000,000"),
+        (1e-13, {"predicted_error_rate": 1e-5}, "predicted_error_rate = 1.00e-05"),
+        (1e-7, {"errors": 1, "kept_shots": 10**6, "predicted_error_rate": 1e-6}, None),
+    ],
+)
+def test_conflict_withholds_the_interval(rate, evidence, expected_reason):
+    document = decide_estimate(draw_runs(rate, 0.2), EstimateInputs(precision=1.3, **evidence))[2]
+    if expected_reason is None:
+        assert (document["state"], document["reason"]) == ("completed", None)
+    else:
+        assert document["state"] == "conflict" and expected_reason in document["reason"]
+        assert document["confidence_interval"] is document["logical_error_rate"] is None
+
+
+@pytest.mark.parametrize(("errors", "expected"), [(0, True), (55, True), (70, False)])
+def test_only_wide_sampled_intervals_need_an_estimate(errors, expected):
+    assert needs_estimate(errors, 10**6, 1.3) == expected
