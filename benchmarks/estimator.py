@@ -125,7 +125,8 @@ def compare_case(rows):
         for name in ("logical_error_rate", "cpu_s", "run_count", "path_share")
     )
     print(
-        f"{rows[0]['name']:42} {rate:.2e} {cpu_s:6.1f} s {run_count:4.0f} runs {path_share:4.0%} planted",
+        f"{rows[0]['name']:42} {rate:.2e} {cpu_s:6.1f} s {run_count:4.0f} runs",
+        f"{path_share:4.0%} planted",
         f"expected {expected:.2e} ratio {rate / expected:.3f}" if expected else "",
         f"({errors:,} errors in {shots:,} shots)" if shots else "",
     )
@@ -139,8 +140,9 @@ def print_summary(rows):
     for suite, groups in suites.items():
         comparisons = [item for group in groups.values() for item in compare_case(group)]
         members = [row for group in groups.values() for row in group]
+        states = collections.Counter(row["state"] for row in members)
         print(
-            f"{suite}: {len(groups)} cases, {dict(collections.Counter(row['state'] for row in members))},",
+            f"{suite}: {len(groups)} cases, {dict(states)},",
             f"{sum(row['cpu_s'] for row in members) / 3600:.2f} core-hours",
         )
         if comparisons:

@@ -2,10 +2,10 @@
 
 import pytest
 
+from benchmarks.exact_rates import build_repetition_codes
 from qpunet.errors import RefusalError
 from qpunet.estimation.runs import Estimator
 from tests.support.estimates import create_estimator, finish_estimate
-from benchmarks.exact_rates import build_repetition_codes
 from tests.support.simulation import IDEAL_NETWORK, compile_text
 
 NETWORK = IDEAL_NETWORK | {"network": {"qpu_count": 3}}
