@@ -17,6 +17,7 @@ from qpunet.cli import cluster, file_commands, result_commands, run_command, swe
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
+from qpunet.resource_limits import append_limits
 
 app = typer.Typer(
     name="qpunet",
@@ -96,5 +97,8 @@ def main() -> None:
         print_message(f"{'refused' if isinstance(error, RefusalError) else 'error'}: {error}")
         sys.exit(_get_exit_code(error))
     except MemoryError:
-        print_message("error: the process ran out of memory")
+        print_message(append_limits("error: the process ran out of memory"))
+        sys.exit(ExitCode.FAILURE)
+    except ImportError as error:  # A shared library cannot be mapped.
+        print_message(append_limits(f"error: {error}"))
         sys.exit(ExitCode.FAILURE)
