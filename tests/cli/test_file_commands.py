@@ -1,3 +1,4 @@
+import re
 import subprocess
 import sys
 
@@ -45,6 +46,7 @@ def test_plan_explains_itself_and_its_distance_is_stims(write_sweep):
     model = exported.detector_error_model(approximate_disjoint_errors=True)
     text = run_qpunet("plan", path, "--distance").stdout
     assert f"3 before the cut, {len(model.shortest_graphlike_error())} after" in text
+    assert re.search(r"Decoder +matching\nCPU time +about .* core-", text)
     for topic in ("pairs by style", "lower bound", "Bottleneck", "Busiest links", "Alternatives"):
         assert topic in text
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from qpunet.analysis.bases import combine_bases
-from qpunet.analysis.dimensions import SAMPLING_KEYS, ParameterSpace
+from qpunet.analysis.dimensions import DEFAULT_PARAMETERS, SAMPLING_KEYS, ParameterSpace
 from qpunet.analysis.formatting import describe_parameters, format_parameter
 from qpunet.analysis.ranking import describe_estimate_command, rank_group
 from qpunet.analysis.rows import Row, build_rows, group_rows, identify_values
@@ -20,6 +20,7 @@ _PLAN_PREFIXES = ("plan.", "label", *SAMPLING_KEYS)
 _NETWORK_PREFIXES = (*_PLAN_PREFIXES, "network.")
 _OPTION_PREFIXES = (*_NETWORK_PREFIXES, "link.purification_rounds", "decoder", "budget.")
 _REFERENCE_IGNORED_PREFIXES = (*_NETWORK_PREFIXES, "link.", "budget.")
+_MAIN_KEYS = ("network.qpu_count", "link.fidelity", "qpu.t2")
 _CIRCUIT_KEYS = ("circuit", "circuit.digest", "circuit.distance", "circuit.rounds", "circuit.noise")
 
 
@@ -49,6 +50,18 @@ def _choose_group_keys(space: ParameterSpace, row_count: int) -> tuple[list[str]
         if space.count_values(*keys) < row_count:
             return keys, True
     return [key for key in space.varying_keys if key.startswith("circuit")], False
+
+
+def _describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence[str]) -> str:
+    """Name the main values that all cuts share, and every other one that is not the default."""
+    keys = [
+        key
+        for key, value in parameters.items()
+        if (key in _MAIN_KEYS or value != DEFAULT_PARAMETERS.get(key))
+        and key not in varying_keys
+        and not (key.startswith(SAMPLING_KEYS) or key.endswith(("digest", "generator")))
+    ]
+    return describe_parameters(parameters, keys)
 
 
 def _compare_rows(
@@ -111,6 +124,7 @@ def compare_configurations(
         "varying_keys": space.varying_keys,
         "row_keys": [key for key in space.varying_keys if key not in group_keys],
         "dimensions": [*map(dataclasses.asdict, space.dimensions)],
+        "fixed_label": _describe_fixed_values(cuts[0].parameters, space.varying_keys),
         "has_rival_cuts": has_rival_cuts,
         **_compare_rows(rows, space, group_keys, estimate_hint),
         "combined": _compare_rows(combine_bases(rows), space, group_keys, estimate_hint),

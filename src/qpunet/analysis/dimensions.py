@@ -10,10 +10,25 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from qpunet.analysis.rows import Row, identify_values
+from qpunet.spec.configuration import GENERATOR_NAMES, Configuration
+from qpunet.spec.parameters import get_parameters
 
 DISTANCE_KEY = "circuit.distance"
 SAMPLING_KEYS = ("seed", "shots", "max_errors", "batch_size", "estimate")
 """Prefixes of the keys that change how precisely a rate is known, and not the rate."""
+
+DEFAULT_PARAMETERS = {
+    key: value
+    for key, value in get_parameters(
+        Configuration.model_validate(
+            {
+                "circuit": {"generator": GENERATOR_NAMES[0], "distance": 3},
+                "network": {"qpu_count": 1},
+            }
+        )
+    ).items()
+    if not key.startswith("circuit")
+}
 
 _KEY_PRECEDENCE = (
     DISTANCE_KEY,

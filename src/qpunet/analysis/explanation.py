@@ -8,12 +8,13 @@ from rich.text import Text
 
 from qpunet.analysis.formatting import (
     describe_parameters,
+    format_cpu_time,
     format_figure,
     format_number,
     format_rate,
     make_printable,
 )
-from qpunet.analysis.rows import Result, sum_expected_faults
+from qpunet.analysis.rows import Result, predict_cpu_seconds, sum_expected_faults
 from qpunet.analysis.tables import build_table
 from qpunet.spec.units import format_time
 
@@ -46,6 +47,12 @@ def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
         "Error rate",
         "no reliable prediction" if rate is None else f"{format_rate(rate)} (predicted)",
     )
+    yield "Decoder", result["decoder"]
+    if seconds := predict_cpu_seconds(result):
+        yield (
+            "CPU time",
+            f"about {format_cpu_time(seconds)} for {result['requested_shots']:,} shots",
+        )
     if distance := plan.get("circuit_distance"):
         before, after = (distance[key] or "undefined" for key in ("before", "after"))
         yield "Circuit distance", f"{before} before the cut, {after} after it (graph-like faults)"

@@ -179,7 +179,11 @@ def fit_family(family: CurveFamily) -> Document:
         "threshold": threshold,
         "reason": reason,
         "threshold_per_round": fit_threshold(family, "round_rate")[0],
-        "suppression_factors": [{"x": x, **factor} for x, factor in factors.items() if factor],
+        "suppression_factors": [
+            {"x": "inf" if x == math.inf else x, **factor}
+            for x, factor in factors.items()
+            if factor
+        ],
     }
 
 

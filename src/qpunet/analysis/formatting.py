@@ -31,10 +31,12 @@ def format_rate(rate: float | None) -> str:
     return f"{rate:.2e}".replace("e-0", "e-") if 0 < rate < 1 else f"{rate:g}"
 
 
-def format_cpu_time(seconds: float) -> str:
+def format_cpu_time(seconds: float | None) -> str:
     """Format an expected cost to two significant digits."""
+    if seconds is None:
+        return MISSING
     scale, unit = next(entry for entry in _CPU_TIME_UNITS if max(seconds, 2) >= 2 * entry[0])
-    return f"{float(f'{seconds / scale:.2g}'):g} core-{unit}"
+    return f"{format_number(float(f'{seconds / scale:.2g}'))} core-{unit}"
 
 
 def format_figure(key: str, value: Any) -> str:

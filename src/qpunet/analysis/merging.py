@@ -8,30 +8,16 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-from qpunet.analysis.dimensions import SAMPLING_KEYS
+from qpunet.analysis.dimensions import DEFAULT_PARAMETERS, SAMPLING_KEYS
 from qpunet.analysis.rows import Result, count_impossible_shots, identify_values, read_rate
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
-from qpunet.spec.configuration import GENERATOR_NAMES, Configuration
-from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import build_accuracy, build_sweep_results
 
 VARIANT_KEY = "plan.variant"
 """Tells apart results with equal parameters and different plans, such as those of two versions."""
 
-_DEFAULT_PARAMETERS = {
-    key: value
-    for key, value in get_parameters(
-        Configuration.model_validate(
-            {
-                "circuit": {"generator": GENERATOR_NAMES[0], "distance": 3},
-                "network": {"qpu_count": 1},
-            }
-        )
-    ).items()
-    if not key.startswith("circuit")
-}
 _SUMMED_KEYS = ("requested_shots", "committed_shots", "reused_shots", "committed_batches")
 _MEASURED_SUFFIXES = ("_per_shot", "_occupancy", "stall_time_s", "detection_fraction")
 
@@ -41,7 +27,7 @@ def _list_runs(results: Mapping[str, Any]) -> Iterator[Document]:
     for result in results["configurations"]:
         source = {"sweep_id": results["sweep_id"], "index": result["index"]}
         for run in result.get("pooled_from", [result]):
-            parameters = run["parameters"] | _DEFAULT_PARAMETERS | run["parameters"]
+            parameters = run["parameters"] | DEFAULT_PARAMETERS | run["parameters"]
             yield {"source": source, "plan": result["plan"], **run, "parameters": parameters}
 
 

@@ -60,6 +60,12 @@ def sum_expected_faults(result: Result) -> float | None:
     return sum(faults.values()) if faults else None
 
 
+def predict_cpu_seconds(result: Result) -> float | None:
+    """Return the expected CPU time of all requested shots, where every part of it is known."""
+    costs = (result["plan"] or {}).get("cpu_s_per_shot", {}).values()
+    return sum(costs) * result["requested_shots"] if costs and None not in costs else None
+
+
 def count_impossible_shots(result: Result) -> int:
     """Return the shots that the noiseless circuit cannot produce. It is 0 with observables."""
     kept_shots: int = result["committed_shots"] - result["discards"]

@@ -1,6 +1,7 @@
 """What a terminal or a notebook shows of a results document."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from rich.console import Group, RenderableType
@@ -9,9 +10,9 @@ from rich.text import Text
 from qpunet.analysis.comparison import compare_configurations
 from qpunet.analysis.curve_tables import build_curve_tables
 from qpunet.analysis.curves import list_curve_families
-from qpunet.analysis.formatting import make_printable
+from qpunet.analysis.formatting import format_cpu_time, make_printable
 from qpunet.analysis.ranking import describe_estimate_command
-from qpunet.analysis.rows import build_row
+from qpunet.analysis.rows import Result, build_row, predict_cpu_seconds
 from qpunet.analysis.tables import build_rankings, list_notes
 
 
@@ -19,6 +20,20 @@ def _describe_origin(results: Mapping[str, Any]) -> str:
     if results["sweep_id"]:
         return f"{results['state']} (sweep {results['sweep_id']})"
     return f"{results['state']} (merged)" if "merged_from" in results else "plans"
+
+
+def _describe_costs(plans: Sequence[Result]) -> Iterator[Text]:
+    """Yield each decoder that `plans` use, and the expected CPU time of their shots."""
+    costs = defaultdict(list)
+    for plan in plans:
+        if plan["plan"]:
+            costs[plan["decoder"]].append(predict_cpu_seconds(plan))
+    for decoder, seconds in costs.items():
+        total = "unknown" if None in seconds else format_cpu_time(sum(filter(None, seconds)))
+        yield Text(
+            f"Decoder {decoder} for {len(seconds):,} of the plans; expected CPU time: {total}"
+        )
+    yield Text()
 
 
 def build_text_report(
@@ -35,6 +50,8 @@ def build_text_report(
     families = list_curve_families(results) if rates else []
     title = make_printable(f"{results['name']}: {_describe_origin(results)}")
     parts: list[RenderableType] = [Text(f"{title}\n", style="bold")]
+    if _describe_origin(results) == "plans":
+        parts += _describe_costs(configurations)
     if families:
         parts += [build_curve_tables(families), Text()]
     if with_rankings or not any(family.x_key for family in families):

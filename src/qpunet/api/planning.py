@@ -10,7 +10,7 @@ from qpunet.api.workers import run_in_workers
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.decoding.distance import compute_graphlike_distance
-from qpunet.decoding.error_model import propagate_deterministic
+from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -29,15 +29,17 @@ def _plan_configuration(
     index: int,
     configuration: Configuration,
     circuit_text: bytes | None,
+    plan_file_text: bytes | None,
     *,
     cache_directory: Path,
     with_distance: bool,
 ) -> Document:
     """Return a result in which the pilot run's predictions stand in for measured figures."""
     try:
-        compiled = compile_configuration(configuration, circuit_text, cache_directory)
-        if configuration.decoder != "none" and len(compiled.circuit.observables):
-            propagate_deterministic(compiled.circuit)
+        compiled = compile_configuration(
+            configuration, circuit_text, cache_directory, plan_file_text=plan_file_text
+        )
+        decoder = get_decoder_name(compiled.decoder_model)
     except RefusalError as error:
         return build_configuration_result(index, configuration, "refused", str(error))
     except InvalidInputError as error:
@@ -48,7 +50,9 @@ def _plan_configuration(
             "before": _find_distance(compiled.circuit),
             "after": _find_distance(compiled.plan.evaluation.distributed.circuit),
         }
-    result = build_configuration_result(index, configuration, "completed", plan=plan)
+    result = build_configuration_result(
+        index, configuration, "completed", plan=plan, decoder=decoder
+    )
     return result | {key: value for key, value in plan["predicted"].items() if key in result}
 
 
@@ -68,6 +72,7 @@ def plan_sweep(
                 index,
                 submission.configurations[index],
                 submission.get_circuit_text(submission.configurations[index]),
+                submission.get_plan_file_text(submission.configurations[index]),
                 cache_directory=Path(cache_directory),
                 with_distance=with_distance,
             )
