@@ -1,26 +1,14 @@
-import numpy as np
 import pytest
 
 from qpunet.compiler.evaluation import ScheduleOptions, change_options
 from tests.support.simulation import compile_text
-
-FREE_OPERATIONS = {
-    "qpu": {
-        f"{name}_time": 0 for name in ("one_qubit_gate", "two_qubit_gate", "measurement", "reset")
-    }
-}
-CERTAIN_LINKS = {"link": {"success_probability": 1, "attempt_time": "10 ms"}}
+from tests.support.timelines import CERTAIN_LINKS, INSTANT_OPERATIONS
 
 
 def evaluate_text(text, partition, *layers):
     plan = {"partition": partition, "remote_gate": "gate", "packing": "none"}
     layer = {"network": {"qpu_count": max(partition) + 1}, "plan": plan}
     return compile_text(text, layer, *layers).plan.evaluation
-
-
-def get_waves(evaluation):
-    schedule = evaluation.schedule
-    return schedule.task_stages[schedule.request_tasks] // 2
 
 
 @pytest.mark.parametrize(
@@ -33,7 +21,7 @@ def test_independent_gates_share_the_communication_qubits(
     evaluation = evaluate_text(
         "CX " + " ".join(map(str, range(16))),
         [0, 1] * 8,
-        FREE_OPERATIONS,
+        INSTANT_OPERATIONS,
         CERTAIN_LINKS,
         {"network": {"comm_qubits": comm_qubits}},
         {"link": {"max_parallel_attempts": max_parallel_attempts}},
@@ -44,18 +32,12 @@ def test_independent_gates_share_the_communication_qubits(
 def test_ring_of_requests_is_not_served_as_a_chain():
     text = "CX " + " ".join(f"{2 * qpu + 1} {(2 * qpu + 2) % 32}" for qpu in range(16))
     partition = [qubit // 2 for qubit in range(32)]
-    layers = (FREE_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 1}})
+    layers = (INSTANT_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 1}})
     assert evaluate_text(text, partition, *layers).pilot.mean_duration_s == pytest.approx(0.02)
 
 
-def test_tasks_with_slack_spread_over_the_waves():
-    chain = "CX 0 1\nH 0 1\n" * 3
-    evaluation = evaluate_text(chain + "CX 2 3 4 5 6 7 8 9 10 11 12 13", [0, 1] * 7)
-    assert np.bincount(get_waves(evaluation)).tolist() == [3, 3, 3]
-
-
 def test_prefetch_trades_pair_age_for_duration():
-    evaluation = evaluate_text("CX 0 1\nH 0 1\n" * 2, [0, 1], FREE_OPERATIONS)
+    evaluation = evaluate_text("CX 0 1\nH 0 1\n" * 2, [0, 1], INSTANT_OPERATIONS)
     early, late = (
         change_options(evaluation, ScheduleOptions(flag)).pilot for flag in (True, False)
     )

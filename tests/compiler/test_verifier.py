@@ -10,7 +10,6 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
-from qpunet.compiler.schedule import BEGIN, TRIGGER
 from qpunet.compiler.verifier import InvalidPlanError, verify_plan
 from tests.support.simulation import build_configuration
 
@@ -105,11 +104,15 @@ def test_missing_correction(evaluation):
     assert_rejected(evaluation, "no correction follows")
 
 
-@pytest.mark.parametrize("column", [BEGIN, TRIGGER])
-def test_request_that_waits_for_a_later_one(evaluation, column):
-    schedule = evaluation.schedule
-    schedule.request_times[0, 1, column] = schedule.task_times[schedule.request_tasks[1]]
-    assert_rejected(evaluation, "wait cycle: request 0")
+def test_clock_that_waits_for_a_later_one(evaluation):
+    evaluation.schedule.inputs["clock"][0] = 2
+    assert_rejected(evaluation, "wait cycle: clock 1")
+
+
+def test_slot_that_is_freed_before_its_copy_is_closed(evaluation):
+    clocks, inputs = evaluation.schedule.clocks, evaluation.schedule.inputs
+    inputs["offset"][clocks["input_stop"][clocks["released_task"] >= 0] - 1] -= 1
+    assert_rejected(evaluation, "request 0 frees its slot before its last use")
 
 
 def test_requests_out_of_order(evaluation):
@@ -124,7 +127,7 @@ def test_pair_without_a_request(evaluation):
 
 def test_operation_before_its_predecessor(evaluation):
     _, measurements = find_operations(evaluation, model.MEASURE, 0)
-    evaluation.schedule.task_times[evaluation.graph.operation_tasks[measurements[-1]]] = 0
+    evaluation.schedule.task_times[evaluation.graph.operation_tasks[measurements[-1]]] = (0, 0)
     assert_rejected(evaluation, f"operation {measurements[-1]} can begin before its predecessor")
 
 

@@ -68,8 +68,8 @@ def test_packed_and_sparse_waiting_errors_follow_the_same_closed_form(t1, is_pac
         {"network": {"qpu_count": 2}, "qpu": {"t1": t1, "t2": t1, "reset_time": 0, **times}},
         {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
     )
-    groups = lower_link_program(compiled.plan.evaluation)[0]["idle_groups"]
-    assert groups["is_packed"].any() == is_packed
+    steps = lower_link_program(compiled.plan.evaluation)[0]["steps"]
+    assert steps["is_packed"].any() == is_packed
     retention = np.exp(-1e-3 / t1)
     mean_retention = 0.05 * retention / (1 - 0.95 * retention)
     flips = simulate_batch(compiled, 400_000).get_samples("measurements")[:, 0]
@@ -94,7 +94,6 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
     layer = {"qpu": {"t1": 4, "t2": 4}, "plan": {"partition": "graph", "remote_gate": "gate"}}
     evaluation = compile_text(MEMORY, {"network": {"qpu_count": 4}}, layer).plan.evaluation
     arrays, sites = lower_link_program(evaluation)
-    assert len(arrays["idle_groups"]) < len(evaluation.pilot.group_rows) / 2
     circuit, shot_count = evaluation.distributed.circuit, 16 * TILE_SHOTS
     buffers = LinkProgram(arrays).simulate(5, 0, shot_count).events
     for qpu, buffer in enumerate(buffers):

@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {1: ("5d57c76ff4d381608f1b1342c249cf89", "c08da851743ba5a219491e407ce6dea0")}
+DIGESTS_BY_VERSION = {2: ("45cbf0e69f4b537be7481be7d6949e39", "8bab9903a55f589d8c095a9ea282ebd0")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -8,12 +8,9 @@ import pytest
 
 from qpunet.spec.batches import INFIDELITY_SCALE
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
-from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+from tests.support.timelines import ATTEMPT_TIME, SHOT_COUNT, compute_mean_decay, simulate_cut
 
-SHOT_COUNT = 200_000
 PREFETCHING = {"objective": "duration"}
-ATTEMPT_TIME = 1e-3
-OPERATION_TIMES = ["one_qubit_gate_time", "two_qubit_gate_time", "measurement_time", "reset_time"]
 
 CHOI_CIRCUIT = """
     H 0 3
@@ -28,19 +25,8 @@ CHOI_CIRCUIT = """
 CONTROL_Z, CONTROL_X, TARGET_Z, TARGET_X = 1, 2, 4, 8
 
 
-def simulate(text, partition, shot_count=SHOT_COUNT, **sections):
-    """Run with instant operations, no noise and one pair per gate, except as `sections` say."""
-    defaults = {
-        "network": {"qpu_count": max(partition) + 1},
-        "link": {"attempt_time": ATTEMPT_TIME, "cutoff": "inf"},
-        "qpu": dict.fromkeys(OPERATION_TIMES, 0),
-        "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
-    }
-    return simulate_batch(compile_text(text, IDEAL_NETWORK, defaults, sections), shot_count)
-
-
 def simulate_choi_circuit(hop_count=1, **sections):
-    return simulate(CHOI_CIRCUIT, [0, 0, hop_count, hop_count], **sections)
+    return simulate_cut(CHOI_CIRCUIT, [0, 0, hop_count, hop_count], **sections)
 
 
 def get_errors(batch):
@@ -121,7 +107,7 @@ def test_attempts_and_duration_are_geometric(probability):
 def test_link_override_applies_to_its_link_only():
     override = {"qpus": [2, 1], "fidelity": 0.7, "success_probability": 0.25}
     link = {"fidelity": 0.94, "success_probability": 1, "override": [override]}
-    batch = simulate("CX 0 1 2 3\nM 1 3", [0, 1, 1, 2], link=link)
+    batch = simulate_cut("CX 0 1 2 3\nM 1 3", [0, 1, 1, 2], link=link)
     flips = batch.get_samples("measurements")
     assert_rate(flips[:, 0], 0.06 * 2 / 3)
     assert_rate(flips[:, 1], 0.3 * 2 / 3)
@@ -138,14 +124,14 @@ def test_link_override_applies_to_its_link_only():
 )
 def test_independent_gates_overlap_as_far_as_slots_and_attempt_capacity_allow(sections, expected):
     link = {"success_probability": 0.1, **sections.get("link", {})}
-    batch = simulate("CX 0 1 2 3 4 5 6 7", [0, 1] * 4, **sections | {"link": link})
+    batch = simulate_cut("CX 0 1 2 3 4 5 6 7", [0, 1] * 4, **sections | {"link": link})
     assert get_mean_attempt_times(batch) == approximate_mean(expected, 20)
 
 
 def test_data_qubit_decoheres_during_its_gates_and_its_measurement():
     times = {"t1": 0.5, "t2": 0.3, "one_qubit_gate_time": 0.02, "measurement_time": 0.03}
     text = "RX 0\nRY 1\nR 2\nI 0 1 2 0 1 2\nMX 0\nMY 1\nM 2"
-    flips = simulate(text, [0, 0, 0], qpu=times).get_samples("measurements")
+    flips = simulate_cut(text, [0, 0, 0], qpu=times).get_samples("measurements")
     for qubit, coherence_time in enumerate([0.3, 0.3, 0.5]):
         assert_rate(flips[:, qubit], (1 - math.exp(-0.07 / coherence_time)) / 2)
 
@@ -155,11 +141,7 @@ def test_qubits_that_share_a_geometric_wait_dephase_together(t2):
     """With one communication qubit, the second pair's whole generation lies between the gates."""
     probability, shot_count = 0.05, 1_000_000
 
-    def compute_mean_decay(wait_count):
-        decay = math.exp(-wait_count * ATTEMPT_TIME / t2)
-        return probability * decay / (1 - (1 - probability) * decay)
-
-    batch = simulate(
+    batch = simulate_cut(
         "CX 0 1\nH 0 1\nCX 0 1\nMX 0 1\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-1]",
         [0, 1],
         shot_count,
@@ -168,10 +150,13 @@ def test_qubits_that_share_a_geometric_wait_dephase_together(t2):
         qpu={"t2": t2},
     )
     flips = batch.get_samples("detectors")
-    flip_probability = (1 - compute_mean_decay(1)) / 2
+    flip_probability = (1 - compute_mean_decay(probability, t2)) / 2
     assert_rate(flips[:, 0], flip_probability)
     assert_rate(flips[:, 1], flip_probability)
-    assert_rate(flips.all(axis=1), (1 - 2 * compute_mean_decay(1) + compute_mean_decay(2)) / 4)
+    assert_rate(
+        flips.all(axis=1),
+        (1 - 2 * compute_mean_decay(probability, t2) + compute_mean_decay(probability, t2 / 2)) / 4,
+    )
     for distance in (1, 16, 64, 256, 4096):  # Different shots share no wait.
         groups = flips[: shot_count - shot_count % (2 * distance)].reshape(-1, 2, distance, 2)
         assert_rate((groups[:, 0, :, 0] & groups[:, 1, :, 1]).ravel(), flip_probability**2)
@@ -180,8 +165,9 @@ def test_qubits_that_share_a_geometric_wait_dephase_together(t2):
 def simulate_early_pair(**link):
     """Generate a pair during a 50 ms gate. Returns the batch and the plan's lead in seconds."""
     batch = simulate_choi_circuit(qpu={"one_qubit_gate_time": 0.05}, link=link, plan=PREFETCHING)
-    request = batch.compiled.plan.evaluation.pilot.timeline.requests[0]
-    lead = batch.to_seconds(request["begin_offsets"].max() - request["trigger_offsets"].max())
+    timeline = batch.compiled.plan.evaluation.pilot.timeline
+    ready_ticks = timeline.inputs["offset"][: timeline.steps["input_stop"][0]].max()
+    lead = batch.to_seconds(ready_ticks - timeline.requests["trigger_offset"][0])
     assert lead > 2 * ATTEMPT_TIME
     return batch, lead
 

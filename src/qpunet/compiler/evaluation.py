@@ -14,16 +14,19 @@ from qpunet.compiler.link_resources import Routes, check_links, order_routes
 from qpunet.compiler.pilot import Pilot, run_pilot
 from qpunet.compiler.protocols import DistributedCircuit, write_protocols
 from qpunet.compiler.routing_actions import Routing
-from qpunet.compiler.schedule import Schedule, ScheduleOptions, schedule_tasks
-from qpunet.compiler.schedule_tasks import PICOSECONDS, TaskGraph, build_task_graph
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.schedule.clocks import Schedule
+from qpunet.compiler.schedule.scheduler import schedule_circuit
+from qpunet.compiler.schedule.tasks import PICOSECONDS, TaskGraph
 from qpunet.compiler.waiting_sites import (
     NoisyCircuit,
+    PairNoise,
     WaitingSites,
     find_waiting_sites,
-    get_decay_rates,
     insert_link_noise,
 )
 from qpunet.engine.decoherence import compute_error_probabilities
+from qpunet.engine.timeline_format import FIRST_DATA_CLASS
 from qpunet.errors import RefusalError
 from qpunet.jit import kernel
 
@@ -40,7 +43,7 @@ def _compute_constant_means(elapsed: Array, relaxation: Array, dephasing: Array)
     means = np.empty((len(elapsed), 2))
     for index, time in enumerate(elapsed):
         means[index, 0], means[index, 1] = compute_error_probabilities(
-            time, relaxation[index], dephasing[index], 0.0
+            time, relaxation[index], dephasing[index]
         )
     return means
 
@@ -76,30 +79,39 @@ class Evaluation:
 
     @cached_property
     def noisy(self) -> NoisyCircuit:
-        pair_channels = np.empty_like(self.pilot.request_channels)
-        pair_channels[self.request_pairs] = self._floor_pair_channels()
-        return insert_link_noise(self.protocols, self.waiting, self.group_channels, pair_channels)
+        pairs = self._build_pair_noise()
+        return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs)
 
     @cached_property
     def group_channels(self) -> Array:
         """The mean Pauli channel of each group of waiting sites."""
         groups = self.waiting.groups
-        relaxation, dephasing = (
-            rates[groups["is_comm"]] for rates in get_decay_rates(self.hardware)
-        )
-        elapsed = np.where(groups["start"] == groups["stop"], groups["offset"] / PICOSECONDS, 0)
-        means = _compute_constant_means(elapsed, relaxation, dephasing)
-        rows = self.pilot.group_rows
-        floors = np.stack([relaxation[rows] > 0, dephasing[rows] > 0], axis=1) * _MIN_PROBABILITY
-        means[rows] = np.maximum(self.pilot.idle_means, floors)
+        rates, is_constant = self.waiting.rates[groups["decay_class"]], groups["stop"] == 0
+        means = np.maximum(self.pilot.idle_means, (rates > 0) * _MIN_PROBABILITY)
+        elapsed = groups["offset"][is_constant] / PICOSECONDS
+        means[is_constant] = _compute_constant_means(elapsed, *rates[is_constant].T.copy())
         return np.stack([np.zeros(len(means)), means[:, 0], means[:, 1], means[:, 0]], axis=1)
 
-    def _floor_pair_channels(self) -> Array:
-        link, channels = self.hardware.link, self.pilot.request_channels
-        can_flip = link.memory_t1 < np.inf or (self.hardware.link_table["fidelity"] < 1).any()
-        can_dephase = can_flip or link.memory_t2 < np.inf
-        floors = np.array([0, can_flip, can_dephase, can_flip]) * _MIN_PROBABILITY
-        return np.asarray(np.maximum(channels, floors))
+    def _build_pair_noise(self) -> PairNoise:
+        """Return a fresh channel for each class of links, and a mean one for each repeated pair."""
+        hardware, routes, link = self.hardware, self.routes, self.hardware.link
+        is_noisy = (hardware.link_table["fidelity"] < 1).any() or hardware.qpu_table[
+            "protocol_error"
+        ].any()
+        # Purification turns dephasing into errors of every kind.
+        can_dephase = is_noisy or link.memory_t2 < np.inf
+        can_flip = is_noisy or link.memory_t1 < np.inf or (can_dephase and routes.hop_rounds.any())
+        floors = np.array([can_flip, can_dephase, can_flip]) * _MIN_PROBABILITY
+        fresh, fresh_rows = np.unique(
+            hardware.link_table["pair_errors"], return_inverse=True, axis=0
+        )
+        errors = np.vstack([fresh, np.maximum(self.pilot.pair_errors, floors) * (floors > 0)])
+        rows = len(fresh) + np.cumsum(~routes.is_direct) - 1
+        rows[routes.is_direct] = fresh_rows[
+            routes.hop_classes[routes.is_direct[routes.hop_requests]]
+        ]
+        order = np.argsort(self.request_pairs)
+        return PairNoise(np.pad(errors, [(0, 0), (1, 0)]), rows[order], routes.is_direct[order])
 
     @cached_property
     def expected_faults(self) -> dict[str, float]:
@@ -120,8 +132,10 @@ class Evaluation:
             probabilities[rows] = table[operations[field][rows]]
         is_protocol = (operations["flags"] & model.PROTOCOL) > 0
         site_counts = np.bincount(self.waiting.sites["group"], minlength=len(groups))
-        waiting = np.bincount(groups["is_comm"], site_counts * self.group_channels.sum(axis=1), 2)
-        delivered = self.pilot.request_channels.sum(axis=1)
+        is_comm = groups["decay_class"] < FIRST_DATA_CLASS
+        waiting = np.bincount(is_comm, site_counts * self.group_channels.sum(axis=1), 2)
+        pairs = self._build_pair_noise()
+        delivered = pairs.channels.sum(axis=1)[pairs.rows[self.request_pairs]]
         sources, destinations = self.graph.tasks["qpus"][self.schedule.request_tasks].T
         fresh = np.minimum(self.hardware.pair_infidelity[sources, destinations], delivered)
         return {
@@ -136,12 +150,29 @@ class Evaluation:
 def _check_operation_times(circuit: Circuit, routing: Routing, hardware: Hardware) -> None:
     times = {name: time for name, time in hardware.qpu if name.endswith("_time")}
     name = max(times, key=times.__getitem__)
+    delay_s = float(circuit.waits["duration_s"] @ (circuit.waits["stop"] - circuit.waits["start"]))
+    if delay_s > _MAX_LOCAL_DURATION_S:
+        raise RefusalError(
+            f"the circuit's delays add up to {delay_s:g} s over all qubits, above the limit of "
+            f"{_MAX_LOCAL_DURATION_S:g} s of simulated operation time"
+        )
     operation_count = len(circuit.operations) + 3 * len(routing.actions)
     if times[name] * max(operation_count, 1) > _MAX_LOCAL_DURATION_S:
         raise RefusalError(
             f"qpu.{name} = {times[name]:g} s over {operation_count:,} operations can exceed the "
             f"limit of {_MAX_LOCAL_DURATION_S:g} s of simulated operation time"
         )
+
+
+def _simulate_waits(
+    protocols: DistributedCircuit, graph: TaskGraph, problem: TimingProblem
+) -> tuple[WaitingSites, Pilot]:
+    schedule, can_age = problem.schedule, problem.routes.is_direct & problem.prefetch
+    herald_clocks = np.empty(len(can_age), np.int64)
+    pairs = graph.tasks["pair"][schedule.request_tasks]
+    herald_clocks[pairs] = np.where(can_age, problem.herald_clocks, -1)
+    waiting = find_waiting_sites(protocols, graph, schedule, herald_clocks, problem.hardware)
+    return waiting, run_pilot(problem, waiting.groups)
 
 
 def evaluate_routing(
@@ -158,20 +189,16 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    graph = build_task_graph(protocols, hardware)
-    schedule = schedule_tasks(graph, protocols, hardware.qpu_count)
+    graph, pools, schedule = schedule_circuit(protocols, hardware)
     routes = order_routes(protocols, graph.tasks["pair"][schedule.request_tasks], hardware)
     check_links(routes, hardware)
-    waiting = find_waiting_sites(protocols, graph, schedule, hardware)
-    problem = TimingProblem(
-        hardware, graph.tasks, schedule, routes, waiting.groups, options.prefetch
-    )
-    return Evaluation(
-        hardware, routing, protocols, graph, schedule, routes, waiting, run_pilot(problem)
-    )
+    problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
+    waiting, pilot = _simulate_waits(protocols, graph, problem)
+    return Evaluation(hardware, routing, protocols, graph, schedule, routes, waiting, pilot)
 
 
 def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
-    """Return what `evaluate_routing` gives for other `options`, at the cost of only the pilot."""
+    """Return what `evaluate_routing` gives for other `options`, without scheduling again."""
     problem = replace(evaluation.pilot.problem, prefetch=options.prefetch)
-    return replace(evaluation, pilot=run_pilot(problem))
+    waiting, pilot = _simulate_waits(evaluation.protocols, evaluation.graph, problem)
+    return replace(evaluation, waiting=waiting, pilot=pilot)

@@ -1,27 +1,22 @@
-"""Lowers a schedule to the link program of `engine.timeline_format`."""
+"""Lowers a schedule to a link program (`engine.timeline_format`) that keeps every clock."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_resources import Routes, build_claims, build_hops
-from qpunet.compiler.schedule import ANCHORS_PER_REQUEST, BEGIN, PREVIOUS_END, TRIGGER, Schedule
-from qpunet.compiler.schedule_tasks import PICOSECONDS
-from qpunet.compiler.waiting_sites import get_decay_rates
-from qpunet.engine.heralding import RESERVED_REGISTER_COUNT
-from qpunet.engine.timeline_format import (
-    IDLE_GROUP,
-    IDLE_SITE,
-    LANE_COUNT,
-    MAX_TICKS,
-    PARAMETERS,
-    RELEASE,
-    REQUEST,
-    Timeline,
-)
+from qpunet.compiler.link_resources import Routes, allocate_pools, build_claims, build_hops
+from qpunet.compiler.schedule.clocks import TIME, Schedule
+from qpunet.compiler.schedule.slots import Pools
+from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
+from qpunet.compiler.waiting_sites import classify_decay
+from qpunet.engine import timeline_format as formats
+from qpunet.engine.links import Constants
+from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
 from qpunet.jit import kernel
+from qpunet.spec.batches import INFIDELITY_SCALE
 
 _MAX_EXPONENTIAL = 23
 """No exponential sample of `engine.streams` is larger."""
@@ -31,42 +26,72 @@ _MAX_EXPONENTIAL = 23
 class TimingProblem:
     """What a link program is lowered from.
 
+    With `prefetch`, two more clocks for each request follow the schedule's: first the times at
+    which their qubits are ready, then those at which their pairs are heralded.
+
     Attributes:
         tasks: `TASK` rows.
-        groups: the waiting sites' `GROUP` rows.
-        prefetch: whether generation may start before a request's step.
+        prefetch: whether generation may start before a request's qubits are ready.
     """
 
     hardware: Hardware
     tasks: Array
     schedule: Schedule
     routes: Routes
-    groups: Array
+    pools: Pools
     prefetch: bool
 
-    def estimate_pair_times(self) -> Array:
-        """Return the rough seconds that each request takes to deliver its pair."""
-        table, routes = self.hardware.link_table, self.routes
-        hop_times = (table["attempt_time"] / table["success_probability"])[routes.hop_classes]
-        times = np.zeros(len(routes.hop_counts))
-        np.maximum.at(times, routes.hop_requests, hop_times)
-        pair_times: Array = times * 2.0 ** (self.hardware.slots_per_hop_end - 1)
-        return pair_times
+    @property
+    def ready_clocks(self) -> Array:
+        return len(self.schedule.clocks) + np.arange(len(self.schedule.request_tasks))
+
+    @property
+    def herald_clocks(self) -> Array:
+        return self.ready_clocks + len(self.schedule.request_tasks)
+
+    @property
+    def finish_times(self) -> Array:
+        """The `TIME` at which each QPU's last operation ends."""
+        return self.schedule.task_times[-self.hardware.qpu_count :]
+
+    @cached_property
+    def hold_times(self) -> Array:
+        """By entry of `routes`: picoseconds from consumption until its slot is free, or -1."""
+        tasks, offsets = self.tasks[self.schedule.request_tasks], self.routes.offsets
+        times = np.zeros(len(self.routes.qpus), np.int64)
+        times[offsets[:-1]], times[offsets[1:] - 1] = tasks["durations"].T
+        times = np.maximum(times, get_protocol_time(self.hardware))
+        times[offsets[1:][tasks["release_task"] >= 0] - 1] = -1
+        return times
 
 
 @kernel
-def _bound_waiting(offsets: Array, qpus: Array, pair_times: Array, qpu_count: int) -> float:
-    """Return the duration if each QPU served its requests one at a time."""
-    clocks = np.zeros(qpu_count)
-    latest = 0.0
-    for request, pair_time in enumerate(pair_times):
-        route, start = qpus[offsets[request] : offsets[request + 1]], 0.0
-        for qpu in route:
-            start = max(start, clocks[qpu])
-        for qpu in route:
-            clocks[qpu] = start + pair_time
-        latest = max(latest, start + pair_time)
-    return latest
+def _run_serially(
+    schedule: Schedule, routes: tuple[Array, Array], pair_times: Array, shares_qpus: bool
+) -> Array:
+    """Return the clocks for constant `pair_times`, with one request at a time on a shared QPU."""
+    offsets, qpus = routes
+    times, qpu_times = np.zeros(len(schedule.clocks)), np.zeros(qpus.max() + 1 if len(qpus) else 0)
+    for clock in range(1, len(times)):
+        row, time = schedule.clocks[clock], 0.0
+        for source in schedule.inputs[schedule.clocks[clock - 1].input_stop : row.input_stop]:
+            base = times[source.clock] if source.clock >= 0 else qpu_times[-1 - source.clock]
+            time = max(time, base + source.offset)
+        if row.request >= 0:
+            route = qpus[offsets[row.request] : offsets[row.request + 1]]
+            for qpu in route:
+                time = max(time, qpu_times[qpu])
+            time += pair_times[row.request]
+            for qpu in route:
+                qpu_times[qpu] = time * shares_qpus
+        times[clock] = time
+    return times
+
+
+def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus: bool) -> Array:
+    routes, finish_times = (problem.routes.offsets, problem.routes.qpus), problem.finish_times
+    times = _run_serially(problem.schedule, routes, pair_times, shares_qpus)
+    return np.asarray(times[finish_times["clock"]] + finish_times["offset"])
 
 
 def choose_tick(problem: TimingProblem) -> int:
@@ -74,173 +99,141 @@ def choose_tick(problem: TimingProblem) -> int:
 
     The bound is strict without swapping and purification. With them, the pilot checks it.
     """
-    routes, hardware = problem.routes, problem.hardware
-    slowest = problem.estimate_pair_times() * _MAX_EXPONENTIAL
-    waiting = _bound_waiting(routes.offsets, routes.qpus, slowest, hardware.qpu_count)
-    tasks = problem.tasks
-    bound = int(waiting * PICOSECONDS) + sum(problem.schedule.busy_times.tolist())
-    bound += sum(tasks["durations"][tasks["pair"] >= 0].max(axis=1, initial=0).tolist())
-    tick = 1
+    slowest = np.zeros(len(problem.routes.pair_times))
+    np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
+    slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
+    bound, tick = float(_compute_finish_times(problem, slowest, True).max()), 1
     while bound > tick * MAX_TICKS:
         tick *= 10
     return tick
 
 
-def _to_ticks(picoseconds: Array, tick: int) -> Array:
-    return np.asarray((picoseconds + tick // 2) // tick)
-
-
-def _get_defining_requests(anchors: Array) -> Array:
-    return np.asarray((anchors - 1) // ANCHORS_PER_REQUEST)
-
-
-def _choose_request_times(problem: TimingProblem, hops: Array, tick: int) -> Array:
-    """Return the schedule's `request_times` in ticks, with each trigger just early enough."""
-    times = problem.schedule.request_times.copy()
-    times[..., 1] = _to_ticks(times[..., 1], tick)
-    pair_ticks = np.rint(problem.estimate_pair_times() * (PICOSECONDS / tick)).astype(np.int64)
-    cutoffs = hops["cutoff"][problem.routes.offsets[:-1] - np.arange(len(times))]
-    # An early pair that is far more likely to expire than to be used only wastes attempts.
-    leads = np.where(problem.prefetch & (4 * cutoffs.astype(int) >= pair_ticks), pair_ticks, 0)
-    local_triggers = times[:, :, BEGIN].copy()
-    local_triggers[..., 1] -= leads[:, None]
-    is_local = local_triggers[..., 1] >= 0
-    times[:, :, TRIGGER][is_local] = local_triggers[is_local]
-    return times
+def to_ticks(picoseconds: Array | int, tick: int) -> Array:
+    """Round to int64 ticks."""
+    return np.asarray(np.floor(np.divide(picoseconds, float(tick)) + 0.5), np.int64)
 
 
 @kernel
-def _allocate_registers(last_uses: Array, expiry_order: Array, first_address: int) -> Array:
-    """Return each anchor's address. A register is reused after the last request that reads it."""
-    addresses = np.zeros(len(last_uses), np.int32)
-    free_addresses = np.empty(len(last_uses), np.int32)
-    free_count, next_address, expired_count = 0, first_address, 0
-    for anchor in range(1, len(last_uses)):
-        while last_uses[expiry_order[expired_count]] < (anchor - 1) // ANCHORS_PER_REQUEST:
-            free_addresses[free_count] = addresses[expiry_order[expired_count]]
-            free_count += 1
-            expired_count += 1
-        if free_count:
-            free_count -= 1
-            addresses[anchor] = free_addresses[free_count]
+def _find_triggers(schedule: Schedule, leads: Array, protocol_time: int) -> Array:
+    """Return for each request a `TIME` about its lead before its qubits are ready.
+
+    The search goes back through the inputs that are expected to be latest. If it meets a request,
+    the result is the time at which that one's qubits were ready.
+    """
+    clocks, triggers = schedule.clocks, np.zeros(len(leads), TIME)
+    origins, times = np.zeros(len(clocks), TIME), np.zeros(len(clocks))
+    for clock in range(1, len(clocks)):
+        request, origin = clocks[clock].request, origins[clock]
+        for source in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
+            if source.clock >= 0 and times[source.clock] + source.offset >= times[clock]:
+                times[clock] = times[source.clock] + source.offset
+                origin.clock = origins[source.clock].clock
+                origin.offset = origins[source.clock].offset + source.offset
+        if request < 0:
+            continue
+        trigger, notice = triggers[request], protocol_time * (origin.clock > 0)
+        if leads[request] == 0:
+            trigger.clock = len(clocks) + request
+        elif origin.clock == 0 or origin.offset >= leads[request]:
+            trigger.clock = origin.clock
+            trigger.offset = max(origin.offset - leads[request], min(origin.offset, notice))
         else:
-            addresses[anchor] = next_address
-            next_address += LANE_COUNT
-    return addresses
+            trigger.clock = len(clocks) + clocks[origin.clock].request
+        origin.clock, origin.offset = clock, 0
+        times[clock] = max(times[clock], schedule.rough_times[request])
+    return triggers
 
 
-def _assign_addresses(
-    request_count: int, uses: list[tuple[Array, Array | int]], first_address: int
-) -> Array:
-    """Return each anchor's address, given pairs of (anchors, the requests that read them)."""
-    last_uses = _get_defining_requests(np.arange(ANCHORS_PER_REQUEST * request_count + 1))
-    for anchors, requests in uses:
-        np.maximum.at(last_uses, anchors.ravel(), np.broadcast_to(requests, anchors.shape).ravel())
-    last_uses[0] = request_count
-    return _allocate_registers(last_uses, np.argsort(last_uses, kind="stable"), first_address)
-
-
-def _build_parameters(problem: TimingProblem, tick: int, register_file_size: int) -> Array:
-    hardware, tick_s = problem.hardware, tick / PICOSECONDS
+def _build_decay_classes(hardware: Hardware, tick_s: float) -> Array:
     # Beyond 100 per tick every wait is saturated, and the rates stay within float32.
-    relaxation, dephasing = (np.minimum(rates * tick_s, 100) for rates in get_decay_rates(hardware))
-    swap_time = hardware.qpu.two_qubit_gate_time + hardware.qpu.measurement_time
-    row = (
-        relaxation,
-        dephasing,
-        hardware.qpu.protocol_error,
-        hardware.min_pair_fidelity,
-        (hardware.slots_per_hop_end - 1),
-        min(round(swap_time / tick_s), MAX_TICKS),
-        register_file_size,
-        len(problem.routes.links),
+    relaxation, dephasing = np.minimum(classify_decay(hardware)[0] * tick_s, 100).T
+    classes = np.zeros(len(relaxation), formats.DECAY_CLASS)
+    classes["relaxation"], classes["dephasing"] = relaxation, dephasing
+    classes["error_rate"] = dephasing / 2 + relaxation / 4
+    return classes
+
+
+def _build_constants(problem: TimingProblem, hold_times: Array, tick: int) -> Constants:
+    routes, hardware = problem.routes, problem.hardware
+    ends, hold_times = tuple(routes.links.T), np.maximum(hold_times, 0)
+    infidelities = 1 - hardware.link_table["fidelity"][hardware.link_classes[ends]]
+    direct_links = routes.hop_links[routes.is_direct[routes.hop_requests]]
+    arrays = (
+        to_ticks(_compute_finish_times(problem, routes.pair_times * 0, False), tick),
+        np.bincount(routes.qpus, hold_times, hardware.qpu_count),
+        routes.links,
+        hardware.purification_rounds[ends] + 1,
+        np.bincount(direct_links, minlength=len(routes.links)),
+        np.rint(infidelities * INFIDELITY_SCALE),
+        hold_times.max(initial=0),
     )
-    return np.array([row], PARAMETERS)
+    return Constants(*(np.asarray(array, np.int64) for array in arrays))
 
 
-def _lower_intervals(groups: Array, dtype: np.dtype[np.void], addresses: Array, tick: int) -> Array:
-    intervals = np.zeros(len(groups), dtype)
-    intervals["start_address"] = addresses[groups["start"]]
-    intervals["stop_address"] = addresses[groups["stop"]]
-    intervals["offset"] = _to_ticks(groups["offset"], tick)
-    return intervals
+def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constants]:
+    """Return a link program without sites, in which clock i has register i after the zero register.
 
-
-def lower_timeline(
-    problem: TimingProblem, tick: int, members: Array, member_rows: Array
-) -> tuple[Timeline, Array]:
-    """Return a link program, and the row of `problem.groups` behind each of its idle groups.
-
-    Every idle group is packed and has no sites, and every pair writes to site 0.
-
-    Args:
-        members: `GROUP` rows, which become the program's `idle_sites` in the same order.
-        member_rows: the row of `problem.groups` that reads each member.
+    The repeated requests have the sites 0, 1, 2 and so on.
     """
     schedule, routes, hardware = problem.schedule, problem.routes, problem.hardware
-    tasks = problem.tasks[schedule.request_tasks]
-    indices = np.arange(len(tasks))
-    consume_anchors = ANCHORS_PER_REQUEST * indices + 1
-    hops = build_hops(routes, hardware, tick / PICOSECONDS)
-    times = _choose_request_times(problem, hops, tick)
-    durations = _to_ticks(tasks["durations"], tick)
-    hold_times = durations.copy()
-    hold_times[tasks["release_task"] >= 0, 1] = -1
-    first_pool_address = RESERVED_REGISTER_COUNT * LANE_COUNT
-    claims = build_claims(routes, hold_times, schedule, hardware, first_pool_address)
+    has_pool = problem.pools.is_reused if problem.prefetch else problem.pools.is_contended
+    pools, zero_address = allocate_pools(problem.pools.sizes * has_pool, hardware.link.borrow_depth)
 
-    kept = np.flatnonzero(tasks["release_task"] >= 0)
-    kept = kept[np.argsort(schedule.task_times[tasks["release_task"][kept], 0], kind="stable")]
-    release_anchors, release_offsets = schedule.task_times[tasks["release_task"][kept]].T
-    release_requests = _get_defining_requests(release_anchors)
+    def lower_times(times: Array) -> Array:
+        inputs, clocks = np.empty(len(times), formats.INPUT), times["clock"]
+        offers = pools["address"][0, np.maximum(-1 - clocks, 0)]
+        inputs["address"] = np.where(clocks < 0, offers, zero_address + clocks * LANE_COUNT)
+        inputs["offset"] = to_ticks(times["offset"], tick)
+        return inputs
 
-    group_rows = np.flatnonzero(problem.groups["start"] != problem.groups["stop"])
-    reading_requests = _get_defining_requests(problem.groups["stop"])
-    group_rows = group_rows[np.argsort(reading_requests[group_rows], kind="stable")]
-    groups, group_requests = problem.groups[group_rows], reading_requests[group_rows]
-
-    first_address = first_pool_address + int(claims.pool_sizes.sum()) * LANE_COUNT
-    uses: list[tuple[Array, Array | int]] = [
-        (times[..., 0], indices[:, None, None]),
-        (np.stack([consume_anchors[kept], release_anchors]), release_requests),
-        (np.stack([groups["start"], groups["stop"]]), group_requests),
-        (np.stack([members["start"], members["stop"]]), reading_requests[member_rows]),
-        (schedule.finish_times[:, 0], len(tasks)),
-    ]
-    addresses = _assign_addresses(len(tasks), uses, first_address)
-
-    requests = np.zeros(len(tasks), REQUEST)
-    for name, column in (("begin", BEGIN), ("trigger", TRIGGER), ("previous_end", PREVIOUS_END)):
-        requests[f"{name}_addresses"] = addresses[times[:, :, column, 0]]
-        requests[f"{name}_offsets"] = times[:, :, column, 1]
-    requests["consume_address"] = addresses[consume_anchors]
-    requests["end_addresses"] = addresses[np.add.outer(consume_anchors, [1, 2])]
-    requests["durations"] = durations
-    requests["claim_stop"], requests["hop_stop"] = claims.stops, np.cumsum(routes.hop_counts)
-    requests["release_stop"] = np.searchsorted(release_requests, indices, "right")
-    requests["idle_stop"] = np.searchsorted(group_requests, indices, "right")
-
-    releases = np.zeros(len(kept), RELEASE)
-    releases["start_address"] = addresses[consume_anchors[kept]]
-    releases["stop_address"] = addresses[release_anchors]
-    releases["offset"] = _to_ticks(release_offsets + tasks["release_offset"][kept], tick)
-    releases["qpu"] = tasks["qpus"][kept, 1]
-    releases["address"] = claims.pool_addresses[releases["qpu"]]
-    releases["size"] = claims.pool_sizes[releases["qpu"]]
-
-    idle_groups = _lower_intervals(groups, IDLE_GROUP, addresses, tick)
-    idle_groups["is_comm"], idle_groups["is_packed"] = groups["is_comm"], 1
-
-    finish_anchors, finish_offsets = schedule.finish_times.T
-    finish_times = np.stack([addresses[finish_anchors], _to_ticks(finish_offsets, tick)], axis=1)
-    timeline = Timeline(
-        _build_parameters(problem, tick, max(first_address, addresses.max() + LANE_COUNT)),
-        requests,
-        claims.claims,
-        hops,
-        releases,
-        idle_groups,
-        _lower_intervals(members, IDLE_SITE, addresses, tick),
-        finish_times.astype(np.int32),
+    clocks = schedule.clocks[1:]
+    request_steps = np.flatnonzero(clocks["request"] >= 0)
+    release_steps = np.flatnonzero(clocks["released_task"] >= 0)
+    release_qpus = problem.tasks["qpus"][clocks["released_task"][release_steps], 1]
+    steps = np.zeros(len(clocks), formats.STEP)
+    steps["kind"][request_steps] = np.where(
+        routes.is_direct, formats.DIRECT_REQUEST, formats.REPEATED_REQUEST
     )
-    return timeline, group_rows
+    steps["kind"][release_steps] = formats.RELEASE
+    steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
+    steps["input_stop"] = clocks["input_stop"]
+
+    protocol_time = int(min(to_ticks(get_protocol_time(hardware), tick), MAX_TICKS))
+    hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
+    claims, claim_requests = build_claims(routes, pools, hold_times, protocol_time)
+    claim_order = np.argsort(np.append(request_steps[claim_requests], release_steps), kind="stable")
+
+    requests = np.zeros(len(request_steps), formats.REQUEST)
+    hops, requests["hop_start"] = build_hops(routes, hardware, tick / PICOSECONDS)
+    requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
+    requests["claim_count"] = np.bincount(claim_requests, minlength=len(requests))
+    requests["site"] = np.where(routes.is_direct, -1, np.cumsum(~routes.is_direct) - 1)
+    requests["ready_address"] = requests["trigger_address"] = formats.READY
+    requests["herald_address"] = formats.HERALD
+    if problem.prefetch:
+        requests["ready_address"] = zero_address + problem.ready_clocks * LANE_COUNT
+        requests["herald_address"] = zero_address + problem.herald_clocks * LANE_COUNT
+        leads = routes.pair_times * PICOSECONDS
+        # An early pair that is far more likely to expire than to be used only wastes attempts.
+        leads[4.0 * tick * hops["cutoff"][requests["hop_start"]] < leads] = 0
+        triggers = lower_times(_find_triggers(schedule, leads, get_protocol_time(hardware)))
+        requests["trigger_address"], requests["trigger_offset"] = (
+            triggers["address"],
+            triggers["offset"],
+        )
+
+    clock_count = len(schedule.clocks) + 2 * len(requests) * problem.prefetch
+    sizes = (zero_address, zero_address + clock_count * LANE_COUNT, len(routes.links))
+    timeline = Timeline(
+        np.array([(hardware.min_pair_fidelity, protocol_time, *sizes)], formats.PARAMETERS),
+        steps,
+        lower_times(schedule.inputs),
+        requests,
+        np.append(claims, pools[0, release_qpus])[claim_order],
+        hops,
+        np.zeros(0, formats.IDLE_SITE),
+        _build_decay_classes(hardware, tick / PICOSECONDS),
+        release_qpus,
+        lower_times(problem.finish_times),
+    )
+    return timeline, _build_constants(problem, hold_times, tick)

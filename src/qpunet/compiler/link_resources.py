@@ -8,10 +8,8 @@ from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
-from qpunet.compiler.schedule import Schedule
-from qpunet.engine.decoherence import compute_error_probabilities
-from qpunet.engine.streams import compute_geometric_scales
-from qpunet.engine.timeline_format import CLAIM, HOP, LANE_COUNT, MAX_TICKS
+from qpunet.engine.streams import compute_decay, compute_geometric_scales
+from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT, MAX_TICKS
 from qpunet.errors import RefusalError
 from qpunet.jit import kernel
 
@@ -26,19 +24,33 @@ class Routes(NamedTuple):
         offsets: request r has the entries `offsets[r]:offsets[r + 1]`, from source to destination.
         qpus: by entry.
         requests: by entry.
+        slot_counts: by entry, the communication qubits that the request needs there.
+        attempt_counts: by entry, the pairs that it attempts there at once.
         links: shape (link_count, 2): the links in use, ascending, with the lower QPU first.
         hop_links: each hop's row in `links`.
         hop_requests: each hop's request.
         hop_classes: each hop's row in the hardware's `link_table`.
+        hop_entries: the entry at which each hop starts.
+        hop_rounds: each hop's purification rounds.
+        hop_attempt_counts: the pairs that each hop attempts at once.
+        is_direct: by request, whether it has one hop and no purification.
+        pair_times: the rough seconds that each request takes to deliver its pair.
     """
 
     offsets: Array
     qpus: Array
     requests: Array
+    slot_counts: Array
+    attempt_counts: Array
     links: Array
     hop_links: Array
     hop_requests: Array
     hop_classes: Array
+    hop_entries: Array
+    hop_rounds: Array
+    hop_attempt_counts: Array
+    is_direct: Array
+    pair_times: Array
 
     @property
     def hop_counts(self) -> Array:
@@ -50,17 +62,36 @@ def order_routes(distributed: DistributedCircuit, pairs: Array, hardware: Hardwa
     lengths = np.diff(distributed.route_offsets)[pairs]
     requests, positions = enumerate_members(lengths)
     qpus = distributed.route_qpus[distributed.route_offsets[pairs][requests] + positions]
-    hop_ends = np.flatnonzero(positions)
-    first, second = np.sort([qpus[hop_ends - 1], qpus[hop_ends]], axis=0)
+    hop_entries = np.flatnonzero(positions) - 1
+    first, second = np.sort([qpus[hop_entries], qpus[hop_entries + 1]], axis=0)
     codes, hop_links = np.unique(first * hardware.qpu_count + second, return_inverse=True)
+    hop_requests, classes = requests[hop_entries], hardware.link_classes[first, second]
+    rounds = hardware.purification_rounds[first, second].astype(np.int64)
+    limit = hardware.link.max_parallel_attempts or 4
+    has_capacity = limit >= np.where(lengths[hop_requests] > 2, 4, 2)
+    hop_attempt_counts = np.where(has_capacity & (rounds > 0), 2, 1)
+    entry_counts = np.zeros((2, len(qpus)), np.int64)
+    for entries in (hop_entries, hop_entries + 1):
+        entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
+    offsets, table = np.append(0, np.cumsum(lengths)), hardware.link_table
+    pair_times = np.zeros(len(lengths))
+    hop_times = (table["attempt_time"] / table["success_probability"])[classes] * (1 << rounds)
+    np.maximum.at(pair_times, hop_requests, hop_times)
     return Routes(
-        np.concatenate([[0], np.cumsum(lengths)]),
+        offsets,
         qpus,
         requests,
+        entry_counts[0],
+        np.minimum(entry_counts[1], limit),
         np.stack(np.divmod(codes, hardware.qpu_count), axis=1),
         hop_links,
-        requests[hop_ends],
-        hardware.link_classes[first, second],
+        hop_requests,
+        classes,
+        hop_entries,
+        rounds,
+        hop_attempt_counts,
+        (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1),
+        pair_times,
     )
 
 
@@ -73,7 +104,8 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
                 f"link {qpus} has success_probability = {link['success_probability']:g}, below the "
                 f"limit of {MIN_SUCCESS_PROBABILITY:g}"
             )
-        if (hardware.slots_per_hop_end - 1) == 0 and link["fidelity"] < hardware.min_pair_fidelity:
+        is_purified = hardware.purification_rounds[qpus[0], qpus[1]] > 0
+        if not is_purified and link["fidelity"] < hardware.min_pair_fidelity:
             raise RefusalError(
                 f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}, but a fresh pair on "
                 f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that, or "
@@ -82,112 +114,79 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
 
 
 @kernel
-def _find_max_age(rates: tuple[float, float], depolarization: float, min_fidelity: float) -> int:
+def _find_max_age(rates: tuple[float, float], eigenvalues: Array, min_fidelity: float) -> int:
     """Return the most ticks that a pair keeps `min_fidelity`, with a margin for float32."""
+    x, z, y = eigenvalues[0], eigenvalues[1], eigenvalues[2]
+    max_loss = max((1 - min_fidelity) * (1 - 1e-6) - 1e-7 - (3 - x - z - y) / 4, 0.0)
     usable_age, unusable_age = 0, MAX_TICKS + 1
     while unusable_age - usable_age > 1:
         age = (usable_age + unusable_age) // 2
-        x, z = compute_error_probabilities(2.0 * age, rates[0], rates[1], depolarization)
-        if 2 * x + z <= max((1 - min_fidelity) * (1 - 1e-6), 0.75 * depolarization):
+        loss = compute_decay(2.0 * age * rates[1]) * max(x + y, 0.0)
+        if (loss + compute_decay(2.0 * age * rates[0]) * max(z, 0.0)) / 4 <= max_loss:
             usable_age = age
         else:
             unusable_age = age
     return usable_age
 
 
-def _count_parallel_attempts(routes: Routes, hardware: Hardware) -> Array:
-    """Return how many pairs each hop of each request generates at once."""
-    limit = hardware.link.max_parallel_attempts or 4
-    has_capacity = limit >= np.where(routes.hop_counts > 1, 4, 2)
-    return np.where(has_capacity & ((hardware.slots_per_hop_end - 1) > 0), 2, 1)
-
-
-def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
-    """Return the `HOP` rows."""
-    table, link = hardware.link_table, hardware.link
-    depolarizations = (1 - table["fidelity"]) * 4 / 3
+def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> tuple[Array, Array]:
+    """Return the `HOP` rows, and the first row of each request."""
+    table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
+    errors = table["pair_errors"]
+    eigenvalues = 1 - 2 * (errors.sum(axis=1, keepdims=True) - errors)
     rates = (tick_s / link.memory_t1, tick_s / link.memory_t2)
     cutoff = int(min(link.cutoff / tick_s * (1 + 1e-12), MAX_TICKS))
     max_ages = np.array(
-        [_find_max_age(rates, value, hardware.min_pair_fidelity) for value in depolarizations]
+        [_find_max_age(rates, row, hardware.min_pair_fidelity) for row in eigenvalues]
     )
-    classes = routes.hop_classes
-    is_relayed = (routes.hop_counts > 1)[routes.hop_requests]
-    is_delivered = ~is_relayed & (hardware.slots_per_hop_end == 1)
+    repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
+    classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
     hops = np.zeros(len(classes), HOP)
-    hops["link"] = routes.hop_links
-    hops["cutoff"] = np.where(is_delivered, np.minimum(max_ages, cutoff)[classes], cutoff)
+    hops["link"] = np.append(np.arange(link_count), routes.hop_links[repeated])
+    hops["cutoff"] = cutoff
+    hops["cutoff"][:link_count] = np.minimum(max_ages, cutoff)[classes[:link_count]]
     hops["attempt_scale"] = compute_geometric_scales(table["success_probability"])[classes]
-    # A relay that can make one attempt at a time alternates between its two hops.
-    slowdown = np.where(is_relayed & (link.max_parallel_attempts == 1), 2, 1)
-    hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s * slowdown
-    hops["depolarization"] = depolarizations[classes]
-    hops["parallel_attempts"] = _count_parallel_attempts(routes, hardware)[routes.hop_requests]
-    return hops
+    hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
+    hops["eigenvalues"] = eigenvalues[classes]
+    route_hops = hops[link_count:]
+    if link.max_parallel_attempts == 1:  # A repeater then alternates between its two hops.
+        route_hops["attempt_ticks"][routes.hop_counts[routes.hop_requests[repeated]] > 1] *= 2
+    ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
+    route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends]
+    route_hops["purification_rounds"] = routes.hop_rounds[repeated]
+    route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]
+    hops["attempts_per_tick"] = 1 / np.maximum(hops["attempt_ticks"], 1e-20)
+    row_counts = np.where(routes.is_direct, 0, routes.hop_counts)
+    first_links = routes.hop_links[routes.offsets[:-1] - np.arange(len(row_counts))]
+    route_starts = link_count + np.cumsum(row_counts) - row_counts
+    return hops, np.where(routes.is_direct, first_links, route_starts)
 
 
-def _size_pools(
-    routes: Routes, slot_counts: Array, waves: Array, is_kept: Array, hardware: Hardware
-) -> Array:
-    """Return each QPU's communication qubits, less those that can never be busy at once.
-
-    A request starts no earlier than its QPU's previous wave, unless the QPU only relays it.
-    """
-    qpu_count = hardware.qpu_count
-    sizes = np.bincount(routes.qpus, slot_counts, qpu_count).astype(np.int64)
-    if len(routes.hop_links) == len(waves):
-        steps, step_indices = np.unique(
-            waves[routes.requests] * qpu_count + routes.qpus, return_inverse=True
-        )
-        peaks = np.zeros(qpu_count, np.int64)
-        np.maximum.at(peaks, steps % qpu_count, np.bincount(step_indices, slot_counts).astype(int))
-        kept_counts = np.bincount(routes.qpus[routes.offsets[1:] - 1][is_kept], minlength=qpu_count)
-        sizes = np.minimum(sizes, 2 * peaks + kept_counts)
-    return np.minimum(sizes, hardware.comm_qubits)
-
-
-class Claims(NamedTuple):
-    """`CLAIM` rows with each request's stop, and the address and size of each pool.
-
-    Pool q is QPU q's communication qubits, and pool `qpu_count + q` is its attempt capacity.
-    """
-
-    claims: Array
-    stops: Array
-    pool_addresses: Array
-    pool_sizes: Array
+def allocate_pools(sizes: Array, borrow_depth: int) -> tuple[Array, int]:
+    """Return a `CLAIM` row for each pool of `sizes`, and the address that follows the pools."""
+    pools = np.zeros(sizes.shape, CLAIM)
+    pools["size"], pools["depth"] = sizes, np.where(sizes > 0, borrow_depth, 0)
+    lengths = (sizes + 2 * pools["depth"]) * LANE_COUNT
+    pools["address"] = FIRST_POOL_ADDRESS + np.cumsum(lengths).reshape(sizes.shape) - lengths
+    return pools, FIRST_POOL_ADDRESS + int(lengths.sum())
 
 
 def build_claims(
-    routes: Routes, hold_times: Array, schedule: Schedule, hardware: Hardware, first_address: int
-) -> Claims:
+    routes: Routes, pools: Array, hold_times: Array, protocol_time: int
+) -> tuple[Array, Array]:
     """Claim every slot and unit of attempt capacity that a request can need, all at once.
 
     Args:
-        hold_times: shape (request_count, 2): ticks from consumption until the pair's slot at the
-            source and at the destination is free, or -1 if a release frees it.
-    """
-    qpu_count, requests = hardware.qpu_count, routes.requests
-    sources, destinations = routes.offsets[:-1], routes.offsets[1:] - 1
-    adjacent_hop_counts = np.full(len(requests), 2)
-    adjacent_hop_counts[sources] = adjacent_hop_counts[destinations] = 1
-    slot_counts = adjacent_hop_counts * hardware.slots_per_hop_end
-    waves = schedule.task_stages[schedule.request_tasks].astype(np.int64)
-    slot_pool_sizes = _size_pools(routes, slot_counts, waves, hold_times[:, 1] < 0, hardware)
-    limit = hardware.link.max_parallel_attempts or MAX_TICKS
-    attempt_pool_sizes = np.where(limit < slot_pool_sizes, limit, 0)
-    attempt_counts = adjacent_hop_counts * _count_parallel_attempts(routes, hardware)[requests]
-    attempt_counts = np.minimum(attempt_counts, attempt_pool_sizes[routes.qpus])
-    sizes = np.concatenate([slot_pool_sizes, attempt_pool_sizes])
-    addresses = first_address + (np.cumsum(sizes) - sizes) * LANE_COUNT
+        pools: the rows of `allocate_pools`, shape (2, qpu_count). One of size 0 needs no claims.
+        hold_times: by entry of `routes`, the `hold_time` of its first communication qubit.
 
-    runs, ranks = enumerate_members(np.stack([slot_counts, attempt_counts], axis=1).ravel())
+    Returns:
+        The `CLAIM` rows, and the request of each.
+    """
+    counts = np.stack([routes.slot_counts, routes.attempt_counts])
+    runs, ranks = enumerate_members((counts * (pools["size"][:, routes.qpus] > 0)).T.ravel())
     entries, is_attempt = np.divmod(runs, 2)
-    pools = routes.qpus[entries] + is_attempt * qpu_count
-    entry_hold_times = np.zeros(len(requests), np.int64)
-    entry_hold_times[sources], entry_hold_times[destinations] = hold_times.T
-    claims = np.zeros(len(runs), CLAIM)
-    claims["qpu"] = np.where(is_attempt, -1, pools)
-    claims["address"], claims["size"], claims["rank"] = addresses[pools], sizes[pools], ranks
-    claims["hold_time"] = np.where((ranks == 0) & (is_attempt == 0), entry_hold_times[entries], 0)
-    return Claims(claims, np.searchsorted(entries, routes.offsets[1:]), addresses, sizes)
+    claims = pools[is_attempt, routes.qpus[entries]]
+    claims["rank"] = ranks
+    claims["hold_time"] = np.where(ranks + is_attempt == 0, hold_times[entries], protocol_time)
+    return claims, routes.requests[entries]

@@ -5,23 +5,24 @@ from dataclasses import dataclass
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.link_lowering import TimingProblem, choose_tick, lower_timeline
-from qpunet.compiler.schedule_tasks import PICOSECONDS
+from qpunet.compiler.link_lowering import TimingProblem, choose_tick, lower_timeline, to_ticks
+from qpunet.compiler.schedule.tasks import PICOSECONDS
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.links import summarize_totals
-from qpunet.engine.timeline import create_workspace, simulate_lane_group
-from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS, MAX_TICKS, Timeline, create_totals
+from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.decoherence import compute_error_probabilities
+from qpunet.engine.links import Constants, summarize_totals
+from qpunet.engine.simd import convert, load, sum_lanes
+from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
 from qpunet.errors import RefusalError
+from qpunet.jit import leaf_kernel
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
 
-_PILOT_KEY = 0
-_MAX_LANE_GROUP_COUNT = 16
-_TARGET_REQUEST_COUNT = 4096
-"""A circuit with fewer requests runs more lane groups, because they cost little."""
-_MAX_RETRY_FACTOR = 200
+_MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
+_TARGET_STEP_COUNT = 1 << 21
+"""A circuit with few steps runs more shots, because they cost little."""
+_MAX_RETRY_FACTOR = 400
 """A request that needs this many times its minimum of random draws makes no practical progress."""
 _CLOCK_HEADROOM = 8
-_TRACE_SIZE = 1 << 18
 
 
 @dataclass(frozen=True)
@@ -30,24 +31,29 @@ class Pilot:
 
     Attributes:
         timeline: the program that ran; see `lower_timeline`.
-        group_rows: the waiting-site group behind each idle group of `timeline`.
         tick: picoseconds.
-        busy_times: int64 ticks, each QPU's duration if it never had to wait.
-        idle_means: shape (idle_group_count, 2): the probabilities of X (equal to Y) and of Z.
-        request_channels: shape (request_count, 4): each pair's Pauli channel at consumption.
+        idle_means: shape (group_count, 2): the probabilities of X (equal to Y) and of Z of each
+            group of waiting sites.
+        pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption.
         trace: the times of some shots; see `Totals`.
+        traced_clocks: int32, shape (clock_count, traced lanes): the clocks of the same shots.
     """
 
     problem: TimingProblem
     timeline: Timeline
-    group_rows: Array
+    constants: Constants
     tick: int
     shot_count: int
-    busy_times: Array
     statistics: LinkStatistics
     idle_means: Array
-    request_channels: Array
+    pair_errors: Array
     trace: Array
+    traced_clocks: Array
+
+    @property
+    def busy_times(self) -> Array:
+        """int64 ticks, by QPU: when it would finish if pairs took no time."""
+        return self.constants.busy_times
 
     @property
     def tick_s(self) -> float:
@@ -71,65 +77,79 @@ def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
     hardware, routes = problem.hardware, problem.routes
     route = routes.qpus[routes.offsets[request] : routes.offsets[request + 1]].tolist()
     best_fidelity = 1 - hardware.pair_infidelity[route[0], route[-1]]
+    rounds = routes.hop_rounds[routes.hop_requests == request].max()
     limits = f"link.cutoff = {hardware.link.cutoff:g} s"
     if hardware.min_pair_fidelity:
         limits += f" and budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}"
     return (
         f"pairs over the route {route} with link.purification_rounds = "
-        f"{(hardware.slots_per_hop_end - 1)} are practically never delivered within {limits}: "
-        f"one takes about {problem.estimate_pair_times()[request]:.3g} s and has fidelity at most "
+        f"{rounds} are practically never delivered within {limits}: "
+        f"one takes about {routes.pair_times[request]:.3g} s and has fidelity at most "
         f"{best_fidelity:.4f}; relax the limit or improve the links"
     )
 
 
-def _run_at_tick(problem: TimingProblem, tick: int) -> Pilot | None:
+@leaf_kernel
+def _add_idle_probabilities(
+    groups: Array, offsets: Array, decay_classes: Array, clocks: Array, sums: Array
+) -> None:
+    for index, group in enumerate(groups):
+        start, stop = load(clocks, group.start * LANE_COUNT), load(clocks, group.stop * LANE_COUNT)
+        elapsed = convert(max(stop + offsets[index] - start, 0), np.float32)
+        decay = decay_classes[group.decay_class]
+        x, z = compute_error_probabilities(elapsed, decay.relaxation, decay.dephasing)
+        sums[index, 0] += sum_lanes(x)
+        sums[index, 1] += sum_lanes(z)
+
+
+@leaf_kernel
+def _add_lanes(rows: Array, sums: Array) -> None:
+    for index in range(len(sums)):
+        sums[index] += sum_lanes(load(rows, index * LANE_COUNT))
+
+
+def _run_at_tick(problem: TimingProblem, groups: Array, tick: int) -> Pilot | None:
     """Return None if the clock's range is too small."""
-    timeline, group_rows = lower_timeline(problem, tick, problem.groups[:0], np.zeros(0, np.int64))
-    min_draw_count = int(problem.routes.hop_counts.max(initial=1))
-    min_draw_count <<= problem.hardware.slots_per_hop_end - 1
-    workspace = create_workspace(timeline, 0, _MAX_RETRY_FACTOR * min_draw_count)
-    traced_lane_count = min(_TRACE_SIZE // max(len(timeline.requests), 1) + 1, LANE_COUNT)
-    totals = create_totals(timeline, traced_lane_count)
-    masks = np.empty((1, 2 * MASK_WORDS), np.uint64)
-    group_count = _TARGET_REQUEST_COUNT // max(len(timeline.requests), 1)
-    group_count = min(max(group_count, 1), _MAX_LANE_GROUP_COUNT)
-    idle_sums = np.zeros_like(totals.idle_means)
-    for group in range(group_count):
-        shots = (_PILOT_KEY, group * LANE_COUNT, LANE_COUNT)
-        simulate_lane_group(timeline, workspace, shots, masks, totals)
+    (timeline, constants), routes = lower_timeline(problem, tick), problem.routes
+    min_draw_count = int(routes.hop_counts.max(initial=1)) << int(routes.hop_rounds.max(initial=0))
+    sampler = ClockSampler(timeline, _MAX_RETRY_FACTOR * min_draw_count)
+    totals = sampler.totals
+    shot_count = min(
+        max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
+    )
+    shot_count -= shot_count % LANE_COUNT
+    idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
+    offsets = to_ticks(groups["offset"], tick)
+    for key in range(shot_count // LANE_COUNT):
+        sampler.run(key)
         longest = totals.scalars[columns.MAX_DURATION]
         if min_draw_count > 1 and longest * _CLOCK_HEADROOM > MAX_TICKS:
             return None
         if abandoned := totals.scalars[columns.ABANDONED]:
             raise RefusalError(_describe_stalled_request(problem, abandoned - 1))
-        idle_sums += totals.idle_means
-
-    shot_count = group_count * LANE_COUNT
-    busy_times = (problem.schedule.busy_times + tick // 2) // tick
-    request_means = totals.requests / shot_count
-    channels = np.zeros((len(request_means), 4))
-    channels[:, 1:] = request_means[:, : columns.AGE] / INFIDELITY_SCALE
+        _add_idle_probabilities(groups, offsets, timeline.decay_classes, sampler.clocks, idle_sums)
+        _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
     return Pilot(
         problem,
         timeline,
-        group_rows,
+        constants,
         tick,
         shot_count,
-        busy_times,
-        summarize_totals(timeline, totals, busy_times, shot_count),
-        idle_sums / group_count,
-        channels,
+        summarize_totals(timeline, totals, constants, shot_count),
+        idle_sums / shot_count,
+        pair_sums / shot_count,
         totals.trace,
+        sampler.clocks[:, : totals.trace.shape[2]].copy(),
     )
 
 
-def run_pilot(problem: TimingProblem) -> Pilot:
-    """Run the timeline with a fixed seed.
+def run_pilot(problem: TimingProblem, groups: Array) -> Pilot:
+    """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows.
 
     Raises:
         RefusalError: a swapped or purified pair is practically never delivered.
     """
     tick = choose_tick(problem)
-    while (pilot := _run_at_tick(problem, tick)) is None:
+    while (pilot := _run_at_tick(problem, groups, tick)) is None:
         tick *= 10
     return pilot

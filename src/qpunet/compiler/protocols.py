@@ -37,9 +37,12 @@ _BASIS_CHANGES = tuple(SINGLE_QUBIT_CODES[name] for name in ("I", "H", "I", "C_Z
 _CONGESTION_WEIGHT = 0.05
 """What a route pays to swap at the busiest QPU, in units of fault probability."""
 
-QUBIT_WAIT = np.dtype([("position", "i4"), ("wait", "i4"), ("qubit", "i4")])
-"""A physical qubit's part in row `wait` of `Circuit.waits`, after `operations[:position]`. A delay
-has a row directly after each of its operations. The qubit of a `TICK` is -1."""
+QUBIT_WAIT = np.dtype(
+    [("position", "i4"), ("qubit", "i4"), ("duration_s", "f8"), ("continues", "?")], align=True
+)
+"""A physical qubit that waits after `operations[:position]`, or -1 for a `TICK`. The qubits of a
+row and of the rows that continue it wait for each other. A positive `duration_s` is the time that
+the operation before `position` takes."""
 
 _STATE = np.dtype(
     [
@@ -100,6 +103,8 @@ class _Writer(NamedTuple):
         loads: the pairs so far that hold a communication qubit of each QPU.
         channels: shape (qpu_count, 2): the rows of `channels1` and `channels2` that hold each QPU's
             protocol noise, or -1.
+        has_waited: by input qubit, whether it was in a delay or barrier. Its reset in another slot
+            then waits for its old slot.
     """
 
     state: Array
@@ -112,6 +117,7 @@ class _Writer(NamedTuple):
     loads: Array
     channels: Array
     waits: Array
+    has_waited: Array
 
 
 class _Router(NamedTuple):
@@ -138,6 +144,15 @@ def _emit_protocol(writer: _Writer, fields: tuple[int, int, int, int, int, int])
     channel = writer.channels[get_qpu(writer.slots, a), 1]
     if duration == model.TWO_QUBIT_GATE_TIME and channel >= 0:
         _emit(writer, (model.NOISE2, 0, model.INSTANT, model.PROTOCOL, a, b, channel))
+
+
+@int64_kernel
+def _emit_wait(writer: _Writer, qubit: int, duration_s: float, continues: bool) -> None:
+    state = writer.state[0]
+    row = writer.waits[min(state.wait_count, len(writer.waits) - 1)]
+    row.position, row.qubit = state.operation_count, qubit
+    row.duration_s, row.continues = duration_s, continues
+    state.wait_count += 1
 
 
 @int64_kernel
@@ -241,6 +256,9 @@ def _write_local_action(writer: _Writer, action: Row) -> None:
         free_slot(slots, root)
     elif kind == routing_actions.PLACE:
         writer.roots[qubit] = allocate_slot(slots, 2 * qpu)
+        if writer.has_waited[qubit]:
+            _emit_wait(writer, root, 0.0, False)
+            _emit_wait(writer, writer.roots[qubit], 0.0, True)
     elif kind == routing_actions.CLOSE_COPY:
         copy = _find_copy(writer, qubit, qpu)
         _unlink_copy(writer, qubit, copy)
@@ -340,14 +358,6 @@ def _write_operation(writer: _Writer, operation: Row) -> None:
 
 
 @int64_kernel
-def _emit_wait(writer: _Writer, wait: int, qubit: int) -> None:
-    state = writer.state[0]
-    row = writer.waits[min(state.wait_count, len(writer.waits) - 1)]
-    row.position, row.wait, row.qubit = state.operation_count, wait, qubit
-    state.wait_count += 1
-
-
-@int64_kernel
 def _write_waits(
     writer: _Writer, operations: Array, waits: Array, index: int, position: int
 ) -> int:
@@ -355,14 +365,15 @@ def _write_waits(
     while index < len(waits) and waits[index].start <= position:
         wait = waits[index]
         if wait.kind == model.TICK:
-            _emit_wait(writer, index, -1)
+            _emit_wait(writer, -1, 0.0, False)
         elif wait.kind == model.DELAY or wait.stop == position:
             start = max(wait.start, position - 1) if wait.kind == model.DELAY else wait.start
-            for operation in operations[start:position]:
-                _emit_wait(writer, index, writer.roots[operation.a])
+            for rank, operation in enumerate(operations[start:position]):
+                _emit_wait(writer, writer.roots[operation.a], wait.duration_s, rank > 0)
+                writer.has_waited[operation.a] = True
                 copy = writer.first_copies[operation.a]
                 while copy >= 0:
-                    _emit_wait(writer, index, copy)
+                    _emit_wait(writer, copy, 0.0, True)
                     copy = writer.slots.qubits[copy].next
         if wait.stop > position:
             break
@@ -423,6 +434,7 @@ def _create_writer(
         np.zeros(hardware.qpu_count),
         channels,
         np.empty(sizes[2], QUBIT_WAIT),
+        np.zeros(circuit.qubit_count, np.bool_),
     )
 
 

@@ -7,19 +7,12 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
+from qpunet.compiler.timeline_summary import summarize_timeline
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 MAX_LISTED_QUBIT_INDEX_COUNT = 1 << 18
-_TIME_BIN_COUNT = 64
-_AGE_BIN_COUNT = 20
-
-
-def _round_values(values: Array) -> list[float]:
-    """Keep the stored summary small."""
-    return [float(f"{value:.4g}") for value in values.tolist()]
 
 
 def get_detector_qpus(circuit: Circuit, record_qpus: Array) -> Array:
@@ -57,9 +50,11 @@ def _bound_generation_times(evaluation: Evaluation) -> Array:
     table, link = hardware.link_table, hardware.link
     hop_times = (table["attempt_time"] / table["success_probability"])[routes.hop_classes]
     hop_qpus = routes.links[routes.hop_links].ravel()
-    totals = np.bincount(hop_qpus, np.repeat(hop_times, 2), hardware.qpu_count)
+    totals = np.bincount(
+        hop_qpus, np.repeat(hop_times * 2**routes.hop_rounds, 2), hardware.qpu_count
+    )
     capacities = np.clip(hardware.comm_qubits, 1, link.max_parallel_attempts)
-    times: Array = totals * 2 ** (hardware.slots_per_hop_end - 1) / capacities
+    times: Array = totals / capacities
     return times
 
 
@@ -73,45 +68,9 @@ def _describe_bottleneck(generation_times: Array, busy_times: Array, pair_counts
     return f"QPU {busy_times.argmax()}: its operations take {busy_times.max():.4g} s"
 
 
-def _summarize_timeline(evaluation: Evaluation) -> Document:
-    """Bin the pilot's traced shots: busy communication qubits over time, and the ages of pairs."""
-    pilot, comm_qubits = evaluation.pilot, evaluation.hardware.comm_qubits
-    timeline, trace = pilot.timeline, pilot.trace
-    claims, request_count = timeline.claims, len(timeline.requests)
-    claim_rows = np.searchsorted(timeline.requests["claim_stop"], np.arange(len(claims)), "right")
-    is_slot = claims["qpu"] >= 0
-    rows = np.append(claim_rows[is_slot], np.arange(request_count, len(trace)))
-    qpus = np.append(claims["qpu"][is_slot], timeline.releases["qpu"])
-    starts, stops = trace[rows, TRACE_START], trace[rows, TRACE_CONSUME]
-    stops[: is_slot.sum()] += np.maximum(claims["hold_time"][is_slot], 0)[:, None]
-
-    # The busy time up to t is the sum of (t - start) over earlier starts, less that over stops.
-    bin_ticks = (int(stops.max()) + 1) / _TIME_BIN_COUNT
-    edges = np.arange(1, _TIME_BIN_COUNT + 1) * bin_ticks
-    busy_ticks = np.zeros((len(comm_qubits), _TIME_BIN_COUNT))
-    for times, sign in ((starts, 1), (stops, -1)):
-        bins = (qpus[:, None] * _TIME_BIN_COUNT + (times / bin_ticks).astype(np.int64)).ravel()
-        counts, sums = (
-            np.bincount(bins, weights, busy_ticks.size).reshape(busy_ticks.shape).cumsum(axis=1)
-            for weights in (None, times.ravel())
-        )
-        busy_ticks += sign * (counts * edges - sums)
-    busy_slots = np.maximum(np.diff(busy_ticks, prepend=0), 0) / (bin_ticks * trace.shape[2])
-    occupancies = busy_slots / np.maximum(comm_qubits, 1)[:, None]
-    ages = trace[:request_count, TRACE_CONSUME] - trace[:request_count, TRACE_HERALD]
-    age_counts, age_edges = np.histogram(ages, _AGE_BIN_COUNT, (0, max(int(ages.max()), 1)))
-    return {
-        "bin_s": bin_ticks * pilot.tick_s,
-        "occupancy": _round_values(busy_slots.sum(axis=0) / comm_qubits.sum()),
-        "peak_occupancy": _round_values(occupancies[occupancies.sum(axis=1).argmax()]),
-        "pair_age_edges_s": _round_values(age_edges * pilot.tick_s),
-        "pair_age_counts": age_counts.tolist(),
-    }
-
-
 def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
     pilot = evaluation.pilot
-    statistics, has_pairs = pilot.statistics, len(pilot.request_channels) > 0
+    statistics, has_pairs = pilot.statistics, len(evaluation.routes.links) > 0
     min_fidelity = 1 - statistics.max_infidelity / INFIDELITY_SCALE
     return {
         "shot_count": pilot.shot_count,
@@ -180,4 +139,4 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
     }
-    return summary | ({"timeline": _summarize_timeline(evaluation)} if len(routes.links) else {})
+    return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})

@@ -1,9 +1,9 @@
 """Checks an evaluated plan before it runs, without using the code that built it.
 
 The physical operations show that gates are local, that no state is overwritten and that every cat
-copy is closed. The schedule's times show that there is no wait cycle: compared as (anchor, offset),
-they put every operation after its predecessors, and every request after whatever it waits for,
-including the release of the communication qubits that it needs.
+copy is closed. The schedule shows that there is no wait cycle: every clock reads only earlier ones,
+every operation's clock waits for its predecessors, and every request follows the release of the
+communication qubits that it needs.
 """
 
 import numpy as np
@@ -13,7 +13,6 @@ from qpunet.circuit import model
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.schedule import ANCHORS_PER_REQUEST, BEGIN
 from qpunet.errors import QpunetError
 from qpunet.jit import leaf_kernel
 
@@ -121,87 +120,90 @@ def _check_occupancy(evaluation: Evaluation) -> None:
 
 
 def _check_request_order(evaluation: Evaluation) -> Array:
-    """Return each task's request, or -1."""
+    """Return the clock of each request."""
     schedule, tasks = evaluation.schedule, evaluation.graph.tasks
     request_counts = np.bincount(schedule.request_tasks, minlength=len(tasks))
     _reject_any(request_counts != (tasks["pair"] >= 0), "task {} has a wrong number of requests")
-    requests = np.arange(len(schedule.request_tasks))
-    anchors = ANCHORS_PER_REQUEST * requests + 1
-    is_displaced = schedule.task_times[schedule.request_tasks, 0] != anchors
+    clocks = np.flatnonzero(schedule.clocks["request"] >= 0)
+    times = schedule.task_times[schedule.request_tasks]
+    is_displaced = (times["clock"] != clocks) | (times["offset"] != 0)
     _reject_any(is_displaced, "request {} is outside the reservation order")
-    awaited_anchors = schedule.request_times[..., 0].max(axis=(1, 2), initial=0)
-    _reject_any(
-        awaited_anchors >= anchors, "wait cycle: request {} waits for itself or a later one"
-    )
-    task_requests = np.full(len(tasks), -1, np.int64)
-    task_requests[schedule.request_tasks] = requests
-    return task_requests
+    return clocks
 
 
 @leaf_kernel
-def _find_early_operation(
-    operations: Array,
-    qubit_qpus: Array,
-    timing: tuple[Array, Array, Array, Array],
-    requests: tuple[Array, Array],
-    last_operations: Array,
-    filling_requests: Array,
-    release_anchors: Array,
-) -> int:
-    """Return the first operation whose task can begin before a predecessor ends, or -1.
+def _find_predecessors(
+    operations: Array, operation_tasks: Array, qubits: Array, predecessors: Array, last_uses: Array
+) -> None:
+    """Follow each qubit through its scheduled operations.
 
     Args:
-        timing: each operation's task and end offset, and each task's start and first QPU.
-        requests: each task's request, and the `BEGIN` times of each request's two ends.
-        last_operations, filling_requests: by qubit, initially -1: the latest timed operation, and
-            the request whose pair the qubit received as a destination.
-        release_anchors: output, by request: the anchor of the last use of that pair half.
+        qubits: shape (qubit_count, 2), initially -1: the latest operation, and the pair whose half
+            the qubit received as a destination.
+        predecessors: output, shape (operation_count, 2): the previous operation on each operand.
+        last_uses: output, by pair: the last operation on its half at the destination.
     """
-    operation_tasks, end_offsets, task_times, first_qpus = timing
-    task_requests, begin_times = requests
     for index, operation in enumerate(operations):
-        task = operation_tasks[index]
-        if task < 0:
+        if operation_tasks[index] < 0:
             continue
-        request = task_requests[task]
         second = operation.b if model.HAS_SECOND_QUBIT[operation.kind] else operation.a
-        for qubit in (operation.a, second):
+        for side, qubit in enumerate((operation.a, second)):
             if operation.kind == model.PAIR:  # A pair takes whichever slot is free in its shot.
-                last_operations[qubit] = -1
-                filling_requests[qubit] = request if qubit == second else -1
-            previous = last_operations[qubit]
-            if previous >= 0 and operation_tasks[previous] != task:
-                end = task_times[operation_tasks[previous]]
-                side = 0 if qubit_qpus[qubit] == first_qpus[task] else 1
-                start = task_times[task] if request < 0 else begin_times[request, side]
-                if (start[0], start[1]) < (end[0], end[1] + end_offsets[previous]):
-                    return index
-            last_operations[qubit] = index
-            if filling_requests[qubit] >= 0:
-                release_anchors[filling_requests[qubit]] = task_times[task, 0]
-    return -1
+                qubits[qubit, 0], qubits[qubit, 1] = -1, operation.argument if side else -1
+            if (
+                qubits[qubit, 0] >= 0
+                and operation_tasks[qubits[qubit, 0]] != operation_tasks[index]
+            ):
+                predecessors[index, side] = qubits[qubit, 0]
+            qubits[qubit, 0] = index
+            if qubits[qubit, 1] >= 0:
+                last_uses[qubits[qubit, 1]] = index
 
 
-def _check_operation_order(evaluation: Evaluation, task_requests: Array) -> Array:
+def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Array:
     """Return, by request, the request after which its destination's slot is free again."""
     protocols, graph, schedule = evaluation.protocols, evaluation.graph, evaluation.schedule
-    operations = protocols.circuit.operations
+    operations, clock_count = protocols.circuit.operations, len(schedule.clocks)
     needs_task = (operations["duration"] != model.INSTANT) | (operations["kind"] == model.PAIR)
     _reject_any(needs_task & (graph.operation_tasks < 0), "operation {} is not scheduled")
-    release_anchors = np.zeros(len(schedule.request_tasks), np.int64)
-    first_qpus = graph.tasks["qpus"][:, 0].copy()
-    index = _find_early_operation(
-        operations,
-        protocols.qubit_qpus,
-        (graph.operation_tasks, graph.operation_offsets, schedule.task_times, first_qpus),
-        (task_requests, schedule.request_times[:, :, BEGIN].copy()),
-        np.full(protocols.circuit.qubit_count, -1, np.int64),
-        np.full(protocols.circuit.qubit_count, -1, np.int64),
-        release_anchors,
+    readers = np.arange(clock_count).repeat(np.diff(schedule.clocks["input_stop"], prepend=0))
+    problem = "wait cycle: clock {} waits for itself or a later one"
+    _reject_any(schedule.inputs["clock"] >= readers, problem, readers)
+    # `gaps` is the least time between the two clocks of each key.
+    inputs, diagonal = schedule.inputs[schedule.inputs["clock"] >= 0], np.arange(clock_count)
+    keys = readers[schedule.inputs["clock"] >= 0] * clock_count + inputs["clock"]
+    keys = np.append(keys, diagonal * (clock_count + 1))
+    gaps = np.append(inputs["offset"], diagonal * 0)
+    order = np.lexsort((gaps, keys))
+    keys, gaps = keys[order], gaps[order]
+
+    def find_early(earlier: Array, clocks: Array, offsets: Array | int) -> Array:
+        """Return whether each time can precede the end of its operation in `earlier`."""
+        ends = schedule.task_times.take(graph.operation_tasks[earlier])
+        queries = clocks * clock_count + ends["clock"]
+        rows = np.searchsorted(keys, queries, "right") - 1
+        is_short = gaps[rows] + offsets < ends["offset"] + graph.operation_offsets[earlier]
+        return np.asarray((keys[rows] != queries) | is_short)
+
+    predecessors = np.full((len(operations), 2), -1, np.int32)
+    last_uses = np.empty(len(request_clocks), np.int64)
+    qubits = np.full((protocols.circuit.qubit_count, 2), -1)
+    _find_predecessors(operations, graph.operation_tasks, qubits, predecessors, last_uses)
+    later, sides = np.nonzero(predecessors >= 0)
+    starts = schedule.task_times.take(graph.operation_tasks[later])
+    is_early = find_early(predecessors[later, sides], starts["clock"], starts["offset"])
+    _reject_any(is_early, "operation {} can begin before its predecessor ends", later)
+
+    last_uses, release_clocks = (
+        last_uses[evaluation.request_pairs],
+        np.zeros(len(graph.tasks) + 1, int),
     )
-    if index >= 0:
-        raise _build_error(f"operation {index} can begin before its predecessor ends")
-    return (release_anchors - 1) // ANCHORS_PER_REQUEST
+    release_clocks[schedule.clocks["released_task"]] = diagonal
+    is_kept = graph.operation_tasks[last_uses] != schedule.request_tasks
+    release_clocks = np.where(is_kept, release_clocks[schedule.request_tasks], request_clocks)
+    is_early = is_kept & find_early(last_uses, release_clocks, 0)
+    _reject_any(is_early, "request {} frees its slot before its last use")
+    return np.searchsorted(request_clocks, release_clocks, "right") - 1
 
 
 def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None:
@@ -210,8 +212,8 @@ def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None
     starts, stops = protocols.route_offsets[pairs], protocols.route_offsets[pairs + 1]
     requests, positions = enumerate_members(stops - starts)
     qpus = protocols.route_qpus[starts[requests] + positions].astype(np.int64)
-    is_relay = (positions > 0) & (positions < (stops - starts - 1)[requests])
-    demands = ((hardware.slots_per_hop_end - 1) + 1) * (1 + is_relay)
+    hop_slots = (hardware.purification_rounds[np.roll(qpus, 1), qpus] + 1) * (positions > 0)
+    demands = hop_slots + np.roll(hop_slots, -1)
 
     # Keys sort by QPU and then by request, so earlier QPUs' holds and releases cancel.
     destination_keys = protocols.route_qpus[stops - 1].astype(np.int64) * len(pairs)
@@ -231,5 +233,5 @@ def verify_plan(evaluation: Evaluation) -> None:
     _check_locality(evaluation)
     _check_qubit_counts(evaluation)
     _check_occupancy(evaluation)
-    task_requests = _check_request_order(evaluation)
-    _check_reservations(evaluation, _check_operation_order(evaluation, task_requests))
+    request_clocks = _check_request_order(evaluation)
+    _check_reservations(evaluation, _check_operation_order(evaluation, request_clocks))

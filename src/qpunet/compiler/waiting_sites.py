@@ -2,7 +2,8 @@
 
 A site is the interval from one timed operation on a physical qubit to the end of its next one. Its
 noise acts just before that next operation. Sites with equal intervals form a group. An interval
-whose ends share an anchor is the same in every shot, so QPU nodes sample it as ordinary noise.
+whose ends share a clock is the same in every shot, so QPU nodes sample it as ordinary noise. So do
+they a direct pair's fresh error. Its ageing is one more site, from heralding to consumption.
 """
 
 import dataclasses
@@ -14,22 +15,24 @@ from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
-from qpunet.compiler.schedule import Schedule
-from qpunet.compiler.schedule_tasks import TaskGraph, get_operation_times, get_second_qubit
+from qpunet.compiler.schedule.clocks import Schedule
+from qpunet.compiler.schedule.tasks import TaskGraph, compute_durations, get_second_qubit
 from qpunet.engine.streams import derive_key
+from qpunet.engine.timeline_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
 from qpunet.jit import inline_kernel, kernel
 
 SITE = np.dtype([("operation", "i4"), ("qubit", "i4"), ("group", "i4")])
-GROUP = np.dtype([("offset", "i8"), ("start", "i4"), ("stop", "i4"), ("is_comm", "i8")])
-"""The interval from anchor `start` to anchor `stop` plus `offset` picoseconds. Both anchors are 0
+GROUP = np.dtype([("offset", "i8"), ("start", "i4"), ("stop", "i4"), ("decay_class", "i8")])
+"""The interval from clock `start` to clock `stop` plus `offset` picoseconds. Both clocks are 0
 if its length is constant."""
 
 
 class WaitingSites(NamedTuple):
-    """`SITE` rows in operation order, and `GROUP` rows."""
+    """`SITE` rows in operation order, `GROUP` rows, and 1 / T1 and 1 / T2 of each decay class."""
 
     sites: Array
     groups: Array
+    rates: Array
 
 
 @inline_kernel
@@ -37,17 +40,17 @@ def _intern_group(
     table: Array, groups: Array, group_count: int, fields: tuple[int, int, int, int]
 ) -> int:
     """Return the group with `fields` from an open-addressing table; `group_count` if it is new."""
-    offset, start, stop, is_comm = fields
+    offset, start, stop, decay_class = fields
     mask = len(table) - 1
-    position = np.int64(derive_key(2 * offset + is_comm, start << 32 | stop)) & mask
+    position = np.int64(derive_key(offset ^ decay_class << 48, start << 32 | stop)) & mask
     while table[position] >= 0:
         group = groups[table[position]]
-        if (group.offset, group.start, group.stop, group.is_comm) == fields:
+        if (group.offset, group.start, group.stop, group.decay_class) == fields:
             return int(table[position])
         position = (position + 1) & mask
     table[position] = group_count
     group = groups[group_count]
-    group.offset, group.start, group.stop, group.is_comm = fields
+    group.offset, group.start, group.stop, group.decay_class = fields
     return group_count
 
 
@@ -56,10 +59,11 @@ def _find_sites(
     operations: Array,
     graph: TaskGraph,
     task_times: Array,
-    operation_times: Array,
-    is_comm_qubit: Array,
+    durations: Array,
+    herald_clocks: Array,
+    qubit_classes: Array,
     can_decohere: Array,
-) -> WaitingSites:
+) -> tuple[Array, Array]:
     capacity = 1
     for index, task in enumerate(graph.operation_tasks):
         if task >= 0:
@@ -69,68 +73,82 @@ def _find_sites(
         table_size *= 2
     table = np.full(table_size, -1, np.int32)
     sites, groups = np.empty(capacity, SITE), np.empty(capacity, GROUP)
-    last_anchors = np.full(len(is_comm_qubit), -1, np.int64)
-    last_offsets = np.zeros(len(is_comm_qubit), np.int64)
+    last_clocks = np.full(len(qubit_classes), -1, np.int64)
+    last_offsets = np.zeros(len(qubit_classes), np.int64)
     site_count = group_count = native_duration = 0
     for index, operation in enumerate(operations):
         task = graph.operation_tasks[index]
         if task < 0:
             continue
-        anchor, offset = task_times[task, 0], task_times[task, 1] + graph.operation_offsets[index]
+        clock = task_times[task].clock
+        offset = task_times[task].offset + graph.operation_offsets[index]
         if not operation.flags & model.PROTOCOL and not operation.flags & model.CONTINUES:
-            native_duration = operation_times[operation.duration]
+            native_duration = durations[index]
         for side, qubit in enumerate((int(operation.a), get_second_qubit(operation))):
-            start, length = last_anchors[qubit], offset - last_offsets[qubit]
+            start, length = last_clocks[qubit], offset - last_offsets[qubit]
             if start < 0:
                 # A qubit decoheres from the start of its first operation.
-                start, length = anchor, operation_times[operation.duration]
+                start, length = clock, durations[index]
                 if operation.flags & model.CONTINUES and not length:
                     length = native_duration
-            last_anchors[qubit], last_offsets[qubit] = anchor, offset
-            is_overwritten = operation.kind in (model.RESET, model.PAIR) or (
-                operation.kind == model.TRANSFER and side == 1
-            )
-            is_comm = int(is_comm_qubit[qubit])
-            if is_overwritten or not can_decohere[is_comm] or (start == anchor and length <= 0):
+            last_clocks[qubit], last_offsets[qubit] = clock, offset
+            position, decay_class = index, qubit_classes[qubit]
+            if operation.kind == model.PAIR:
+                start, length = herald_clocks[operation.argument] if side else -1, 0
+                position, decay_class = index + 1, PAIR_CLASS
+            elif operation.kind == model.RESET or (operation.kind == model.TRANSFER and side == 1):
                 continue
-            fields = (
-                (length, 0, 0, is_comm) if start == anchor else (length, start, anchor, is_comm)
-            )
+            if start < 0 or not can_decohere[decay_class] or (start == clock and length <= 0):
+                continue
+            is_variable = start != clock
+            fields = (length, start * is_variable, clock * is_variable, decay_class)
             site = sites[site_count]
-            site.operation, site.qubit = index, qubit
+            site.operation, site.qubit = position, qubit
             site.group = _intern_group(table, groups, group_count, fields)
             group_count = max(group_count, site.group + 1)
             site_count += 1
-    return WaitingSites(sites[:site_count], groups[:group_count])
+    return sites[:site_count], groups[:group_count]
 
 
-def get_decay_rates(hardware: Hardware) -> tuple[Array, Array]:
-    """Return 1 / T1 and 1 / T2 per second, each for data and for communication qubits."""
-    qpu, link = hardware.qpu, hardware.link
+def classify_decay(hardware: Hardware) -> tuple[Array, Array]:
+    """Return 1 / T1 and 1 / T2 per second for each decay class, and each QPU's class for data."""
+    link, table = hardware.link, hardware.qpu_table
+    data_times, classes = np.unique(table[["t1", "t2"]], return_inverse=True)
+    comm_times = np.array([link.memory_t1, link.memory_t2])
+    times = np.array([comm_times, comm_times / 2, *data_times.tolist()])
     # Zero coherence times are saturated; 1e-15 s is below any tick.
-    times = np.maximum([[qpu.t1, link.memory_t1], [qpu.t2, link.memory_t2]], 1e-15)
-    return 1 / times[0], 1 / times[1]
+    return 1 / np.maximum(times, 1e-15), classes + FIRST_DATA_CLASS
 
 
 def find_waiting_sites(
-    distributed: DistributedCircuit, graph: TaskGraph, schedule: Schedule, hardware: Hardware
+    distributed: DistributedCircuit,
+    graph: TaskGraph,
+    schedule: Schedule,
+    herald_clocks: Array,
+    hardware: Hardware,
 ) -> WaitingSites:
-    """Return the sites of a circuit from `write_protocols`, without those that cannot decohere."""
-    return _find_sites(
+    """Return the sites of a circuit from `write_protocols`, without those that cannot decohere.
+
+    `herald_clocks` is, by pair, the clock from which it ages as a site, or -1.
+    """
+    rates, qpu_classes = classify_decay(hardware)
+    sites, groups = _find_sites(
         distributed.circuit.operations,
         graph,
         schedule.task_times,
-        get_operation_times(hardware),
-        distributed.is_comm_qubit,
-        get_decay_rates(hardware)[1] > 0,
+        compute_durations(distributed, hardware),
+        herald_clocks,
+        np.where(distributed.is_comm_qubit, COMM_CLASS, qpu_classes[distributed.qubit_qpus]),
+        rates[:, 1] > 0,
     )
+    return WaitingSites(sites, groups, rates)
 
 
 @kernel
 def _merge_operations(
-    operations: Array, waiting: WaitingSites, pair_count: int, first_channel: int
+    operations: Array, waiting: WaitingSites, pair_rows: Array, is_direct: Array, first_channel: int
 ) -> tuple[Array, Array, Array]:
-    sites, groups = waiting
+    sites, groups, pair_count = waiting.sites, waiting.groups, len(pair_rows)
     merged = np.empty(len(operations) + len(sites) + pair_count, model.OPERATION)
     site_positions, pair_positions = np.empty(len(sites), np.int32), np.empty(pair_count, np.int32)
     count = site_index = 0
@@ -145,9 +163,10 @@ def _merge_operations(
         merged[count] = operation
         count += 1
         if operation.kind == model.PAIR:
-            channel = first_channel + len(groups) + operation.argument
-            _write_noise(merged[count], operation.b, channel, True)
-            pair_positions[operation.argument] = count
+            pair = operation.argument
+            channel = first_channel + len(groups) + pair_rows[pair]
+            _write_noise(merged[count], operation.b, channel, not is_direct[pair])
+            pair_positions[pair] = count
             count += 1
     return merged, site_positions, pair_positions
 
@@ -157,6 +176,14 @@ def _write_noise(operation: Row, qubit: int, channel: int, is_link_sampled: bool
     operation.kind, operation.code, operation.duration = model.NOISE1, 0, model.INSTANT
     operation.flags = model.LINK_SAMPLED if is_link_sampled else 0
     operation.a, operation.b, operation.argument = qubit, -1, channel
+
+
+class PairNoise(NamedTuple):
+    """Rows of `channels1`, each pair's row, and whether the pair is direct."""
+
+    channels: Array
+    rows: Array
+    is_direct: Array
 
 
 class NoisyCircuit(NamedTuple):
@@ -171,14 +198,14 @@ def insert_link_noise(
     distributed: DistributedCircuit,
     waiting: WaitingSites,
     group_channels: Array,
-    pair_channels: Array,
+    pairs: PairNoise,
 ) -> NoisyCircuit:
     """Add a `NOISE1` for each waiting site and each pair, with the given rows of `channels1`."""
     circuit = distributed.circuit
     operations, site_positions, pair_positions = _merge_operations(
-        circuit.operations, waiting, len(pair_channels), len(circuit.channels1)
+        circuit.operations, waiting, pairs.rows, pairs.is_direct, len(circuit.channels1)
     )
-    channels = np.vstack([circuit.channels1, group_channels, pair_channels])
+    channels = np.vstack([circuit.channels1, group_channels, pairs.channels])
     noisy = dataclasses.replace(circuit, operations=operations, channels1=channels)
     return NoisyCircuit(
         dataclasses.replace(distributed, circuit=noisy), site_positions, pair_positions

@@ -4,174 +4,146 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, Row
-from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
-from qpunet.engine.hints import keep_loops_rolled
-from qpunet.engine.simd import (
-    VECTOR_LANES,
-    Vector,
-    broadcast,
-    convert,
-    count_trailing_zeros,
-    get_lane_indices,
-    load,
-    pack_mask,
-    prefetch,
-    store,
-    sum_lanes,
-)
+from qpunet.arrays import Array
+from qpunet.circuit.model import PAULI_X, PAULI_Z
+from qpunet.engine.hints import keep_code_compact
+from qpunet.engine.simd import Vector, convert, count_trailing_zeros, load, pack_mask, store
 from qpunet.engine.streams import (
     TILE_BITS,
-    TILE_SHOTS,
+    TILE_WORDS,
     compute_decay,
-    draw_vector,
+    draw_words,
     to_exponential,
     to_uniform,
 )
-from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS
+from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.jit import inline_kernel, leaf_kernel
 
+PROCESS_STATE = np.dtype(
+    [("sparse_key", "u8"), ("packed_key", "u8")]
+    + [(name, "i8") for name in ("shot_in_tile", "draw_count", "event_count")]
+)
+"""`shot_in_tile` is the first shot of the lane group."""
 
-class PoissonProcess(NamedTuple):
-    """One process per shot that serves every sparse idle group in turn.
+
+class ErrorSampler(NamedTuple):
+    """The random state and the output of waiting errors.
+
+    One Poisson process per shot serves the sparse sites of every step in turn.
 
     Attributes:
-        budgets: float32, by lane: the expected number of errors that remain until the next error.
+        state: one `PROCESS_STATE` row.
+        budgets: float32, by lane: the expected number of candidates that remain until the next.
+        exposures: float32, by lane: the expected number of candidates in the current step.
         gaps: float32, `LANE_COUNT` exponential samples, which the lanes use up in order.
-        choices: int32, 31 random bits for each gap, which select the site and the Pauli.
-        events: int64, the output: `site << 16 | pauli << TILE_BITS | shot in tile`. Events beyond
-            its length are counted and dropped.
+        choices: int32, two rows of 31 random bits for each gap, for the site and for the Pauli.
+        events: int64, the sparse output: `site << 16 | pauli << TILE_BITS | shot in tile`. Events
+            that reach its last element are counted and dropped.
+        masks: uint64, shape (packed sites, 2, TILE_WORDS): the X bits and the Z bits of a tile.
     """
 
+    state: Array
     budgets: Array
+    exposures: Array
     gaps: Array
     choices: Array
     events: Array
+    masks: Array
 
 
 @inline_kernel
 def compute_error_probabilities(
-    elapsed: Any, relaxation_rate: Any, dephasing_rate: Any, depolarization: Any
+    elapsed: Any, relaxation_rate: Any, dephasing_rate: Any
 ) -> tuple[Any, Any]:
-    """Return the probabilities of X (equal to Y) and of Z after depolarization and a wait.
-
-    `elapsed` is a float or a float32 vector.
-    """
-    retention = 1 - depolarization
-    relaxation = elapsed * 0 + depolarization
+    """Return the probabilities of X (equal to Y) and of Z after a wait: a float or a vector."""
+    x_probability = elapsed * 0
     if relaxation_rate > 0:
-        relaxation += compute_decay(elapsed * relaxation_rate) * retention
-    dephasing = compute_decay(elapsed * dephasing_rate) * retention + depolarization
-    x_probability = relaxation * 0.25
-    return x_probability, max(dephasing * 0.5 - x_probability, 0.0)
+        x_probability = compute_decay(elapsed * relaxation_rate) * 0.25
+    return x_probability, max(compute_decay(elapsed * dephasing_rate) * 0.5 - x_probability, 0.0)
 
 
 @inline_kernel
-def write_error_masks(
-    site_masks: Array, lane: int, uniform: Vector, probabilities: tuple[Vector, Vector]
+def draw_packed_errors(
+    sampler: ErrorSampler, site: int, probabilities: tuple[Vector, Vector, Vector]
 ) -> None:
-    """Draw Paulis for the lanes from `lane` on, and store their X and Z bits in a packed site."""
-    x_probability, z_probability = probabilities
-    flip_probability = x_probability + x_probability
-    has_z = (uniform >= x_probability) & (uniform < flip_probability + z_probability)
-    site_masks[np.uint64(lane // VECTOR_LANES)] = pack_mask(uniform < flip_probability)
-    site_masks[np.uint64(MASK_WORDS + lane // VECTOR_LANES)] = pack_mask(has_z)
-
-
-@inline_kernel
-def measure_interval(registers: Array, interval: Row, lane: int) -> Vector:
-    """Return the int32 length of an interval for the lanes from `lane` on."""
-    start = load(registers, interval.start_address + lane)
-    return max(load(registers, interval.stop_address + lane) + interval.offset - start, 0)
-
-
-@inline_kernel
-def _measure_lane(registers: Array, interval: Row, lane: int) -> int:
-    start = registers[interval.start_address + lane]
-    return int(registers[interval.stop_address + lane] + interval.offset - start)
+    """Draw a packed site's Pauli in every lane, from float32 `probabilities` of X, Z and Y."""
+    state, (x, z, y) = sampler.state[0], probabilities
+    uniform = to_uniform(draw_words(state.packed_key, site))
+    row, word = np.uint64(site), np.uint64(state.shot_in_tile // LANE_COUNT % TILE_WORDS)
+    sampler.masks[row, 0, word] = pack_mask(uniform < x + y)
+    sampler.masks[row, 1, word] = pack_mask((uniform >= x) & (uniform < x + y + z))
 
 
 @leaf_kernel
-def sample_packed_group(
-    registers: Array,
-    group: Row,
-    rates: tuple[float, float],
-    sites: Array,
-    key: Any,
-    masks: Array,
-) -> tuple[float, float]:
-    """Draw every site's error for every lane. Returns the mean probabilities of X and of Z."""
-    keep_loops_rolled()
-    x_total = z_total = broadcast(np.float32(0))
-    for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        elapsed = convert(measure_interval(registers, group, lane), np.float32)
-        probabilities = compute_error_probabilities(elapsed, rates[0], rates[1], np.float32(0))
-        x_total += probabilities[0]
-        z_total += probabilities[1]
-        for member in sites:
-            site = member.site
-            bits = draw_vector(key, site * LANE_COUNT + lane, get_lane_indices(np.uint64))
-            write_error_masks(masks[site], lane, to_uniform(bits), probabilities)
-    return sum_lanes(x_total) / LANE_COUNT, sum_lanes(z_total) / LANE_COUNT
+def sample_packed_sites(
+    sampler: ErrorSampler, registers: Array, address: int, sites: Array, decay_classes: Array
+) -> None:
+    """Draw in every lane the error of each site that ends at the clock at `address`."""
+    keep_code_compact()
+    for site in sites:
+        elapsed = load(registers, address) + site.offset - load(registers, site.start_address)
+        decay = decay_classes[site.decay_class]
+        x, z = compute_error_probabilities(
+            convert(max(elapsed, 0), np.float32), decay.relaxation, decay.dephasing
+        )
+        draw_packed_errors(sampler, site.site, (x, z, x))
 
 
 @leaf_kernel
-def draw_gaps(process: PoissonProcess, key: Any, first_index: int) -> None:
-    """Refill `gaps` and `choices` from position `first_index` of the stream."""
-    for lane in range(0, LANE_COUNT, VECTOR_LANES):
-        bits = draw_vector(key, first_index + lane, get_lane_indices(np.uint64))
-        store(process.gaps, lane, to_exponential(bits >> 32))
-        store(process.choices, lane, convert(bits, np.int32) & 0x7FFFFFFF)
+def _draw_gaps(gaps: Array, choices: Array, key: Any, draw_count: int) -> None:
+    keep_code_compact()
+    index = 3 * (draw_count // LANE_COUNT)
+    store(gaps, 0, to_exponential(draw_words(key, index)))
+    for row in range(2):
+        store(choices, row * LANE_COUNT, draw_words(key, index + 1 + row) & 0x7FFFFFFF)
 
 
 @inline_kernel
-def sample_sparse_group(
+def start_processes(sampler: ErrorSampler) -> None:
+    """Draw the first budget of every lane from the state's `sparse_key`."""
+    _draw_gaps(sampler.budgets, sampler.choices, sampler.state[0].sparse_key, 0)
+    sampler.state[0].draw_count = LANE_COUNT
+
+
+@inline_kernel
+def sample_sparse_sites(
+    sampler: ErrorSampler,
     registers: Array,
-    group: Row,
-    rates: tuple[float, float],
+    address: int,
     sites: Array,
-    process: PoissonProcess,
-    stream: tuple[Any, int, int, int],
-) -> tuple[int, int]:
-    """Spend the group's expected errors from each lane's budget, and draw an error at each zero.
+    decay_classes: Array,
+    exposure: Vector,
+) -> None:
+    """Spend `exposure` expected candidates of each lane's budget, and draw one at each zero.
 
     X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
-    the exact waiting channel. An error is kept if it falls within its site's own wait. `stream` is
-    (key, first shot, draws so far, events so far); the last two are returned updated.
+    the exact waiting channel.
     """
-    key, first_shot, draw_count, event_count = stream
-    total_rate = rates[1] * np.float32(0.5) + rates[0] * np.float32(0.25)
-    weight = total_rate * np.float32(len(sites))
-    for index in range(0, len(sites), 4):
-        prefetch(sites, index + 64)
-    for block in range(0, LANE_COUNT, VECTOR_LANES):
-        elapsed = convert(measure_interval(registers, group, block), np.float32)
-        budget = load(process.budgets, block) - elapsed * weight
-        store(process.budgets, block, budget)
-        exhausted = pack_mask(budget < 0)
-        while exhausted:
-            lane = block + count_trailing_zeros(exhausted)
-            position = draw_count & (LANE_COUNT - 1)
-            if position == 0:
-                draw_gaps(process, key, draw_count)
-            draw_count += 1
-            scaled = process.choices[position] * len(sites)
-            member = sites[scaled >> 31]
-            wait = _measure_lane(registers, member, lane)
-            drawn = (
-                (scaled & 0x7FFFFFFF)
-                * 2.0**-31
-                * total_rate
-                * _measure_lane(registers, group, lane)
-            )
-            pauli = PAULI_Z if drawn >= wait * rates[0] / 2 else PAULI_X
-            if drawn < wait * rates[0] / 4:
-                pauli = PAULI_Y
-            event = pauli << TILE_BITS | (first_shot + lane) & (TILE_SHOTS - 1)
-            if event_count < len(process.events):
-                process.events[event_count] = member.site << 16 | event
-            event_count += drawn < wait * total_rate
-            process.budgets[lane] += process.gaps[position]
-            if process.budgets[lane] >= 0:
-                exhausted &= exhausted - np.uint64(1)
-    return draw_count, event_count
+    budget = load(sampler.budgets, 0) - exposure
+    store(sampler.budgets, 0, budget)
+    exhausted = pack_mask(budget < 0)
+    if not exhausted:
+        return
+    store(sampler.exposures, 0, exposure)
+    state = sampler.state[0]
+    draw_count, event_count = state.draw_count, state.event_count
+    while exhausted:
+        lane, position = count_trailing_zeros(exhausted), draw_count & (LANE_COUNT - 1)
+        if position == 0:
+            _draw_gaps(sampler.gaps, sampler.choices, state.sparse_key, draw_count)
+        draw_count += 1
+        site = sites[np.uint64(sampler.choices[position] * len(sites) >> 31)]
+        decay = decay_classes[np.uint64(site.decay_class)]
+        ticks = registers[np.uint64(address + lane)] + site.offset
+        ticks -= registers[np.uint64(site.start_address + lane)]
+        wait = np.float32(ticks * len(sites)) * np.float32(2.0**31)
+        drawn = np.float32(sampler.choices[LANE_COUNT + position] * site.repeat_count)
+        drawn *= sampler.exposures[lane]
+        flip_limit = wait * decay.relaxation * np.float32(0.25)
+        pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
+        event = site.site << 16 | pauli << TILE_BITS | state.shot_in_tile + lane
+        sampler.events[np.uint64(min(event_count, len(sampler.events) - 1))] = event
+        event_count += drawn < wait * decay.error_rate
+        sampler.budgets[lane] += sampler.gaps[position]
+        exhausted &= exhausted - np.uint64(sampler.budgets[lane] >= 0)
+    state.draw_count, state.event_count = draw_count, event_count

@@ -27,7 +27,6 @@ from qpunet.engine.streams import (
     draw_vector,
     to_exponential,
 )
-from qpunet.engine.timeline_format import LANE_COUNT, MASK_WORDS
 from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
 _PREFETCH_DISTANCE = 12
@@ -103,11 +102,8 @@ def _apply_events(rows: Array, instruction: Row, offsets: Array, events: Array) 
 
 @inline_kernel
 def _apply_masks(rows: Array, instruction: Row, masks: Array) -> None:
-    target, first_word = instruction.target * TILE_WORDS, instruction.table * MASK_WORDS
-    for group in range(TILE_SHOTS // LANE_COUNT):
-        for word in range(MASK_WORDS):
-            flips = masks[group, np.uint64(instruction.argument), np.uint64(first_word + word)]
-            rows[np.uint64(target + group * MASK_WORDS + word)] ^= flips
+    target, row = instruction.target * TILE_WORDS, 2 * instruction.argument + instruction.table
+    store(rows, target, load(rows, target) ^ load(masks, row * TILE_WORDS))
 
 
 @inline_kernel
@@ -134,7 +130,7 @@ def execute_instructions(
     Args:
         rows: uint64, the tile's workspace of `TILE_WORDS` words a row, flat.
         ports: uint64, shape (row_count, batch words): the inbox, the outbox and the records.
-        link_masks: uint64, shape (lane groups, packed sites, X then Z words).
+        link_masks: uint64, shape (packed sites, X then Z, TILE_WORDS).
     """
     for index, instruction in enumerate(instructions):
         upcoming = instructions[min(index + _PREFETCH_DISTANCE, len(instructions) - 1)]

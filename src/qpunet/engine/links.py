@@ -2,7 +2,7 @@
 
 The buffer for one QPU holds, for each tile in turn and with each part padded to 8 bytes:
 
-- its packed sites: uint64, shape (lane groups in a tile, site_count, 2 * MASK_WORDS);
+- its packed sites: uint64, shape (site_count, 2, TILE_WORDS), the X bits and the Z bits;
 - where each sparse site's events start: int32, shape (site_count + 1,), from 0;
 - the events: uint16, `pauli << TILE_BITS | shot in tile`. An event that occurs twice cancels.
 """
@@ -14,11 +14,10 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.engine.timeline import create_workspace, simulate_lane_group
+from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.engine.timeline import create_workspace, simulate_shots
 from qpunet.engine.timeline_format import (
     LANE_COUNT,
-    MASK_WORDS,
     Timeline,
     Totals,
     create_totals,
@@ -52,9 +51,7 @@ def read_tiles(buffers: Sequence[Array], packed_count: int, sparse_count: int) -
     for buffer in buffers:
         position = 0
         while position < len(buffer):
-            masks = np.ndarray(
-                (GROUPS_PER_TILE, packed_count, 2 * MASK_WORDS), np.uint64, buffer, position
-            )
+            masks = np.ndarray((packed_count, 2, TILE_WORDS), np.uint64, buffer, position)
             position += masks.nbytes
             offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
             position += offsets.nbytes + -offsets.nbytes % 8
@@ -91,48 +88,59 @@ def _sort_events(events: Array, site_count: int) -> tuple[Array, Array]:
     return offsets[:-1], ordered
 
 
-def _sum_by_index(indices: Array, values: Array, count: int) -> Array:
-    sums = np.zeros(count, np.int64)
-    np.add.at(sums, indices, values)
-    return sums
+class Constants(NamedTuple):
+    """The parts of the statistics that are equal in every shot. Times are ticks; all are int64.
+
+    Attributes:
+        busy_times: by QPU, when it would finish if pairs took no time.
+        hold_times: by QPU, its slots' time after consumptions, except for kept slots.
+        link_qpus: shape (link_count, 2).
+        link_slots: by link, the communication qubits that a hop takes at each end.
+        direct_counts: by link, its direct requests.
+        fresh_infidelities: by link, in units of 1 / `INFIDELITY_SCALE`.
+        max_hold_time: a scalar, the longest term of `hold_times`.
+    """
+
+    busy_times: Array
+    hold_times: Array
+    link_qpus: Array
+    link_slots: Array
+    direct_counts: Array
+    fresh_infidelities: Array
+    max_hold_time: Array
 
 
 def summarize_totals(
-    timeline: Timeline, totals: Totals, busy_times: Array, shot_count: int
+    timeline: Timeline, totals: Totals, constants: Constants, shot_count: int
 ) -> LinkStatistics:
-    """Reduce the totals of `shot_count` shots. `busy_times` is each QPU's ticks without waits."""
-    claim_counts = np.diff(timeline.requests["claim_stop"], prepend=0)
-    slot_times = np.repeat(totals.requests[:, columns.SLOT_TIME], claim_counts)
-    hold_times = timeline.claims["hold_time"]
-    slot_times += np.maximum(hold_times, 0).astype(np.int64) * shot_count
-    # Attempt capacity has QPU -1, which is the extra entry.
-    occupied_times = _sum_by_index(timeline.claims["qpu"], slot_times, len(busy_times) + 1)[:-1]
-    link_count = timeline.parameters[0]["link_count"]
-    ebits, attempts, expired = (
-        _sum_by_index(timeline.hops["link"], totals.hops[:, column], link_count).tolist()
-        for column in (columns.EBITS, columns.ATTEMPTS, columns.EXPIRED)
-    )
-    request_sums, scalars = totals.requests.sum(axis=0).tolist(), totals.scalars.tolist()
+    """Reduce the totals of `shot_count` shots."""
+    scalars, links = totals.scalars.tolist(), totals.links.T
+    occupied_times = totals.hold_times + constants.hold_times * shot_count
+    slot_times = links[columns.SLOT_TIME] * constants.link_slots
+    np.add.at(occupied_times, constants.link_qpus.ravel(), np.repeat(slot_times, 2))
+    fresh, direct_counts = constants.fresh_infidelities, constants.direct_counts
+    max_fresh = int(fresh[direct_counts > 0].max(initial=0))
+    stall_times = np.maximum(totals.finish_times - constants.busy_times * shot_count, 0)
     return LinkStatistics(
         duration=scalars[columns.DURATION],
         delivered_pair_count=len(timeline.requests) * shot_count,
-        infidelity=sum(request_sums[: columns.AGE]),
-        max_infidelity=scalars[columns.MAX_INFIDELITY],
-        pair_age=request_sums[columns.AGE],
+        infidelity=scalars[columns.INFIDELITY] + int(fresh @ direct_counts) * shot_count,
+        max_infidelity=max(scalars[columns.MAX_INFIDELITY], max_fresh),
+        pair_age=scalars[columns.AGE],
         max_pair_age=scalars[columns.MAX_AGE],
-        max_hold_time=max(scalars[columns.MAX_HOLD], int(hold_times.max(initial=0))),
-        qpu_occupied_time=(occupied_times + totals.hold_times).tolist(),
-        qpu_stall_time=np.maximum(totals.finish_times - busy_times * shot_count, 0).tolist(),
-        link_ebit_count=ebits,
-        link_attempt_count=attempts,
-        link_expired_count=expired,
+        max_hold_time=max(scalars[columns.MAX_HOLD], int(constants.max_hold_time)),
+        qpu_occupied_time=occupied_times.tolist(),
+        qpu_stall_time=stall_times.tolist(),
+        link_ebit_count=(links[columns.EBITS] + direct_counts * shot_count).tolist(),
+        link_attempt_count=links[columns.ATTEMPTS].tolist(),
+        link_expired_count=links[columns.EXPIRED].tolist(),
     )
 
 
 class LinkProgram:
     """A loaded `link.bin`.
 
-    Besides the fields of `Timeline`, it holds `busy_times`, and `packed_offsets` and
+    Besides the fields of `Timeline` and `Constants`, it holds `packed_offsets` and
     `sparse_offsets`, which give each QPU's range of sites.
 
     Attributes:
@@ -141,7 +149,7 @@ class LinkProgram:
 
     def __init__(self, arrays: ArrayBundle) -> None:
         self.timeline = Timeline(*(arrays[name] for name in Timeline._fields))
-        self.busy_times = arrays["busy_times"]
+        self.constants = Constants(*(arrays[name] for name in Constants._fields))
         self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
@@ -151,7 +159,7 @@ class LinkProgram:
         run = LinkRun(self, batch_key, first_shot, shot_count)
         while not run.is_finished:
             run.advance(GROUPS_PER_TILE)
-        buffers = [run.serialize_events(qpu) for qpu in range(len(self.busy_times))]
+        buffers = [run.serialize_events(qpu) for qpu in range(len(self.packed_offsets) - 1)]
         return LinkOutput(buffers, run.summarize_statistics())
 
 
@@ -179,21 +187,25 @@ class LinkRun:
 
     def advance(self, max_group_count: int) -> int:
         """Simulate the next lane groups, and return their number."""
-        timeline, stop = self._program.timeline, self.first_shot + self.shot_count
-        for group_count in range(1, max_group_count + 1):
-            start, group = self._next_shot, self._next_shot % TILE_SHOTS // LANE_COUNT
-            if group == 0:
-                shape = (GROUPS_PER_TILE, self._program.packed_offsets[-1], 2 * MASK_WORDS)
-                self._masks = np.empty(shape, np.uint64)
-            shots = (self._batch_key, start, min(LANE_COUNT, stop - start))
-            simulate_lane_group(timeline, self._workspace, shots, self._masks[group], self._totals)
-            self._next_shot += LANE_COUNT
-            if group == GROUPS_PER_TILE - 1 or self._next_shot >= stop:
-                self._masks[group + 1 :] = 0
-                self._finish_tile()
-                if self.is_finished:
-                    return group_count
-        return max_group_count
+        first_shot, workspace = self._next_shot, self._workspace
+        stop = min(first_shot + max_group_count * LANE_COUNT, self.first_shot + self.shot_count)
+        while self._next_shot < stop:
+            start = self._next_shot
+            if start % TILE_SHOTS == 0:
+                masks = np.zeros((self._program.packed_offsets[-1], 2, TILE_WORDS), np.uint64)
+                self._workspace = workspace._replace(
+                    sampler=workspace.sampler._replace(masks=masks)
+                )
+            self._next_shot = min(start - start % TILE_SHOTS + TILE_SHOTS, stop)
+            shots = (self._batch_key, start, self._next_shot - start)
+            simulate_shots(self._program.timeline, self._workspace, shots, self._totals)
+            if self._totals.scalars[columns.ABANDONED]:
+                raise QpunetError("a swapped or purified pair took longer than the clock's range")
+            is_tile_end = self._next_shot % TILE_SHOTS == 0 or self.is_finished
+            if is_tile_end and not self._store_tile():
+                self._restart()
+                break
+        return -((first_shot - stop) // LANE_COUNT)
 
     def serialize_events(self, qpu: int) -> Array:
         """Return the buffer of `qpu`, once the run has finished."""
@@ -201,7 +213,7 @@ class LinkRun:
 
     def summarize_statistics(self) -> LinkStatistics:
         program = self._program
-        return summarize_totals(program.timeline, self._totals, program.busy_times, self.shot_count)
+        return summarize_totals(program.timeline, self._totals, program.constants, self.shot_count)
 
     def _restart(self) -> None:
         program = self._program
@@ -210,24 +222,22 @@ class LinkRun:
         self._tiles: list[TileErrors] = []
         self._next_shot = self.first_shot
 
-    def _finish_tile(self) -> None:
-        """Store the tile, or start again with more capacity if its events did not fit."""
-        scalars, events = self._totals.scalars, self._workspace.process.events
-        if scalars[columns.ABANDONED]:
-            raise QpunetError("a swapped or purified pair took longer than the clock's range")
-        event_count, scalars[columns.EVENT_COUNT] = int(scalars[columns.EVENT_COUNT]), 0
-        if event_count > len(events):
+    def _store_tile(self) -> bool:
+        """Return False, and raise the program's capacity, if the tile's events did not fit."""
+        sampler = self._workspace.sampler
+        event_count, sampler.state["event_count"] = int(sampler.state["event_count"][0]), 0
+        if event_count >= len(sampler.events):
             self._program.event_capacity = 2 * event_count
-            self._restart()
-            return
-        site_count = self._program.sparse_offsets[-1]
-        self._tiles.append(TileErrors(self._masks, *_sort_events(events[:event_count], site_count)))
+            return False
+        events = _sort_events(sampler.events[:event_count], self._program.sparse_offsets[-1])
+        self._tiles.append(TileErrors(sampler.masks, *events))
+        return True
 
     def _select_qpu(self, tile: TileErrors, qpu: int) -> TileErrors:
         packed_offsets, sparse_offsets = self._program.packed_offsets, self._program.sparse_offsets
         offsets = tile.offsets[sparse_offsets[qpu] : sparse_offsets[qpu + 1] + 1]
         return TileErrors(
-            tile.masks[:, packed_offsets[qpu] : packed_offsets[qpu + 1]],
+            tile.masks[packed_offsets[qpu] : packed_offsets[qpu + 1]],
             offsets - offsets[0],
             tile.events[offsets[0] : offsets[-1]],
         )
@@ -237,11 +247,10 @@ def load_kernels() -> None:
     """Compile every kernel of `LinkProgram`, or load it from the cache."""
     parameters = np.zeros(1, columns.PARAMETERS)
     parameters["register_file_size"] = LANE_COUNT
-    dtypes = (columns.REQUEST, columns.CLAIM, columns.HOP, columns.RELEASE, columns.IDLE_GROUP)
-    rows = (np.zeros(0, dtype) for dtype in (*dtypes, columns.IDLE_SITE))
-    arrays: dict[str, Array] = dict(
-        zip(Timeline._fields, [parameters, *rows, np.zeros((1, 2), np.int32)], strict=True)
-    )
-    arrays["packed_offsets"] = arrays["sparse_offsets"] = np.zeros(2, np.int64)
-    arrays["busy_times"], arrays["expected_event_count"] = np.zeros(1, np.int64), np.zeros(())
-    LinkProgram(arrays).simulate(0, 0, 1)
+    dtypes = (columns.STEP, columns.INPUT, columns.REQUEST, columns.CLAIM, columns.HOP)
+    rows = [parameters, *(np.zeros(0, dtype) for dtype in (*dtypes, columns.IDLE_SITE))]
+    rows += [np.zeros(2, columns.DECAY_CLASS), np.zeros(0, np.int32), np.zeros(1, columns.INPUT)]
+    timeline = Timeline(*rows)
+    workspace = create_workspace(timeline, 0, _NO_DRAW_LIMIT)
+    simulate_shots(timeline, workspace, (0, 0, 1), create_totals(timeline))
+    _sort_events(workspace.sampler.events[:0], 0)

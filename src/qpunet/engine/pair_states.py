@@ -5,13 +5,15 @@ outcome so far, and is drawn once on delivery. That gives the same joint distrib
 errors as drawing it at the start.
 """
 
+import numpy as np
+
 from qpunet.arrays import Row
-from qpunet.engine.simd import Vector
+from qpunet.engine.simd import Vector, convert
 from qpunet.engine.streams import compute_decay
 from qpunet.jit import inline_kernel
 
 Eigenvalues = tuple[Vector, Vector, Vector]
-"""The float64 factors by which a pair's error shrinks its correlations XX, ZZ and YY."""
+"""The float32 factors by which a pair's error shrinks its correlations XX, ZZ and YY."""
 
 
 @inline_kernel
@@ -22,27 +24,26 @@ def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
 
 
 @inline_kernel
-def age_pair(pair: Eigenvalues, age: Vector | float, parameters: Row) -> Eigenvalues:
-    """Return the pair after both of its halves have waited for `age` ticks."""
-    x, z, y = pair
-    dephasing = 1 - compute_decay(2.0 * age * parameters.dephasing_rates[1])
-    if parameters.relaxation_rates[1] > 0:
-        z = z * (1 - compute_decay(2.0 * age * parameters.relaxation_rates[1]))
+def age_pair(pair: Eigenvalues, age: Vector, decay: Row) -> Eigenvalues:
+    """Return the pair after int32 `age` ticks. `decay` is the `PAIR_CLASS` row."""
+    (x, z, y), ticks = pair, convert(age, np.float32)
+    dephasing = 1 - compute_decay(ticks * decay.dephasing)
+    if decay.relaxation > 0:
+        z = z * (1 - compute_decay(ticks * decay.relaxation))
     return x * dephasing, z, y * dephasing
 
 
 @inline_kernel
-def purify_pairs(
-    first: Eigenvalues, second: Eigenvalues, error: float
-) -> tuple[Vector, Eigenvalues]:
+def purify_pairs(first: Eigenvalues, second: Eigenvalues, hop: Row) -> tuple[Vector, Eigenvalues]:
     """Return the success probability and the resulting pair of one DEJMPS round.
 
     Local rotations exchange Y and Z errors, a CX at each end adds the first pair's X error to the
     second, and the round succeeds if measurements of the second pair agree. Each CX depolarizes
-    and each measurement flips with probability `error`.
+    and each measurement flips with the `protocol_error` of its QPU.
     """
-    gates = (1 - 16 * error / 15) * (1 - 16 * error / 15)
-    readout = (1 - 2 * error) * (1 - 2 * error)
+    near_error, far_error = hop.protocol_errors[0], hop.protocol_errors[1]
+    gates = (1 - 16 / 15 * near_error) * (1 - 16 / 15 * far_error)
+    readout = (1 - 2 * near_error) * (1 - 2 * far_error)
     success = (1 + gates * readout * first[2] * second[2]) / 2
     scale = gates / (2 * success)
     return success, (
@@ -53,9 +54,9 @@ def purify_pairs(
 
 
 @inline_kernel
-def swap_pairs(first: Eigenvalues, second: Eigenvalues, error: float) -> Eigenvalues:
+def swap_pairs(first: Eigenvalues, second: Eigenvalues, error: Vector) -> Eigenvalues:
     """Return the pair that a Bell measurement makes, with `error` for its CX and each result."""
     readout = 1 - 2 * error
-    scale = (1 - 16 * error / 15) * readout
+    scale = (1 - 16 / 15 * error) * readout
     x, z, y = first[0] * second[0], first[1] * second[1], first[2] * second[2]
     return x * scale, z * scale, y * scale * readout

@@ -235,20 +235,36 @@ def _define_convert(_context: Any, value: Any, element: Any) -> Any:
     )(values[0], context.get_value_type(vector))
 
 
+def _call_float_intrinsic(builder: Any, name: str, vector: VectorType, operands: Any) -> Any:
+    signature = ir.FunctionType(operands[0].type, [operand.type for operand in operands])
+    name = f"llvm.{name}.v{vector.lane_count}f{vector.element.bitwidth}"
+    return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), operands)
+
+
 def _define_floor(_context: Any, value: Any) -> Any:
     """Round each floating-point lane down to an integer value."""
+    return value(value), lambda _context, builder, _signature, values: _call_float_intrinsic(
+        builder, "floor", value, values
+    )
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        signature = ir.FunctionType(values[0].type, [values[0].type])
-        name = f"llvm.floor.v{value.lane_count}f{value.element.bitwidth}"
-        return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), values)
 
-    return value(value), emit
+def _define_multiply_add(_context: Any, value: Any, factor: Any, addend: Any) -> Any:
+    """Return `value * factor + addend`, rounded once: IEEE 754's fusedMultiplyAdd."""
+
+    def emit(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        operands = [
+            _to_vector(context, builder, operand, source, value)
+            for operand, source in zip(values, signature.args, strict=True)
+        ]
+        return _call_float_intrinsic(builder, "fma", value, operands)
+
+    return value(value, factor, addend), emit
 
 
 def _define_reinterpret(_context: Any, value: Any, element: Any) -> Any:
-    """View the bits of each lane as another NumPy type of the same width."""
-    vector = VectorType(element.dtype, value.lane_count)
+    """View a vector's bits as lanes of another NumPy type, in little-endian order."""
+    bit_count = value.lane_count * value.element.bitwidth
+    vector = VectorType(element.dtype, bit_count // element.dtype.bitwidth)
     return vector(value, element), lambda context, builder, _signature, values: builder.bitcast(
         values[0], context.get_value_type(vector)
     )
@@ -301,6 +317,8 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
 
 load, broadcast, get_lane_indices = _create_constructors(VECTOR_LANES)
 load_short, broadcast_short, get_short_lane_indices = _create_constructors(SHORT_LANES)
+_, _, get_half_lane_indices = _create_constructors(VECTOR_LANES // 2)
+multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
 prefetch = intrinsic(_define_prefetch)
 get_lane = intrinsic(_define_get_lane)

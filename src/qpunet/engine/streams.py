@@ -12,10 +12,13 @@ import xxhash
 
 from qpunet.arrays import Array
 from qpunet.engine.simd import (
+    VECTOR_LANES,
     Vector,
     broadcast_short,
     convert,
+    get_half_lane_indices,
     get_lane,
+    multiply_add,
     reinterpret,
     select,
 )
@@ -69,6 +72,13 @@ def draw_vector(key: Any, first_index: int, lane_indices: Vector) -> Vector:
 
 
 @inline_kernel
+def draw_words(key: Any, index: int) -> Vector:
+    """Return the stream's vector number `index` of `VECTOR_LANES` int32, two from each draw."""
+    bits = draw_vector(key, index * (VECTOR_LANES // 2), get_half_lane_indices(np.uint64))
+    return reinterpret(bits, np.int32)
+
+
+@inline_kernel
 def derive_key(key: Any, stream: int) -> Any:
     """Return the uint64 key of the numbered child stream of `key`."""
     return draw_bits(np.uint64(key), np.uint64(stream))
@@ -106,6 +116,20 @@ def to_exponential(bits: Vector) -> Vector:
     value = (convert(integer, np.float32) + 0.5) * 2.0**-31
     complement = (convert(0x7FFFFFFF - integer, np.float32) + 0.5) * 2.0**-31
     return _compute_negative_log(value, complement)
+
+
+@inline_kernel
+def to_coarse_exponential(bits: Vector) -> Vector:
+    """Like `to_exponential` for int32 `bits` at half the cost, in steps of 2^-24 near 0."""
+    value = convert(bits & 0x7FFFFFFF | 1, np.float32)
+    shifted = reinterpret(value, np.int32) - (_SQRT_HALF_BITS + (31 << 23))
+    x = reinterpret((shifted & 0x7FFFFF) + _SQRT_HALF_BITS, np.float32) - 1
+    series = multiply_add(x, -_LOG_SERIES[8], -_LOG_SERIES[7])
+    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[6]), x, -_LOG_SERIES[5])
+    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[4]), x, -_LOG_SERIES[3])
+    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[2]), x, -_LOG_SERIES[1])
+    series = multiply_add(series, x, -_LOG_SERIES[0])
+    return multiply_add(series, x, convert(shifted >> 23, np.float32) * -_LOG_2)
 
 
 @inline_kernel

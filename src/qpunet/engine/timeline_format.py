@@ -1,12 +1,11 @@
 """The link program: what link nodes execute for every shot.
 
 Times are int32 ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is
-the offset of that row in the register file. Address 0 is always zero. A pool is a run of registers,
-sorted for each shot, that says when each communication qubit (or unit of attempt capacity) of a QPU
-is next free.
+the offset of that row in the register file. The file holds the scratch registers, the pools, a
+register that is always zero, and the clocks.
 
-The program is a list of requests in reservation order. Each owns a range of claims and hops, and is
-followed by the releases and idle groups whose times it completes.
+The program is a list of steps. A step takes the latest of its inputs, may serve a request or
+release a slot, writes one clock, and draws the errors of the waits that end at that clock.
 """
 
 from typing import NamedTuple
@@ -14,44 +13,67 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.engine.simd import VECTOR_LANES
 
-LANE_COUNT = 256
-"""Shots simulated together. Waiting errors are drawn per lane group, so this affects the bits."""
+LANE_COUNT = VECTOR_LANES
+"""Shots simulated together. Draws are numbered within a lane group, so this affects the bits."""
 
 NEVER = np.iinfo(np.int32).max
 """The time at which an occupied slot is free, until its release is known."""
 MAX_TICKS = 1 << 30
 
-MASK_WORDS = LANE_COUNT // 64
-"""A packed site is `MASK_WORDS` uint64 of X bits and as many of Z bits, for each lane group."""
+READY, START, HERALD, FIRST_POOL_ADDRESS = range(0, 4 * LANE_COUNT, LANE_COUNT)
+"""Scratch registers: when the current request's qubits are ready, its attempts start, and its pair
+is heralded."""
+
+JOIN, DIRECT_REQUEST, REPEATED_REQUEST, RELEASE = range(4)
+"""Kinds of steps. A repeated request swaps or purifies. A release has two inputs, the start and the
+end of a cat copy's or visiting qubit's stay, and takes the next `CLAIM` row as its pool."""
+
+STEP = np.dtype(
+    [
+        ("kind", "i2"),
+        ("is_packed", "i2"),
+        ("address", "i4"),
+        ("input_stop", "i4"),
+        ("site_stop", "i4"),
+        ("margin", "i4"),
+        ("error_rate", "f4"),
+    ]
+)
+"""Each `*_stop` ends a range that starts at the previous row's stop. No site waits longer than the
+step's envelope: from its earliest input to its clock, plus `margin`. If `is_packed`, errors are
+drawn for each site and shot. Otherwise candidates arrive at `error_rate` per tick of the envelope,
+and each is kept with the probability that it is an error of a uniformly chosen site."""
+
+INPUT = np.dtype([("address", "i4"), ("offset", "i4")])
+"""A time: a register plus a constant."""
 
 REQUEST = np.dtype(
     [
-        ("begin_addresses", "i4", 2),
-        ("begin_offsets", "i4", 2),
-        ("trigger_addresses", "i4", 2),
-        ("trigger_offsets", "i4", 2),
-        ("previous_end_addresses", "i4", 2),
-        ("previous_end_offsets", "i4", 2),
-        ("end_addresses", "i4", 2),
-        ("durations", "i4", 2),
-        ("consume_address", "i4"),
-        ("site", "i4"),
-        ("claim_stop", "i4"),
-        ("hop_stop", "i4"),
-        ("release_stop", "i4"),
-        ("idle_stop", "i4"),
+        (name, "i4")
+        for name in (
+            "ready_address",
+            "herald_address",
+            "trigger_address",
+            "trigger_offset",
+            "claim_count",
+            "hop_start",
+            "hop_stop",
+            "site",
+        )
     ]
 )
-"""One end-to-end pair. Fields with two entries are for the source and the destination. The request
-starts after both triggers and its claims, is consumed after both begins, and writes each step's end
-so far. `site` is the packed site of the pair's error. Each `*_stop` ends a range that starts at the
-previous request's stop."""
+"""One end-to-end pair, which is consumed at its step's clock. It attempts on its own slots from the
+trigger on. `site` is the packed site of a repeated pair's error. For a direct pair's ageing, it is
+a packed site, -2 minus a sparse site, or -1."""
 
-CLAIM = np.dtype([(name, "i4") for name in ("qpu", "address", "size", "rank", "hold_time")])
-"""One slot of the pool at `address`: the request waits for the slot that is free `rank`-th (from 0)
-and returns it `hold_time` after consumption, or through a release if `hold_time` is -1. `qpu` is -1
-for attempt capacity."""
+CLAIM = np.dtype(
+    [("address", "i4"), ("size", "i4"), ("hold_time", "i4"), ("rank", "i2"), ("depth", "i2")]
+)
+"""One of the `size` slots of the pool at `address`; see `engine.pools`. The request waits for the
+slot that is free `rank`-th (from 0), and returns it `hold_time` after consumption, or through a
+release if `hold_time` is -1."""
 
 HOP = np.dtype(
     [
@@ -59,42 +81,44 @@ HOP = np.dtype(
         ("cutoff", "i4"),
         ("attempt_scale", "f4"),
         ("attempt_ticks", "f4"),
-        ("depolarization", "f4"),
+        ("attempts_per_tick", "f4"),
+        ("eigenvalues", "f4", 3),
+        ("protocol_errors", "f4", 2),
+        ("purification_rounds", "i4"),
         ("parallel_attempts", "i4"),
     ]
 )
-"""One link of a route. `depolarization` is 4 (1 - fidelity) / 3."""
+"""One link of a route, with a fresh pair's `Eigenvalues` and the `protocol_error` at each end. Row
+i serves the direct requests on link i, and the routes of repeated requests follow those rows."""
 
-INTERVAL_FIELDS = [("start_address", "i4"), ("stop_address", "i4"), ("offset", "i4")]
-"""An interval lasts from register `start_address` to register `stop_address` plus `offset`."""
-
-RELEASE = np.dtype([*INTERVAL_FIELDS, ("qpu", "i4"), ("address", "i4"), ("size", "i4")])
-"""The end of a cat copy's or visiting qubit's stay in the pool at `address`."""
-
-IDLE_GROUP = np.dtype(
-    [*INTERVAL_FIELDS, ("site_stop", "i4"), ("is_comm", "i2"), ("is_packed", "i2")]
+IDLE_SITE = np.dtype(
+    [
+        ("start_address", "i4"),
+        ("offset", "i4"),
+        ("site", "i4"),
+        ("decay_class", "i2"),
+        ("repeat_count", "i2"),
+    ]
 )
-"""Noise sites of data or communication qubits. If `is_packed`, all wait through the interval,
-and errors are drawn for each site and shot. Otherwise none waits longer than the interval, and
-their errors are one Poisson process."""
+"""A wait from a register to its step's clock plus `offset`, and its packed or sparse site. A sparse
+site that decays faster than the others of its step has `repeat_count` equal rows."""
 
-IDLE_SITE = np.dtype([*INTERVAL_FIELDS, ("site", "i4")])
-"""A member of an idle group: its own interval, and its packed or sparse site."""
+DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
+"""1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
+COMM_CLASS, PAIR_CLASS, FIRST_DATA_CLASS = range(3)
+"""Rows of the decay classes. A pair decays like two communication qubits."""
 
 PARAMETERS = np.dtype(
     [
-        ("relaxation_rates", "f4", 2),
-        ("dephasing_rates", "f4", 2),
-        ("protocol_error", "f8"),
         ("min_pair_fidelity", "f8"),
-        ("purification_rounds", "i4"),
-        ("swap_time", "i4"),
+        ("protocol_time", "i8"),
+        ("zero_address", "i8"),
         ("register_file_size", "i8"),
         ("link_count", "i8"),
     ]
 )
-"""Rates are 1 / T1 and 1 / T2 per tick, for data and for communication qubits. `swap_time` is a
-two-qubit gate and a measurement, which a purification round also takes."""
+"""`protocol_time` is a two-qubit gate and a measurement: a swap, a purification round, and the
+least time for which a consumed pair keeps its slots."""
 
 
 class Timeline(NamedTuple):
@@ -102,60 +126,59 @@ class Timeline(NamedTuple):
 
     Attributes:
         parameters: one `PARAMETERS` row.
-        finish_times: int32, shape (qpu_count, 2): the address and offset of each QPU's last time.
+        release_qpus: int32, the QPU of each release.
+        finish_times: `INPUT` rows: the end of each QPU's last operation.
     """
 
     parameters: Array
+    steps: Array
+    inputs: Array
     requests: Array
     claims: Array
     hops: Array
-    releases: Array
-    idle_groups: Array
     idle_sites: Array
+    decay_classes: Array
+    release_qpus: Array
     finish_times: Array
 
 
-# Columns of `Totals.requests`. The first three are in units of 1 / INFIDELITY_SCALE.
-X_ERRORS, Z_ERRORS, Y_ERRORS, AGE, SLOT_TIME, REQUEST_COLUMN_COUNT = range(6)
-# Columns of `Totals.hops`.
-EBITS, ATTEMPTS, EXPIRED, HOP_COLUMN_COUNT = range(4)
+# Columns of `Totals.links`. `SLOT_TIME` runs from the first attempt to consumption.
+EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
 # Entries of `Totals.scalars`. A request is abandoned when it exceeds the pilot's limit on draws.
-DURATION, MAX_DURATION, MAX_AGE, MAX_INFIDELITY, MAX_HOLD, EVENT_COUNT, ABANDONED = range(7)
-SCALAR_COUNT = 7
+DURATION, AGE, INFIDELITY, MAX_DURATION, MAX_AGE, MAX_INFIDELITY, MAX_HOLD = range(7)
+ABANDONED, SCALAR_COUNT = range(7, 9)
 # Columns of `Totals.trace`.
 TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
 
 
 class Totals(NamedTuple):
-    """Sums over shots, int64 unless stated.
+    """Sums over shots, int64 unless stated, without the ebits and fresh errors of direct pairs.
 
     Attributes:
         hold_times: by QPU, the time from consumption to release of kept communication qubits.
         finish_times: by QPU.
-        idle_means: float64, shape (idle_group_count, 2): the last lane group's mean probabilities
-            of X (equal to Y) and of Z, for packed groups.
-        trace: int32, shape (request_count + release_count, TRACE_COLUMN_COUNT, traced lanes): the
-            times in the last lane group's first lanes. A release's row spans its interval.
+        trace: int32, shape (request_count, TRACE_COLUMN_COUNT, traced lanes): the times in the last
+            lane group's first lanes.
+        pair_errors: float32, shape (packed sites or 0, 3, LANE_COUNT): the probabilities of X, Z
+            and Y of the last lane group's repeated pairs.
     """
 
     scalars: Array
-    requests: Array
-    hops: Array
+    links: Array
     hold_times: Array
     finish_times: Array
-    idle_means: Array
     trace: Array
+    pair_errors: Array
 
 
 def create_totals(timeline: Timeline, traced_lane_count: int = 0) -> Totals:
-    """Return zeroed totals for `timeline`."""
-    row_count = len(timeline.requests) + len(timeline.releases)
+    """Return zeroed totals for `timeline`. Without traced lanes, they keep no pair errors."""
+    is_repeated = timeline.steps["kind"] == REPEATED_REQUEST if traced_lane_count else False
     return Totals(
         np.zeros(SCALAR_COUNT, np.int64),
-        np.zeros((len(timeline.requests), REQUEST_COLUMN_COUNT), np.int64),
-        np.zeros((len(timeline.hops), HOP_COLUMN_COUNT), np.int64),
+        np.zeros((timeline.parameters[0]["link_count"], LINK_COLUMN_COUNT), np.int64),
         np.zeros(len(timeline.finish_times), np.int64),
         np.zeros(len(timeline.finish_times), np.int64),
-        np.zeros((len(timeline.idle_groups), 2)),
-        np.zeros((row_count, TRACE_COLUMN_COUNT, traced_lane_count), np.int32),
+        np.zeros((len(timeline.requests), TRACE_COLUMN_COUNT, traced_lane_count), np.int32),
+        np.zeros((np.count_nonzero(is_repeated), 3, LANE_COUNT), np.float32),
     )

@@ -1,0 +1,134 @@
+"""Chooses the order in which requests reserve their slots.
+
+The order comes from list scheduling with every pair at its mean time. Those times only rank the
+requests: the simulated ones are drawn for every shot.
+"""
+
+import heapq
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.link_resources import Routes
+from qpunet.compiler.schedule.slots import Pools
+from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
+from qpunet.engine.sorting import sort_by_key
+from qpunet.jit import int64_kernel, kernel
+
+_URGENCY_WEIGHT = 1.0
+"""How much a request's depth in the circuit counts against its start time; see
+journal/scheduler.md."""
+_MAX_DEFERRAL_COUNT = 16
+"""Bounds how often a request returns to the queue, which keeps the work linear."""
+
+
+class RequestOrder(NamedTuple):
+    """The remote tasks in reservation order, and the rough start of every task in picoseconds.
+
+    A remote task starts when its pair is consumed.
+    """
+
+    request_tasks: Array
+    rough_times: Array
+
+
+class _Slots(NamedTuple):
+    """QPU q's slots are a ring, `free_times[offsets[q]:offsets[q + 1]]`, used `counts[q]` times."""
+
+    offsets: Array
+    counts: Array
+    free_times: Array
+    route_offsets: Array
+    route_qpus: Array
+    route_slot_counts: Array
+
+
+@kernel
+def _count_remaining_layers(tasks: Array, dependencies: Array) -> Array:
+    """Return for each task the most two-qubit operations on a chain that follows it."""
+    counts = np.zeros(len(tasks), np.int32)
+    for row in dependencies[::-1]:
+        is_layer = tasks[row.after].is_two_qubit and row.offset != ORDER_ONLY
+        counts[row.before] = max(counts[row.before], counts[row.after] + is_layer)
+    return counts
+
+
+@int64_kernel
+def _visit_slots(slots: _Slots, pair: int, end: float) -> float:
+    """Return when the pair's next slots are free. Take them until `end`, unless it is -1."""
+    start = 0.0
+    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
+        qpu, count = slots.route_qpus[entry], slots.route_slot_counts[entry]
+        for use in range(slots.counts[qpu], slots.counts[qpu] + count):
+            slot = slots.offsets[qpu] + use % (slots.offsets[qpu + 1] - slots.offsets[qpu])
+            start = max(start, slots.free_times[slot])
+            slots.free_times[slot] = max(slots.free_times[slot], end)
+        slots.counts[qpu] += count * (end >= 0)
+    return start
+
+
+@kernel
+def _list_schedule(
+    graph: TaskGraph,
+    successors: tuple[Array, Array],
+    slots: _Slots,
+    pair_times: Array,
+    urgencies: Array,
+) -> RequestOrder:
+    tasks, (successor_rows, successor_offsets) = graph.tasks, successors
+    times, order = np.zeros(len(tasks)), np.empty(len(pair_times), np.int64)
+    missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int32)
+    queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
+    finished_count = request_count = 0
+    for task in range(len(tasks)):
+        missing_counts[task] = graph.dependency_offsets[task + 1] - graph.dependency_offsets[task]
+        if missing_counts[task] == 0:
+            finished[finished_count] = task
+            finished_count += 1
+    while finished_count or queue:
+        if finished_count:
+            finished_count -= 1
+            task = np.int64(finished[finished_count])
+            if tasks[task].pair >= 0:
+                heapq.heappush(queue, (times[task] - urgencies[task], task, 0))
+                continue
+        else:
+            rank, task, deferral_count = heapq.heappop(queue)
+            pair = tasks[task].pair
+            start = max(times[task], _visit_slots(slots, pair, -1.0))
+            if start - urgencies[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
+                heapq.heappush(queue, (start - urgencies[task], task, deferral_count + 1))
+                continue
+            times[task], order[request_count] = start + pair_times[pair], task
+            request_count += 1
+            _visit_slots(slots, pair, times[task] + tasks[task].durations[0])
+        for index in successor_rows[successor_offsets[task] : successor_offsets[task + 1]]:
+            row = graph.dependencies[index]
+            if row.offset != ORDER_ONLY:
+                times[row.after] = max(times[row.after], times[task] + row.offset)
+            missing_counts[row.after] -= 1
+            if missing_counts[row.after] == 0:
+                finished[finished_count] = row.after
+                finished_count += 1
+    return RequestOrder(order, times)
+
+
+def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrder:
+    """Return an order that respects every dependency. `routes` is in the order of pairs."""
+    sizes = np.maximum(pools.sizes[0], 1)
+    pair_times = routes.pair_times * PICOSECONDS
+    loads = np.bincount(routes.qpus, routes.slot_counts * pair_times[routes.requests], len(sizes))
+    layer_counts = _count_remaining_layers(graph.tasks, graph.dependencies)
+    layer_time = (loads / sizes).max() / (layer_counts.max() + 1)
+    slots = _Slots(
+        np.append(0, np.cumsum(sizes)),
+        np.zeros(len(sizes), np.int64),
+        np.zeros(sizes.sum()),
+        routes.offsets,
+        routes.qpus,
+        routes.slot_counts,
+    )
+    successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
+    urgencies = layer_counts * (layer_time * _URGENCY_WEIGHT)
+    return _list_schedule(graph, successors, slots, pair_times, urgencies)

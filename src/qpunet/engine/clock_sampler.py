@@ -1,0 +1,45 @@
+"""Runs a link program without its errors, and keeps every clock of every shot."""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.engine.timeline import create_workspace, simulate_shots
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals
+
+_TRACE_SIZE = 1 << 18
+
+
+class ClockSampler:
+    """Simulates `LANE_COUNT` shots at a time of a timeline with a register for each clock.
+
+    Args:
+        max_draw_count: the draws after which a swapped or purified request is abandoned.
+
+    Attributes:
+        clocks: int32 ticks, shape (clock_count, LANE_COUNT), of the latest run.
+        pair_errors: float32, shape (repeated requests, 3, LANE_COUNT): the probabilities of X, Z
+            and Y at consumption in the latest run.
+        totals: the sums over all runs.
+    """
+
+    def __init__(self, timeline: Timeline, max_draw_count: int = 1 << 62) -> None:
+        self._timeline, self._workspace = timeline, create_workspace(timeline, 0, max_draw_count)
+        traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
+        self.totals = create_totals(timeline, traced_lane_count)
+        zero_address = timeline.parameters[0]["zero_address"]
+        self.clocks = self._workspace.registers[zero_address:].reshape(-1, LANE_COUNT)
+        self.pair_errors = self.totals.pair_errors
+
+    def run(self, key: int, first_draws: Array | None = None) -> None:
+        """Simulate the shots of the 63-bit `key`.
+
+        Args:
+            first_draws: shape (request_count, LANE_COUNT): unit exponential samples below 23, which
+                set the attempts of each request's first elementary pair.
+        """
+        workspace = self._workspace
+        if first_draws is not None:
+            workspace = workspace._replace(
+                first_draws=np.ascontiguousarray(first_draws, np.float32)
+            )
+        simulate_shots(self._timeline, workspace, (key, 0, LANE_COUNT), self.totals)
