@@ -2,7 +2,9 @@
 
 import itertools
 import random
+from collections.abc import Iterable, Sequence
 
+from qpunet.circuit.codes import Check, CssCode, build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 
 
@@ -22,42 +24,110 @@ def generate_random_layers(qubit_count: int, layer_count: int) -> str:
     return "\n".join([*lines, f"M {' '.join(map(str, range(qubit_count)))}", ""])
 
 
-def generate_toric_memory(size: int, uses_products: bool) -> str:
-    """Return a Z memory on a torus, with ancillas or with Pauli product measurements."""
-    count = 2 * size * size
-
-    def edge(x: int, y: int, direction: int) -> int:
-        return 2 * (x % size * size + y % size) + direction
-
-    sites = list(itertools.product(range(size), repeat=2))
+def build_toric_code(size: int) -> CssCode:
+    offsets = {
+        "Z": [(0, 0, 0), (0, 0, 1), (1, 0, 1), (0, 1, 0)],
+        "X": [(0, -1, 1), (-1, 0, 0), (0, 0, 0), (0, 0, 1)],
+    }
     checks = [
-        ("Z", [edge(x, y, 0), edge(x, y, 1), edge(x + 1, y, 1), edge(x, y + 1, 0)])
-        for x, y in sites
-    ] + [
-        ("X", [edge(x, y - 1, 1), edge(x - 1, y, 0), edge(x, y, 0), edge(x, y, 1)])
-        for x, y in sites
+        Check(
+            basis,
+            (x, y),
+            [2 * ((x + dx) % size * size + (y + dy) % size) + d for dx, dy, d in edges],
+        )
+        for basis, edges in offsets.items()
+        for x, y in itertools.product(range(size), repeat=2)
     ]
-    data = " ".join(map(str, range(count)))
-    if uses_products:
-        products = " ".join("*".join(f"{pauli}{q}" for q in qubits) for pauli, qubits in checks)
-        cycle = [f"DEPOLARIZE1(0.004) {data}", f"MPP(0.004) {products}"]
-    else:
-        ancillas = " ".join(map(str, range(count, 2 * count)))
-        cycle = [f"RX {ancillas}"]
-        for step, pauli in itertools.product(range(4), "ZX"):
-            rows = [(count + i, q[step]) for i, (kind, q) in enumerate(checks) if kind == pauli]
-            targets = " ".join(f"{ancilla} {qubit}" for ancilla, qubit in rows)
-            cycle += [f"C{pauli} {targets}", f"DEPOLARIZE2(0.001) {targets}"]
-        cycle.append(f"MX(0.001) {ancillas}")
-    lines = [f"R {data}", *cycle, *(f"DETECTOR rec[{i - count}]" for i in range(len(sites)))]
-    lines += [f"REPEAT {size - 1} {{", *cycle]
-    lines += [f"DETECTOR rec[{i - count}] rec[{i - 2 * count}]" for i in range(count)]
-    lines += ["}", f"M {data}"]
-    for index, (_, qubits) in enumerate(checks[: len(sites)]):
-        records = " ".join(f"rec[{qubit - count}]" for qubit in qubits)
-        lines.append(f"DETECTOR {records} rec[{index - 2 * count}]")
-    records = " ".join(f"rec[{edge(x, 0, 0) - count}]" for x in range(size))
-    return "\n".join([*lines, f"OBSERVABLE_INCLUDE(0) {records}", ""])
+    return CssCode(2 * size * size, checks)
+
+
+def generate_phased_patches(
+    distance: int, qpu_count: int, phase_lengths: list[int], seed: int, basis: str = "Z"
+) -> tuple[str, int]:
+    """Return transversal CNOTs between surface code patches, with new partners in each phase.
+
+    Also returns the pairs of a plan that keeps partners on one QPU: between phases it moves the
+    data qubits of one patch of each QPU whose patches get other partners.
+    """
+    rng, patches = random.Random(seed), list(range(2 * qpu_count))
+    layers, matchings = [], []
+    for length in phase_lengths:
+        pairs = list(zip(patches[::2], patches[1::2], strict=True))
+        matchings.append(set(map(frozenset, pairs)))
+        layers += [[pair[:: 1 - index % 2 * 2] for pair in pairs] for index in range(length)]
+        while frozenset(patches[:2]) in matchings[-1]:
+            rng.shuffle(patches)
+    move_count = sum(len(old - new) for old, new in itertools.pairwise(matchings))
+    text = generate_transversal_circuit(build_surface_code(distance), layers, 1, 0.001, basis=basis)
+    return text, move_count * distance**2
+
+
+class _CircuitText:
+    """Stim text whose measurements fail with probability `noise`."""
+
+    def __init__(self, noise: float) -> None:
+        self.lines: list[str] = []
+        self._noise, self._record_count = noise, 0
+
+    def add_line(self, name: str, targets: Iterable[object]) -> None:
+        self.lines.append(f"{name} {' '.join(map(str, targets))}\n")
+
+    def add_measurements(self, name: str, targets: Sequence[object]) -> range:
+        self.add_line(f"{name}({self._noise})", targets)
+        self._record_count += len(targets)
+        return range(self._record_count - len(targets), self._record_count)
+
+    def add_parity(self, name: str, records: Iterable[int]) -> None:
+        self.add_line(name, (f"rec[{record - self._record_count}]" for record in records))
+
+
+def generate_floquet_memory(size: int, period_count: int, basis: str, noise: float) -> str:
+    """Return a memory in the CSS honeycomb code on a torus. `size` is a multiple of 3.
+
+    Hexagons are the points of a triangular lattice, and qubits are its triangles. Step t measures
+    the edges of colour t mod 3, alternately in `basis` and in the other basis.
+    """
+    points = list(itertools.product(range(size), repeat=2))
+    triangles = [
+        {((x + dx) % size, (y + dy) % size) for dx, dy in ((1, 0), (0, 1), (corner, corner))}
+        for x, y in points
+        for corner in (0, 1)
+    ]
+    edges: list[list[tuple[int, int]]] = [[], [], []]
+    for a, b in itertools.combinations(range(len(triangles)), 2):
+        if len(triangles[a] & triangles[b]) == 2:
+            ((x, y),) = triangles[a] - triangles[b]
+            edges[(x - y) % 3].append((a, b))
+    qubits, bases = range(len(triangles)), (basis, "XZ".replace(basis, ""))
+    cycles = [{qubit for qubit in qubits if points[qubit // 2][axis] == 0} for axis in (0, 1)]
+    hexagons = {point: {q for q in qubits if point in triangles[q]} for point in points}
+    previous: dict[tuple[str, tuple[int, int]], list[int]] = {(basis, p): [] for p in points}
+    text = _CircuitText(noise)
+    text.add_line(f"R{basis}", qubits)
+    for step in range(6 * period_count):
+        pauli, color = bases[step % 2], step % 3
+        text.add_line(f"DEPOLARIZE2({noise})", itertools.chain(*edges[color]))
+        records = text.add_measurements(f"M{pauli * 2}", [f"{a} {b}" for a, b in edges[color]])
+        results = list(zip(map(set, edges[color]), records, strict=True))
+        for (x, y), hexagon in hexagons.items():
+            if (x - y) % 3 == color:
+                previous.pop((bases[1 - step % 2], (x, y)), None)
+                continue
+            parity = [record for edge, record in results if edge <= hexagon]
+            if (pauli, (x, y)) in previous:
+                text.add_parity("DETECTOR", parity + previous[pauli, (x, y)])
+            previous[pauli, (x, y)] = parity
+        for index, cycle in enumerate(cycles if pauli == basis else []):
+            parity = [record for edge, record in results if edge <= cycle]
+            text.add_parity(f"OBSERVABLE_INCLUDE({index})", parity)
+    records = text.add_measurements(f"M{basis}", qubits)
+    for (pauli, point), parity in previous.items():
+        if pauli == basis:
+            text.add_parity("DETECTOR", parity + [records[qubit] for qubit in hexagons[point]])
+    for index, cycle in enumerate(cycles):
+        support = [qubit for edge in edges[2] if set(edge) <= cycle for qubit in edge]
+        text.add_parity(f"OBSERVABLE_INCLUDE({index})", (records[qubit] for qubit in support))
+    return "".join(text.lines)
 
 
 def generate_lattice_surgery(distance: int, rounds: int, basis: str, noise: float) -> str:
@@ -79,45 +149,36 @@ def generate_lattice_surgery(distance: int, rounds: int, basis: str, noise: floa
                 checks[x, y] = pauli, [c * distance + r for c in columns for r in rows]
         return checks
 
-    lines, record_count = [], 0
-
-    def measure(name: str, targets: list[str]) -> range:
-        nonlocal record_count
-        lines.append(f"{name}({noise}) {' '.join(targets)}")
-        record_count += len(targets)
-        return range(record_count - len(targets), record_count)
-
-    def declare(name: str, records: list[int]) -> None:
-        lines.append(f"{name} {' '.join(f'rec[{r - record_count}]' for r in records)}")
-
+    text = _CircuitText(noise)
     split = list_checks(0, distance) | list_checks(distance + 1, 2 * distance + 1)
     merged = list_checks(0, 2 * distance + 1)
-    lines += [f"R{basis} {' '.join(map(str, patches))}", f"R {' '.join(map(str, seam))}"]
+    text.add_line(f"R{basis}", patches)
+    text.add_line("R", seam)
     previous: dict[tuple[int, int], list[int]] = {
         key: [] for key, (pauli, _) in split.items() if pauli == basis
     }
     results: dict[int, int] = {}
     for phase, checks in enumerate((split, merged, split)):
         if phase == 2:
-            results |= zip(seam, measure("M", list(map(str, seam))), strict=True)
+            results |= zip(seam, text.add_measurements("M", seam), strict=True)
             for key in split:
                 previous[key] += [results[qubit] for qubit in merged[key][1] if qubit in seam]
         for _ in range(rounds):
             qubits = patches + seam * (checks is merged)
-            lines.append(f"DEPOLARIZE1({noise}) {' '.join(map(str, qubits))}")
+            text.add_line(f"DEPOLARIZE1({noise})", qubits)
             products = ["*".join(f"{p}{q}" for q in support) for p, support in checks.values()]
-            for key, record in zip(checks, measure("MPP", products), strict=True):
+            for key, record in zip(checks, text.add_measurements("MPP", products), strict=True):
                 if key in previous:
-                    declare("DETECTOR", [record, *previous[key]])
+                    text.add_parity("DETECTOR", [record, *previous[key]])
                 previous[key] = [record]
-    results |= zip(patches, measure(f"M{basis}", list(map(str, patches))), strict=True)
+    results |= zip(patches, text.add_measurements(f"M{basis}", patches), strict=True)
     for key, (pauli, support) in split.items():
         if pauli == basis:
-            declare("DETECTOR", [*previous[key], *(results[qubit] for qubit in support)])
+            text.add_parity("DETECTOR", [*previous[key], *(results[qubit] for qubit in support)])
     if basis == "Z":
-        declare("OBSERVABLE_INCLUDE(0)", [results[x * distance] for x, y in cells if not y])
+        text.add_parity("OBSERVABLE_INCLUDE(0)", [results[x * distance] for x, y in cells if not y])
     else:
         for index, column in enumerate((0, 2 * distance)):
             records = [results[column * distance + y] for y in range(distance)]
-            declare(f"OBSERVABLE_INCLUDE({index})", records)
-    return "\n".join([*lines, ""])
+            text.add_parity(f"OBSERVABLE_INCLUDE({index})", records)
+    return "".join(text.lines)

@@ -1,7 +1,7 @@
 """Memory and transversal-CNOT experiments on CSS codes that Stim does not generate, as text."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 _BICYCLE_LAYERS = {"X": (None, 1, 4, 3, 5, 0, 2), "Z": (3, 5, 0, 1, 2, 4, None)}
@@ -169,12 +169,14 @@ class _Experiment:
                 self._predictions[ancilla] = [record]
         self._round_index += 1
 
-    def add_transversal_cnot(self) -> None:
-        shift = self._starts[1]
-        self._add_gate_layer([q + s for q in range(self._code.data_count) for s in (0, shift)])
-        for control, check in enumerate(self._code.checks, self._code.data_count):
-            changed, other = (control, control + shift)[:: 1 if check.basis == "X" else -1]
-            self._predictions[changed] += self._predictions[other]
+    def add_transversal_cnots(self, block_pairs: Sequence[tuple[int, int]]) -> None:
+        starts = [(self._starts[control], self._starts[target]) for control, target in block_pairs]
+        qubits = range(self._code.data_count)
+        self._add_gate_layer([start + q for pair in starts for q in qubits for start in pair])
+        for pair in starts:
+            for ancilla, check in enumerate(self._code.checks, self._code.data_count):
+                changed, other = pair[:: 1 if check.basis == "X" else -1]
+                self._predictions[changed + ancilla] += self._predictions[other + ancilla]
 
     def finish_text(self) -> str:
         records = self._add_records(f"M{self._basis}({self._noise})", self._data)
@@ -206,9 +208,30 @@ def generate_transversal_cnot(
     code: CssCode, rounds: int, noise: float, *, basis: str = "Z", erasure: float = 0.0
 ) -> str:
     """Like `generate_code_memory`, for two blocks with `rounds` on each side of a CNOT."""
-    experiment = _Experiment(code, 2, basis, noise, erasure)
-    for round_index in range(2 * rounds):
-        if round_index == rounds:
-            experiment.add_transversal_cnot()
-        experiment.add_round()
+    return generate_transversal_circuit(
+        code, [[(0, 1)]], rounds, noise, basis=basis, erasure=erasure
+    )
+
+
+def generate_transversal_circuit(
+    code: CssCode,
+    layers: Sequence[Sequence[tuple[int, int]]],
+    rounds: int,
+    noise: float,
+    *,
+    basis: str = "Z",
+    erasure: float = 0.0,
+) -> str:
+    """Like `generate_code_memory`, with `rounds` before and after each layer of CNOTs.
+
+    Args:
+        layers: the control block and the target block of each CNOT of each layer.
+    """
+    block_count = 1 + max(max(pair) for layer in layers for pair in layer)
+    experiment = _Experiment(code, block_count, basis, noise, erasure)
+    for layer in [*layers, []]:
+        for _ in range(rounds):
+            experiment.add_round()
+        if layer:
+            experiment.add_transversal_cnots(layer)
     return experiment.finish_text()

@@ -1,0 +1,156 @@
+"""Plans a case of the planner's benchmarks, and measures each plan's logical error rate."""
+
+import math
+import resource
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from qpunet.arrays import map_arrays
+from qpunet.compiler.pipeline import (
+    CompiledConfiguration,
+    compile_configuration,
+    write_decoder_file,
+)
+from qpunet.decoding.tally import Tallier
+from qpunet.engine.local import run_batch
+from qpunet.engine.streams import derive_batch_key
+from qpunet.errors import RefusalError
+from qpunet.spec.configuration import Configuration, hash_circuit_text
+
+Sections = dict[str, Any]
+
+DEFAULT, OWN_PARTITION = "default", "own partition"
+"""Names of variants. The second starts from the partition that the first has found."""
+
+SIGNIFICANCE = 3.0
+"""Standard deviations."""
+
+_MAX_BATCH_BITS = 1 << 28
+
+
+class Case(NamedTuple):
+    """A circuit in each basis, a network, and by name the further sections of each variant.
+
+    `target` is the limit, in pairs or seconds, that the benchmark judges the case by.
+    """
+
+    name: str
+    texts: list[str]
+    sections: Sections
+    variants: dict[str, Sections]
+    target: float = 0
+
+
+class Limits(NamedTuple):
+    """The work for one plan in one basis. With no seconds, no rate is measured."""
+
+    max_errors: int
+    max_seconds: float
+
+
+class Rate(NamedTuple):
+    """A logical error rate with its standard deviation."""
+
+    value: float
+    deviation: float
+    is_estimated: bool = False
+
+    def __str__(self) -> str:
+        if not self.value:
+            return "-"
+        return f"{'~' * self.is_estimated}{self.value:.2e} ±{self.deviation / self.value:.0%}"
+
+    def exceeds_multiple(self, other: "Rate", factor: float) -> bool:
+        """Return whether this rate is significantly above `factor` times `other`."""
+        deviation = math.hypot(self.deviation / self.value, other.deviation / other.value)
+        return math.log(self.value / other.value / factor) > SIGNIFICANCE * deviation
+
+
+def add_rates(rates: Sequence[Rate]) -> Rate:
+    deviation = math.hypot(*(rate.deviation for rate in rates))
+    return Rate(sum(rate.value for rate in rates), deviation, any(r.is_estimated for r in rates))
+
+
+class Measurement(NamedTuple):
+    """One variant of a case: its rate in each basis, and the largest of each other figure."""
+
+    rates: list[Rate]
+    ebits: float
+    duration_s: float
+    planning_s: float
+    peak_gibibytes: float
+
+    @property
+    def rate(self) -> Rate:
+        return add_rates(self.rates)
+
+
+def compile_text(text: str, *layers: Sections) -> CompiledConfiguration:
+    """Plan `text`. Later `layers` of sweep-file sections override single keys of earlier ones."""
+    settings: Sections = {"circuit": {"digest": hash_circuit_text(text), "name": "benchmark"}}
+    for layer in layers:
+        for name, value in layer.items():
+            settings[name] = settings.get(name, {}) | value if isinstance(value, dict) else value
+    return compile_configuration(Configuration.model_validate(settings), text)
+
+
+def _sample_rate(
+    compiled: CompiledConfiguration, directory: Path, limits: Limits, rival: Rate | None
+) -> Rate:
+    """Sample until a limit is reached, or until the rate is clearly twice that of `rival`."""
+    tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
+    max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
+    deadline = time.process_time() + limits.max_seconds
+    error_count = shot_count = 0
+    while True:
+        batch_size = min(max(shot_count // 4, 64), max_batch_size)
+        key = derive_batch_key(compiled.stream_key, shot_count)
+        error_count += tallier.tally(run_batch(directory, key, batch_size)[0], batch_size).errors
+        shot_count += batch_size
+        value = max(error_count, 0.5) / shot_count
+        rate = Rate(value, math.sqrt(value * (1 - value) / shot_count))
+        is_beaten = rival is not None and rate.exceeds_multiple(rival, 2)
+        if is_beaten or error_count >= limits.max_errors or time.process_time() > deadline:
+            return rate
+
+
+def measure_rate(compiled: CompiledConfiguration, limits: Limits, rival: Rate | None) -> Rate:
+    with tempfile.TemporaryDirectory() as name:
+        compiled.write_programs(Path(name))
+        write_decoder_file(compiled.build_decoder_model(), Path(name))
+        return _sample_rate(compiled, Path(name), limits, rival)
+
+
+def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
+    """Return the measurement of each variant that is not refused."""
+    results: dict[str, Measurement] = {}
+    rates_by_digest: dict[str, Rate] = {}
+    partitions: dict[str, Sections] = {}
+
+    def measure_basis(name: str, text: str) -> Measurement:
+        sections = partitions.get(text, {}) if name == OWN_PARTITION else case.variants[name]
+        start = time.process_time()
+        compiled = compile_text(text, case.sections, sections)
+        planning_s, pilot, rates = time.process_time() - start, compiled.plan.evaluation.pilot, []
+        peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
+        if name == DEFAULT and OWN_PARTITION in case.variants:
+            partitions[text] = {"plan": {"partition": compiled.summary["partition"]}}
+        if limits.max_seconds:
+            if compiled.program_digest not in rates_by_digest:
+                rival = results[DEFAULT].rate if partitions and DEFAULT in results else None
+                rates_by_digest[compiled.program_digest] = measure_rate(compiled, limits, rival)
+            rates.append(rates_by_digest[compiled.program_digest])
+        return Measurement(
+            rates, float(pilot.ebits_per_shot), float(pilot.mean_duration_s), planning_s, peak
+        )
+
+    for name in case.variants:
+        try:
+            rates, *figures = zip(*(measure_basis(name, text) for text in case.texts), strict=True)
+        except RefusalError:
+            continue
+        results[name] = Measurement([rate for row in rates for rate in row], *map(max, figures))
+    return results
