@@ -4,7 +4,8 @@
     python benchmarks/planner.py sweep --cases 0::8 --save part-0.json
     python benchmarks/planner.py sweep --load part-*.json
 
-Rates are X plus Z memory, with one standard deviation; "~" marks an estimate. Times are CPU seconds.
+Rates are X plus Z memory, with one standard deviation; "~" marks an estimate.
+Times are CPU seconds.
 """
 
 import argparse
@@ -22,7 +23,7 @@ import planner_cases
 from comparison import print_table
 from planner_cases import BASELINE, STATIC
 from planner_circuits import generate_memory
-from planner_rates import DEFAULT, Case, Limits, Measurement, compile_text, measure_case
+from planner_rates import DEFAULT, EARLIER, Case, Limits, Measurement, compile_text, measure_case
 
 
 class Outcome(NamedTuple):
@@ -47,13 +48,15 @@ def _compute_gain(outcome: Outcome, name: str) -> float:
 
 
 def judge_reference(outcome: Outcome) -> Verdict:
-    """At most 9 s a shot on 48 QPUs and 8 s on 64."""
+    """At most 9 s a shot on 48 QPUs and 8 s on 64, and 10x below the earlier release."""
     verdict, duration_s = judge_sweep(outcome), outcome.variants[DEFAULT].duration_s
-    return verdict._replace(is_met=duration_s <= outcome.target)
+    return verdict._replace(
+        is_met=duration_s <= outcome.target and verdict.gains.get(EARLIER, 10) >= 10
+    )
 
 
 def judge_sweep(outcome: Outcome) -> Verdict:
-    """The reference sweep's networks: 2x below the baseline plan in geometric mean."""
+    """In geometric mean, 2x below the baseline plan and 3x below the earlier release."""
     default = outcome.variants[DEFAULT]
     cells = {"ebits": round(default.ebits), "seconds a shot": default.duration_s}
     cells |= dict(zip("XZ", default.rates, strict=True))
@@ -74,8 +77,14 @@ def judge_random(outcome: Outcome, factor: float = 1.15) -> Verdict:
 
 
 def judge_purification(outcome: Outcome) -> Verdict:
-    """Automatic purification is never significantly above 0 or 1 rounds everywhere."""
-    return judge_random(outcome, 1)
+    """Never significantly above 0 or 1 rounds everywhere; in case 0, 100x below the earlier."""
+    verdict = judge_random(outcome, 1)
+    if EARLIER not in outcome.variants:
+        return verdict
+    gain = _compute_gain(outcome, EARLIER)
+    return Verdict(
+        verdict.is_met and gain >= outcome.target, verdict.cells, verdict.gains | {EARLIER: gain}
+    )
 
 
 def judge_fidelity(outcome: Outcome) -> Verdict:
@@ -120,7 +129,9 @@ class Benchmark(NamedTuple):
 
 BENCHMARKS = {
     "reference": Benchmark(planner_cases.list_reference_cases, judge_reference),
-    "sweep": Benchmark(planner_cases.list_sweep_cases, judge_sweep, True, ((BASELINE, 2),)),
+    "sweep": Benchmark(
+        planner_cases.list_sweep_cases, judge_sweep, True, ((BASELINE, 2), (EARLIER, 3))
+    ),
     "random": Benchmark(planner_cases.list_random_cases, judge_random),
     "purification": Benchmark(planner_cases.list_purification_cases, judge_purification),
     "fidelity": Benchmark(planner_cases.list_fidelity_cases, judge_fidelity),
@@ -128,6 +139,20 @@ BENCHMARKS = {
     "ebits": Benchmark(planner_cases.list_ebits_cases, judge_ebits, has_rates=False),
     "speed": Benchmark(planner_cases.list_speed_cases, judge_speed, has_rates=False),
 }
+
+
+def _select_variants(case: Case, options: argparse.Namespace) -> Case:
+    variants = case.variants | ({EARLIER: {"command": options.earlier}} if options.earlier else {})
+    return case._replace(variants={name: variants[name] for name in options.variants or variants})
+
+
+def load_outcomes(paths: list[Path]) -> list[Outcome]:
+    """Return the saved outcomes. The variants of a case may come from several files."""
+    outcomes: dict[int, Outcome] = {}
+    for path in paths:
+        for outcome in msgspec.json.decode(path.read_bytes(), type=list[Outcome]):
+            outcomes.setdefault(outcome.case_index, outcome).variants.update(outcome.variants)
+    return list(outcomes.values())
 
 
 def measure_cases(benchmark: Benchmark, options: argparse.Namespace) -> list[Outcome]:
@@ -140,7 +165,11 @@ def measure_cases(benchmark: Benchmark, options: argparse.Namespace) -> list[Out
     outcomes = []
     with ProcessPoolExecutor(options.workers, initializer=load_kernels) as pool:
         futures = {
-            pool.submit(measure_case, case, limits): (index, case.name, case.target)
+            pool.submit(measure_case, _select_variants(case, options), limits): (
+                index,
+                case.name,
+                case.target,
+            )
             for selection in options.cases
             for index, case in cases[selection]
         }
@@ -194,6 +223,8 @@ def main() -> None:
     add(
         "--cases", nargs="+", type=_parse_selection, default=[slice(None)], help="indices or slices"
     )
+    add("--variants", nargs="+", help="measure only the variants with these names")
+    add("--earlier", help="the qpunet command of a release whose default plan is measured too")
     add("--seed", type=int, default=0, help="of the random cases")
     add("--case-count", type=int, default=60, help="the number of random cases")
     add("--circuit", action="append", default=[], help="for ebits: FILE:QPUS:DATA_QUBITS:TARGET")
@@ -204,14 +235,9 @@ def main() -> None:
     add("--load", nargs="+", type=Path, help="report saved measurements")
     options = parser.parse_args()
     benchmark = BENCHMARKS[options.benchmark]
-    if options.load:
-        parts = (
-            msgspec.json.decode(path.read_bytes(), type=list[Outcome]) for path in options.load
-        )
-        outcomes = list(itertools.chain(*parts))
-    else:
-        outcomes = measure_cases(benchmark, options)
-    sys.exit(0 if report_outcomes(benchmark, outcomes) else 1)
+    outcomes = load_outcomes(options.load) if options.load else measure_cases(benchmark, options)
+    if not options.variants or DEFAULT in options.variants:
+        sys.exit(0 if report_outcomes(benchmark, outcomes) else 1)
 
 
 if __name__ == "__main__":

@@ -109,7 +109,7 @@ def list_purification_cases(options: argparse.Namespace) -> Iterator[Case]:
         for name, rounds in ((DEFAULT, "auto"), ("0 rounds", 0), ("1 round", 1))
     }
     yield Case(
-        "reference, 64 QPUs, F=0.95", _list_memories(), _build_sections(64, 0.95, 60), variants
+        "reference, 64 QPUs, F=0.95", _list_memories(), _build_sections(64, 0.95, 60), variants, 100
     )
     yield from _draw_cases(options, variants)
 

@@ -2,6 +2,8 @@
 
 import math
 import resource
+import statistics
+import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
@@ -9,32 +11,38 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from qpunet.arrays import map_arrays
+from qpunet.circuit.limits import MAX_QUBIT_COUNT
+from qpunet.compiler.fault_model import write_estimation_file
 from qpunet.compiler.pipeline import (
     CompiledConfiguration,
     compile_configuration,
     write_decoder_file,
 )
+from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import RefusalError
+from qpunet.estimation.runs import Estimator
 from qpunet.spec.configuration import Configuration, hash_circuit_text
 
 Sections = dict[str, Any]
 
-DEFAULT, OWN_PARTITION = "default", "own partition"
+DEFAULT, OWN_PARTITION, EARLIER = "default", "own partition", "earlier release"
 """Names of variants. The second starts from the partition that the first has found."""
 
 SIGNIFICANCE = 3.0
 """Standard deviations."""
 
 _MAX_BATCH_BITS = 1 << 28
+_MIN_SAMPLED_ERRORS = 60
+_MIN_RUN_COUNT = 6
 
 
 class Case(NamedTuple):
     """A circuit in each basis, a network, and by name the further sections of each variant.
 
-    `target` is the limit, in pairs or seconds, that the benchmark judges the case by.
+    `target` is the number of pairs, the seconds or the gain that the benchmark judges the case by.
     """
 
     name: str
@@ -99,11 +107,17 @@ def compile_text(text: str, *layers: Sections) -> CompiledConfiguration:
 
 def _sample_rate(
     compiled: CompiledConfiguration, directory: Path, limits: Limits, rival: Rate | None
-) -> Rate:
-    """Sample until a limit is reached, or until the rate is clearly twice that of `rival`."""
+) -> Rate | None:
+    """Sample until a limit is reached, or until the rate is clearly twice that of `rival`.
+
+    Returns None as soon as it is clear that an estimate would be more precise.
+    """
     tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
     max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
-    deadline = time.process_time() + limits.max_seconds
+    can_estimate, start = (
+        get_decoder_name(compiled.decoder_model) == "matching",
+        time.process_time(),
+    )
     error_count = shot_count = 0
     while True:
         batch_size = min(max(shot_count // 4, 64), max_batch_size)
@@ -113,15 +127,51 @@ def _sample_rate(
         value = max(error_count, 0.5) / shot_count
         rate = Rate(value, math.sqrt(value * (1 - value) / shot_count))
         is_beaten = rival is not None and rate.exceeds_multiple(rival, 2)
-        if is_beaten or error_count >= limits.max_errors or time.process_time() > deadline:
+        used_fraction = (time.process_time() - start) / limits.max_seconds
+        if can_estimate and error_count + 10 < _MIN_SAMPLED_ERRORS * min(used_fraction, 1):
+            return None
+        if is_beaten or error_count >= limits.max_errors or used_fraction > 1:
             return rate
 
 
+def _estimate_rate(compiled: CompiledConfiguration, directory: Path, limits: Limits) -> Rate:
+    deadline = time.process_time() + limits.max_seconds
+    write_estimation_file(compiled, directory)
+    estimator, runs = Estimator(directory), []
+    while True:
+        runs.append(estimator.execute_run(compiled.stream_key, len(runs)))
+        if len(runs) >= _MIN_RUN_COUNT:
+            values = [run.rate for run in runs]
+            variance = max(statistics.variance(values), statistics.mean(r.variance for r in runs))
+            rate = Rate(statistics.mean(values), math.sqrt(variance / len(runs)), True)
+            is_precise = rate.deviation**2 * limits.max_errors < rate.value**2
+            if is_precise or time.process_time() > deadline:
+                return rate
+
+
 def measure_rate(compiled: CompiledConfiguration, limits: Limits, rival: Rate | None) -> Rate:
+    """Sample, or estimate if sampling would see few errors and the decoder is the fast matcher."""
     with tempfile.TemporaryDirectory() as name:
         compiled.write_programs(Path(name))
         write_decoder_file(compiled.build_decoder_model(), Path(name))
-        return _sample_rate(compiled, Path(name), limits, rival)
+        rate = _sample_rate(compiled, Path(name), limits, rival)
+        return rate or _estimate_rate(compiled, Path(name), limits)
+
+
+def _compile_earlier_plan(text: str, sections: Sections, command: str) -> CompiledConfiguration:
+    """Return the circuit that another release's `command` exports, on one noiseless QPU.
+
+    Its waits are at their means, which understates a rate by up to about 1.2 times.
+    """
+    keys = (f"{name}.{k} = {v!r}" for name, table in sections.items() for k, v in table.items())
+    with tempfile.TemporaryDirectory() as name:
+        Path(name, "circuit.stim").write_text(text, "utf-8")
+        Path(name, "sweep.toml").write_text("\n".join(['circuit = "circuit.stim"', *keys]), "utf-8")
+        export = subprocess.check_output([command, "export", Path(name, "sweep.toml")], text=True)
+    network = {"qpu_count": 1, "data_qubits": MAX_QUBIT_COUNT}
+    return compile_text(
+        export, {"network": network, "qpu": {"t2": math.inf}, "decoder": "matching"}
+    )
 
 
 def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
@@ -133,7 +183,10 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
     def measure_basis(name: str, text: str) -> Measurement:
         sections = partitions.get(text, {}) if name == OWN_PARTITION else case.variants[name]
         start = time.process_time()
-        compiled = compile_text(text, case.sections, sections)
+        if name == EARLIER:
+            compiled = _compile_earlier_plan(text, case.sections, sections["command"])
+        else:
+            compiled = compile_text(text, case.sections, sections)
         planning_s, pilot, rates = time.process_time() - start, compiled.plan.evaluation.pilot, []
         peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
         if name == DEFAULT and OWN_PARTITION in case.variants:
