@@ -6,6 +6,7 @@ from qpunet.circuit.model import BARRIER, DELAY, INSTANT, ONE_QUBIT_GATE_TIME, T
 from qpunet.circuit.noise_model import add_standard_noise
 from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import InvalidInputError
+from tests.support.simulation import compile_text
 
 
 def list_waits(text):
@@ -72,3 +73,9 @@ def test_malformed_wait_is_refused_with_its_line(line):
 def test_standard_noise_skips_waits():
     waits = "I[delay=1ms] 0\nI[barrier] 0 1\n"
     assert add_standard_noise(waits + "I 0", 0.5) == waits + "I 0\nDEPOLARIZE1(0.5) 0\n"
+
+
+def test_export_keeps_adjacent_barriers_apart():
+    text = "H 0\nI[barrier] 0 1\nI[barrier] 2 3\nI[delay=1ms] 2\nM 0 1 2 3"
+    waits = list_waits(compile_text(text, {"network": {"qpu_count": 1}}).export())
+    assert [qubits for _, _, qubits, _ in waits] == [[0, 1], [2, 3], [2]]

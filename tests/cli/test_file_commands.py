@@ -60,6 +60,15 @@ def test_written_partition_is_used_unchanged(write_sweep, tmp_path):
     assert set(partitions[0]) == {None, 0, 1}
 
 
+def test_written_plan_gives_the_same_circuit(write_sweep, tmp_path):
+    path = write_sweep(SWEEP + 'plan = { partition = "random", remote_gate = "state" }')
+    run_qpunet("plan", path, "--write-plan", tmp_path / "cut.plan.json")
+    expected = run_qpunet("export", path).stdout
+    assert (
+        run_qpunet("export", write_sweep(SWEEP + 'plan.file = "cut.plan.json"')).stdout == expected
+    )
+
+
 def test_export_of_a_refused_configuration_gives_the_reason(write_sweep):
     process = run_qpunet("export", write_sweep(SWEEP + BUDGETS), "--index", 1, expected_code=3)
     assert process.stdout == "" and "max_ebits" in process.stderr

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
+from qpunet.analysis.output_files import write_output_file
 from qpunet.analysis.results import Results
 from qpunet.api.workers import run_in_workers
 from qpunet.circuit.model import Circuit
@@ -33,6 +34,7 @@ def _plan_configuration(
     *,
     cache_directory: Path,
     with_distance: bool,
+    write_plan: Path | None,
 ) -> Document:
     """Return a result in which the pilot run's predictions stand in for measured figures."""
     try:
@@ -44,6 +46,8 @@ def _plan_configuration(
         return build_configuration_result(index, configuration, "refused", str(error))
     except InvalidInputError as error:
         raise InvalidInputError(f"configuration {index}: {error}") from None
+    if write_plan:
+        write_output_file(write_plan, compiled.export_plan())
     plan = dict(compiled.summary)
     if with_distance:
         plan["circuit_distance"] = {
@@ -61,6 +65,7 @@ def plan_sweep(
     indices: Sequence[int],
     *,
     with_distance: bool,
+    write_plan: Path | None,
     worker_count: int | None,
     show_progress: bool,
 ) -> Results:
@@ -75,6 +80,7 @@ def plan_sweep(
                 submission.get_plan_file_text(submission.configurations[index]),
                 cache_directory=Path(cache_directory),
                 with_distance=with_distance,
+                write_plan=write_plan,
             )
             for index in indices
         ]

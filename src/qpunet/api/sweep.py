@@ -3,7 +3,7 @@
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 
@@ -18,6 +18,9 @@ from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT, expand_sweep
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
 from qpunet.spec.validation import format_value
+
+if TYPE_CHECKING:
+    from qpunet.compiler.pipeline import CompiledConfiguration
 
 
 def _check_entry_count(values: range | Array) -> None:
@@ -107,6 +110,7 @@ class Sweep:
         *,
         index: int | None = None,
         with_distance: bool = False,
+        write_plan: str | os.PathLike[str] | None = None,
         worker_count: int | None = None,
         show_progress: bool = False,
     ) -> Results:
@@ -115,16 +119,20 @@ class Sweep:
         Args:
             index: the only configuration to plan.
             with_distance: also search for the circuit distance before and after the cut.
+            write_plan: where to save the plan file of the only configuration that is planned.
             worker_count: processes to plan in. By default, one per core.
             show_progress: draw a progress bar on stderr.
         """
         from qpunet.api.planning import plan_sweep
 
         indices = range(len(self)) if index is None else [self._check_index(index)]
+        if write_plan and len(indices) > 1:
+            raise InvalidInputError(f"write_plan needs index: there are {len(self)} configurations")
         return plan_sweep(
             self.submission,
             indices,
             with_distance=with_distance,
+            write_plan=Path(write_plan).absolute() if write_plan else None,
             worker_count=worker_count,
             show_progress=show_progress,
         )
@@ -135,11 +143,23 @@ class Sweep:
         Raises:
             RefusalError: the configuration cannot run as specified.
         """
+        return self._compile_configuration(index).export()
+
+    def export_plan(self, index: int = 0) -> str:
+        """Return the text of configuration `index`'s plan file, which `plan.file` can name.
+
+        Raises:
+            RefusalError: the configuration cannot run as specified.
+        """
+        return self._compile_configuration(index).export_plan()
+
+    def _compile_configuration(self, index: int) -> "CompiledConfiguration":
         from qpunet.compiler.pipeline import compile_configuration
 
         configuration = self.configurations[self._check_index(index)]
         text = self.submission.get_circuit_text(configuration)
-        return compile_configuration(configuration, text).export()
+        plan_file_text = self.submission.get_plan_file_text(configuration)
+        return compile_configuration(configuration, text, plan_file_text=plan_file_text)
 
     def _check_index(self, index: int) -> int:
         if not 0 <= index < len(self):

@@ -23,6 +23,7 @@ class Annotations:
 
     Attributes:
         operation_tags: for each operation, an index of `tags`. Empty if no operation has a tag.
+            It is negated in the first operation of a wait, which must start a line.
         tags: in their brackets. Entry 0 is empty.
         detector_suffixes: by detector, with every earlier `SHIFT_COORDS` applied.
         observable_tags: by observable: the first tag that it has.

@@ -34,6 +34,9 @@ def plan_sweep(
     write_partition: Annotated[
         Path | None, typer.Option(help="Write one plan's partition to a .json or .csv file.")
     ] = None,
+    write_plan: Annotated[
+        Path | None, typer.Option(help="Write one plan to a JSON file that plan.file can name.")
+    ] = None,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Processes to plan in. Default: one per core.")
     ] = None,
@@ -45,12 +48,17 @@ def plan_sweep(
     from qpunet.spec.partition_files import write_partition_file
 
     is_single = index is not None or len(sweep) == 1
-    if write_partition and not is_single:
+    if (write_partition or write_plan) and not is_single:
+        option = "--write-plan" if write_plan else "--write-partition"
         raise InvalidInputError(
-            f"--write-partition needs --index: {sweep_file} has {len(sweep)} configurations"
+            f"{option} needs --index: {sweep_file} has {len(sweep)} configurations"
         )
     plans = sweep.plan(
-        index=index, with_distance=distance, worker_count=workers, show_progress=True
+        index=index,
+        with_distance=distance,
+        write_plan=write_plan,
+        worker_count=workers,
+        show_progress=True,
     )
     if output_format == Format.TEXT and (explain or is_single):
         print_rich(explain_plans(plans))

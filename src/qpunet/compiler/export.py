@@ -224,26 +224,32 @@ class _Writer:
         positions = np.full(len(without_records), 2 * len(self.kinds))
         self._add_rows(positions, headers[without_records], 0)
 
-    def _add_tags(self, rows: Array) -> None:
-        """Insert each operation's tag after its name, which is in one of two columns."""
+    def _add_tags(self, rows: Array) -> Array:
+        """Insert each operation's tag after its name, which is in one of two columns.
+
+        Returns the indices of the rows that must start a line.
+        """
         operation_tags, tokens = self.annotations.operation_tags, list(self.token_indices)
         indices = np.flatnonzero(rows["position"] % 2)
         row_tags = operation_tags[rows["position"][indices] // 2]
-        indices, row_tags = indices[row_tags > 0], row_tags[row_tags > 0]
+        indices, row_tags = indices[row_tags != 0], row_tags[row_tags != 0]
 
         def insert_tag(token: int, tag: int) -> str:
             return _NAME.sub(lambda name: name[0] + self.annotations.tags[tag], tokens[token])
 
         for column in ("header", "first"):
-            rows[column][indices] = self._format_each(insert_tag, rows[column][indices], row_tags)
+            rows[column][indices] = self._format_each(
+                insert_tag, rows[column][indices], abs(row_tags)
+            )
+        return indices.compress(row_tags < 0)
 
     def build_text(self) -> str:
         """Join the rows. A header that equals its predecessor is omitted, which merges lines."""
         rows = np.concatenate(self.rows)
         rows = rows.take(np.argsort(rows["position"], kind="stable"))
-        if len(self.annotations.operation_tags):
-            self._add_tags(rows)
+        line_starts = self._add_tags(rows) if len(self.annotations.operation_tags) else slice(0)
         headers = np.where(np.diff(rows["header"], prepend=0) == 0, 0, rows["header"])
+        headers[line_starts] = rows["header"][line_starts]
         indices = np.column_stack([headers, rows["first"], rows["second"]]).ravel()
         tokens = np.array(list(self.token_indices), object)
         return "".join(tokens[indices[indices != 0]].tolist()).lstrip() + "\n"
@@ -298,7 +304,9 @@ def export_circuit(noisy: NoisyCircuit, source: Circuit, annotations: Annotation
     """
     distributed = noisy.distributed
     if len(annotations.operation_tags):
-        tags = _distribute_tags(noisy, source, annotations.operation_tags)
+        source_tags = annotations.operation_tags.copy()
+        source_tags[source.waits["start"][source.waits["kind"] != model.TICK]] *= -1
+        tags = _distribute_tags(noisy, source, source_tags)
         annotations = dataclasses.replace(annotations, operation_tags=tags)
     lines = [
         "# A circuit distributed over QPUs. Waiting noise is at its mean probability.",
