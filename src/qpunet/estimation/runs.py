@@ -11,7 +11,6 @@ from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.planting import PathPlanter
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import RunSettings
-from qpunet.estimation.shots import Noise
 from qpunet.estimation.splitting import sample_failures
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
@@ -35,11 +34,10 @@ class Estimator:
         sampler = self._sampler
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        noise = sampler.build_noise(1.0)
         population = sample_failures(sampler, self._settings)
         split_terms, path_terms = population.weights, np.zeros(0)
         if self._planter.has_paths:
-            halves = [self._sample_path_weights(noise) for _ in range(2)]
+            halves = [self._sample_path_weights() for _ in range(2)]
             # Each half's limit comes from the other, since its own would bias it.
             limits = np.array([[math.fsum(half) / 2] for half in reversed(halves)])
             path_terms = np.minimum(halves, limits).ravel() / (2 * self._settings.planted_count)
@@ -48,7 +46,7 @@ class Estimator:
             split_terms = split_terms * (1 - (shares[0] + shares[1]) / 2)
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
-            factor = self._estimate_shots_per_kept_shot(noise)
+            factor = self._estimate_shots_per_kept_shot()
         terms = factor * np.append(split_terms, path_terms)
         return RunResult(
             math.fsum(terms),
@@ -57,9 +55,11 @@ class Estimator:
             sampler.decode_count,
         )
 
-    def _sample_path_weights(self, noise: Noise) -> Array:
+    def _sample_path_weights(self) -> Array:
         """Return the weights of new planted shots, with 0 for those that do not fail."""
         sampler, count = self._sampler, self._settings.planted_count
+        sampler.replace_timelines()
+        noise = sampler.build_noise(1.0)
         shots = self._planter.draw_shots(
             sampler.generator, noise, sampler.draw_timeline_indices(count)
         )
@@ -67,7 +67,8 @@ class Estimator:
         weights[failures] = self._planter.compute_weights(noise, shots.select(failures))
         return weights
 
-    def _estimate_shots_per_kept_shot(self, noise: Noise) -> float:
+    def _estimate_shots_per_kept_shot(self) -> float:
+        noise = self._sampler.build_noise(1.0)
         shot_count, missing_count = 0, _KEPT_SHOT_COUNT
         while missing_count:
             shot_count += missing_count

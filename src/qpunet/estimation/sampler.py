@@ -16,6 +16,9 @@ from qpunet.estimation.shots import (
 )
 from qpunet.estimation.timelines import Timelines, TimelineSampler
 
+_TIMELINE_WORK = 1 << 23
+_MIN_TIMELINE_COUNT, _MAX_TIMELINE_COUNT = 32, 4096
+
 
 class Sampler:
     """The state that the parts of a run share.
@@ -38,7 +41,13 @@ class Sampler:
     def restart(self, key: int) -> None:
         """Make everything that follows a function of `key`."""
         self.generator, self.decode_count, self.has_discards = create_generator(key), 0, False
-        self.timelines = self.timeline_sampler.draw_timelines(self.generator)
+        self.replace_timelines()
+
+    def replace_timelines(self) -> None:
+        """Make later shots independent of the timelines of earlier ones."""
+        size = self.timeline_sampler.size
+        count = min(max(_TIMELINE_WORK // size, _MIN_TIMELINE_COUNT), _MAX_TIMELINE_COUNT) if size else 1
+        self.timelines = self.timeline_sampler.draw_timelines(self.generator, count)
 
     def build_noise(self, scale: float, timelines: Timelines | None = None) -> Noise:
         return build_noise(self.model, self._hops, (timelines or self.timelines).intensities, scale)

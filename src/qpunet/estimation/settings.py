@@ -40,6 +40,7 @@ class RunSettings(NamedTuple):
         particle_count: the number of failing shots that splitting keeps.
         max_start_count: the most shots that are sampled to find them.
         planted_count: the number of shots with a planted path, in each of two halves.
+        timeline_move_count: the moves of each shot's timeline at each level.
     """
 
     start_scale: float
@@ -47,6 +48,7 @@ class RunSettings(NamedTuple):
     particle_count: int
     max_start_count: int
     planted_count: int
+    timeline_move_count: int
 
 
 def can_move_single_faults(sampler: Sampler) -> bool:
@@ -98,6 +100,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         particle_count,
         16 * shot_count * particle_count,
         min(max(int(_MIN_RUN_S / 16 / decode_s), 128), 4096),
+        min(int(level_s / 2 / (1e-9 * sampler.timeline_sampler.size + 2e-6)) + 1, 32),
     )
 
 

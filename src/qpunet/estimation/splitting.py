@@ -6,7 +6,6 @@ estimate of its mean over all shots, where shots that do not fail count as 0.
 
 import contextlib
 import functools
-import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -51,18 +50,17 @@ def _run_levels(
     lower_scale: Callable[[Noise, Shots, float], tuple[Shots, Array]],
 ) -> Population:
     noise, shots, weights = start
-    timelines, count = sampler.timelines, settings.particle_count
-    while noise.scale > 1 and shots.shot_count:
+    timelines, scale, count = sampler.timelines, noise.scale, settings.particle_count
+    while scale > 1 and shots.shot_count:
         positions = (np.arange(count) + draw_uniforms(sampler.generator, 1)) / count
         totals = np.cumsum(weights)
         shots = shots.select(np.searchsorted(totals, positions * totals[-1]))
-        scale = max(noise.scale * settings.level_factor, 1.0)
-        shots, ratios = lower_scale(noise, shots, scale)
-        weights = ratios * (math.fsum(weights) / count)
         timelines, shots = sampler.timeline_sampler.move_timelines(
-            sampler.generator, timelines, shots, scale
+            sampler.generator, timelines, shots, scale, settings.timeline_move_count
         )
-        noise = sampler.build_noise(scale, timelines)
+        noise, scale = sampler.build_noise(scale, timelines), max(scale * settings.level_factor, 1.0)
+        shots, ratios = lower_scale(noise, shots, scale)
+        weights = ratios * (totals[-1] / count)
     return Population(noise, shots, weights)
 
 

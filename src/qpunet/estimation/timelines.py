@@ -1,30 +1,170 @@
-"""Each shot's own waits."""
+"""Gives each shot its own waits, from the simulator's link kernel.
+
+The rarest failures can come from waits that are too long ever to be sampled. So a failing shot
+keeps the random draws behind its timeline, and Metropolis moves change them. Its faults stay, so
+such a move needs no decoding: it is accepted by how likely those faults are in the new timeline.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.estimation.random_numbers import Generator
-from qpunet.estimation.shots import Shots
+from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline
+from qpunet.estimation.fault_model import convert_exclusive_cases
+from qpunet.estimation.random_numbers import (
+    Generator,
+    compute_log,
+    draw_exponential,
+    draw_integers,
+    draw_uniform,
+)
+from qpunet.estimation.shots import Shots, scale_intensity
+from qpunet.jit import kernel, leaf_kernel
+
+WAIT_TERM = np.dtype([(name, "i4") for name in ("fault", "start", "stop", "offset")] + [("rate", "f4")])
+"""A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
+TIMELINE_PREFIX = "timeline_"
+
+_MAX_DRAW = 21.487
+"""The largest exponential sample of the link kernel."""
+_MAX_STEP = 4.0
 
 
 class Timelines(NamedTuple):
-    """Timelines, and the faults' intensities in each: float32, shape (count, fault_count)."""
+    """Both arrays are float32, with a row for each timeline.
 
+    Attributes:
+        draws: the exponential samples that set the attempts of elementary pairs.
+        intensities: by fault, at scale 1.
+    """
+
+    draws: Array
     intensities: Array
+
+    @classmethod
+    def from_parts(cls, parts: "list[Timelines]") -> "Timelines":
+        return cls._make(map(np.concatenate, zip(*parts, strict=True)))
+
+
+class _LinkNoise(NamedTuple):
+    constant_intensities: Array  # float64, by fault
+    wait_terms: Array  # WAIT_TERM, ordered by fault
+    pair_faults: Array  # int32, shape (repeated request count, 3): for X, Z and Y, or -1
 
 
 class TimelineSampler:
-    """Has only the mean timeline, until the link kernel can report each shot's waits."""
+    """Draws and moves the timelines of one configuration.
+
+    Attributes:
+        size: roughly the arithmetic operations for one timeline, or 0 if no fault depends on it.
+    """
 
     def __init__(self, arrays: ArrayBundle) -> None:
-        self._mean = Timelines(arrays["intensities"][None].astype(np.float32))
+        timeline = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
+        self._clock_sampler = ClockSampler(timeline)
+        self._noise = noise = _LinkNoise._make(arrays[name] for name in _LinkNoise._fields)
+        self._draw_count = len(timeline.requests)
+        term_count = len(noise.wait_terms) + 30 * noise.pair_faults.size
+        self.size = term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
 
-    def draw_timelines(self, _generator: Generator) -> Timelines:
-        return self._mean
+    def draw_timelines(self, generator: Generator, count: int) -> Timelines:
+        """Return `count` independent timelines."""
+        draws = _draw_exponentials(generator, count * self._draw_count).reshape(count, self._draw_count)
+        return self._simulate_timelines(generator, draws)
 
     def move_timelines(
-        self, _generator: Generator, timelines: Timelines, shots: Shots, _scale: float
+        self, generator: Generator, timelines: Timelines, shots: Shots, scale: float, move_count: int
     ) -> tuple[Timelines, Shots]:
+        """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
+        if not self.size:
+            return timelines, shots
+        timelines = Timelines._make(array[shots.timelines] for array in timelines)
+        shots = shots._replace(timelines=np.arange(shots.shot_count))
+        likelihoods = _compute_log_likelihoods(timelines.intensities, shots, scale)
+        for _ in range(move_count):
+            draws = timelines.draws.copy()
+            _move_draws(generator, draws)
+            moved = self._simulate_timelines(generator, draws)
+            proposed = _compute_log_likelihoods(moved.intensities, shots, scale)
+            is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(draws))
+            for array, values in zip((likelihoods, *timelines), (proposed, *moved), strict=True):
+                array[is_accepted] = values[is_accepted]
         return timelines, shots
+
+    def _simulate_timelines(self, generator: Generator, draws: Array) -> Timelines:
+        sampler = self._clock_sampler
+        intensities = np.empty((len(draws), len(self._noise.constant_intensities)), np.float32)
+        intensities[:] = self._noise.constant_intensities.astype(np.float32)
+        lane_draws = np.ones((self._draw_count, LANE_COUNT), np.float32)
+        for start in range(0, len(draws) if self.size else 0, LANE_COUNT):
+            rows = draws[start : start + LANE_COUNT]
+            lane_draws[:, : len(rows)] = rows.T
+            sampler.run(int(draw_integers(generator, 1, 1 << 52)[0]), lane_draws)
+            _add_link_noise(self._noise, sampler.clocks, sampler.pair_errors, intensities[start : start + LANE_COUNT])
+        return Timelines(draws, intensities)
+
+
+@kernel
+def _draw_exponentials(generator: Generator, count: int) -> Array:
+    values = np.empty(count, np.float32)
+    for index in range(count):
+        values[index] = min(draw_exponential(generator), _MAX_DRAW)
+    return values
+
+
+@kernel
+def _add_link_noise(noise: _LinkNoise, clocks: Array, pair_errors: Array, intensities: Array) -> None:
+    """Add the noise of each lane to the row of `intensities` with its index."""
+    terms, sums, values = noise.wait_terms, np.zeros(LANE_COUNT, np.float32), np.empty(3)
+    for index, term in enumerate(terms):
+        starts, stops, offset, rate = clocks[term.start], clocks[term.stop], term.offset, term.rate
+        for lane in range(LANE_COUNT):
+            sums[lane] += rate * np.float32(max(np.int32(stops[lane] + offset - starts[lane]), np.int32(0)))
+        if index + 1 == len(terms) or terms[index + 1].fault != term.fault:
+            for lane in range(len(intensities)):
+                intensities[lane, term.fault] += sums[lane]
+                sums[lane] = 0
+    for pair, faults in enumerate(noise.pair_faults):
+        for lane in range(len(intensities)):
+            for case in range(3):
+                values[case] = max(pair_errors[pair, case, lane], 0) * (faults[case] >= 0)
+            convert_exclusive_cases(values, values)
+            for case in range(3):
+                intensities[lane, faults[case]] += values[case]
+
+
+@kernel
+def _compute_log_likelihoods(intensities: Array, shots: Shots, scale: float) -> Array:
+    """Return the logarithm of the probability density of each shot in the row with its index."""
+    likelihoods = np.empty(len(intensities))
+    for shot, row in enumerate(intensities):
+        total = 0.0
+        for fault in range(len(row)):
+            total -= scale_intensity(row[fault], scale)
+        for index in range(shots.faults.offsets[shot], shots.faults.offsets[shot + 1]):
+            intensity = scale_intensity(row[shots.faults.elements[index]], scale)
+            total += compute_log(intensity) if intensity else -np.inf
+        likelihoods[shot] = total
+    return likelihoods
+
+
+@leaf_kernel
+def _move_draws(generator: Generator, draws: Array) -> None:
+    """Move a few samples of each row, reversibly for the exponential distribution.
+
+    The longest waits matter most, so the samples are those above a random threshold, and stay so.
+    """
+    for row in draws:
+        threshold = max(draw_uniform(generator) * (compute_log(len(row) + 1.0) + 4) - 2, 0.0)
+        count = 0
+        for value in row:
+            count += value >= threshold
+        probability = (1 << int(4 * draw_uniform(generator))) / count
+        for index, value in enumerate(row):
+            if value >= threshold and draw_uniform(generator) < probability:
+                step = (2 * draw_uniform(generator) - 1) * _MAX_STEP
+                moved = threshold + abs(value - threshold + step)
+                if moved - value < draw_exponential(generator) and moved < _MAX_DRAW:
+                    row[index] = moved

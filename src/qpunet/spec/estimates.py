@@ -23,8 +23,6 @@ MAX_RUN_COUNT = 512
 """The work limit of one configuration."""
 RATE_FLOOR = 1e-15
 """An interval that ends below this rate is final, however wide it is."""
-MAX_PREDICTION_RATIO = 1000.0
-"""A prediction this many times above the interval is a conflict."""
 
 QUEUED, RUNNING = "queued", "running"
 COMPLETED, LIMITED, CONFLICT = "completed", "limited", "conflict"
@@ -205,7 +203,8 @@ def _find_conflict(interval: _Interval, inputs: EstimateInputs) -> str | None:
             f"{inputs.kept_shots:,} sampled shots"
         )
     prediction = inputs.predicted_error_rate or 0.0
-    if prediction > MAX_PREDICTION_RATIO * max(high, RATE_FLOOR):
+    # The prediction's logarithm is reliable only to a factor of 2.
+    if prediction * prediction > 100 * max(high, RATE_FLOOR):
         return (
             f"the runs give {interval.rate:.2e}, far below predicted_error_rate = "
             f"{prediction:.2e}, so they may have missed a failure mode"
