@@ -51,7 +51,11 @@ def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
     lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, distance)]
     operations = ("one_qubit_gate", "two_qubit_gate", "measurement", "reset")
     sections = {
-        "network": {"qpu_count": hop_count + 1, "topology": "line", "comm_qubits": min(hop_count, 2)},
+        "network": {
+            "qpu_count": hop_count + 1,
+            "topology": "line",
+            "comm_qubits": min(hop_count, 2),
+        },
         "link": {
             "fidelity": 1,
             "memory_t2": "inf",

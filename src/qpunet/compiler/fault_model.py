@@ -44,7 +44,10 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
         "constant_intensities": timeline_faults.constant_intensities,
         "wait_terms": _list_wait_terms(evaluation, operation_faults),
         "pair_faults": operation_faults[evaluation.noisy.pair_positions[repeated_pairs]],
-        **{TIMELINE_PREFIX + name: array for name, array in evaluation.pilot.timeline._asdict().items()},
+        **{
+            TIMELINE_PREFIX + name: array
+            for name, array in evaluation.pilot.timeline._asdict().items()
+        },
         "observable_count": len(circuit.observables),
         **model._asdict(),
         **build_path_graph(model)._asdict(),
@@ -63,7 +66,13 @@ def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:
     decays = evaluation.pilot.timeline.decay_classes[groups["decay_class"]]
     flip_rates = decays["relaxation"] / 4
     terms = np.empty(len(sites), WAIT_TERM)
-    terms["fault"], terms["start"], terms["stop"] = site_faults[sites, columns], groups["start"], groups["stop"]
+    terms["fault"], terms["start"], terms["stop"] = (
+        site_faults[sites, columns],
+        groups["start"],
+        groups["stop"],
+    )
     terms["offset"] = to_ticks(groups["offset"], evaluation.pilot.tick)
-    terms["rate"] = np.where(columns + 1 == PAULI_Z, np.maximum(decays["dephasing"] / 2 - flip_rates, 0), flip_rates)
+    terms["rate"] = np.where(
+        columns + 1 == PAULI_Z, np.maximum(decays["dephasing"] / 2 - flip_rates, 0), flip_rates
+    )
     return terms[np.argsort(terms["fault"], kind="stable")]

@@ -46,7 +46,11 @@ class Sampler:
     def replace_timelines(self) -> None:
         """Make later shots independent of the timelines of earlier ones."""
         size = self.timeline_sampler.size
-        count = min(max(_TIMELINE_WORK // size, _MIN_TIMELINE_COUNT), _MAX_TIMELINE_COUNT) if size else 1
+        count = (
+            min(max(_TIMELINE_WORK // size, _MIN_TIMELINE_COUNT), _MAX_TIMELINE_COUNT)
+            if size
+            else 1
+        )
         self.timelines = self.timeline_sampler.draw_timelines(self.generator, count)
 
     def build_noise(self, scale: float, timelines: Timelines | None = None) -> Noise:

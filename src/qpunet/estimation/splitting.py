@@ -58,7 +58,10 @@ def _run_levels(
         timelines, shots = sampler.timeline_sampler.move_timelines(
             sampler.generator, timelines, shots, scale, settings.timeline_move_count
         )
-        noise, scale = sampler.build_noise(scale, timelines), max(scale * settings.level_factor, 1.0)
+        noise, scale = (
+            sampler.build_noise(scale, timelines),
+            max(scale * settings.level_factor, 1.0),
+        )
         shots, ratios = lower_scale(noise, shots, scale)
         weights = ratios * (totals[-1] / count)
     return Population(noise, shots, weights)

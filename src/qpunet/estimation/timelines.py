@@ -23,7 +23,9 @@ from qpunet.estimation.random_numbers import (
 from qpunet.estimation.shots import Shots, scale_intensity
 from qpunet.jit import kernel, leaf_kernel
 
-WAIT_TERM = np.dtype([(name, "i4") for name in ("fault", "start", "stop", "offset")] + [("rate", "f4")])
+WAIT_TERM = np.dtype(
+    [(name, "i4") for name in ("fault", "start", "stop", "offset")] + [("rate", "f4")]
+)
 """A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
 TIMELINE_PREFIX = "timeline_"
 
@@ -67,15 +69,24 @@ class TimelineSampler:
         self._noise = noise = _LinkNoise._make(arrays[name] for name in _LinkNoise._fields)
         self._draw_count = len(timeline.requests)
         term_count = len(noise.wait_terms) + 30 * noise.pair_faults.size
-        self.size = term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
+        self.size = (
+            term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
+        )
 
     def draw_timelines(self, generator: Generator, count: int) -> Timelines:
         """Return `count` independent timelines."""
-        draws = _draw_exponentials(generator, count * self._draw_count).reshape(count, self._draw_count)
+        draws = _draw_exponentials(generator, count * self._draw_count).reshape(
+            count, self._draw_count
+        )
         return self._simulate_timelines(generator, draws)
 
     def move_timelines(
-        self, generator: Generator, timelines: Timelines, shots: Shots, scale: float, move_count: int
+        self,
+        generator: Generator,
+        timelines: Timelines,
+        shots: Shots,
+        scale: float,
+        move_count: int,
     ) -> tuple[Timelines, Shots]:
         """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
         if not self.size:
@@ -102,7 +113,12 @@ class TimelineSampler:
             rows = draws[start : start + LANE_COUNT]
             lane_draws[:, : len(rows)] = rows.T
             sampler.run(int(draw_integers(generator, 1, 1 << 52)[0]), lane_draws)
-            _add_link_noise(self._noise, sampler.clocks, sampler.pair_errors, intensities[start : start + LANE_COUNT])
+            _add_link_noise(
+                self._noise,
+                sampler.clocks,
+                sampler.pair_errors,
+                intensities[start : start + LANE_COUNT],
+            )
         return Timelines(draws, intensities)
 
 
@@ -115,13 +131,17 @@ def _draw_exponentials(generator: Generator, count: int) -> Array:
 
 
 @kernel
-def _add_link_noise(noise: _LinkNoise, clocks: Array, pair_errors: Array, intensities: Array) -> None:
+def _add_link_noise(
+    noise: _LinkNoise, clocks: Array, pair_errors: Array, intensities: Array
+) -> None:
     """Add the noise of each lane to the row of `intensities` with its index."""
     terms, sums, values = noise.wait_terms, np.zeros(LANE_COUNT, np.float32), np.empty(3)
     for index, term in enumerate(terms):
         starts, stops, offset, rate = clocks[term.start], clocks[term.stop], term.offset, term.rate
         for lane in range(LANE_COUNT):
-            sums[lane] += rate * np.float32(max(np.int32(stops[lane] + offset - starts[lane]), np.int32(0)))
+            sums[lane] += rate * np.float32(
+                max(np.int32(stops[lane] + offset - starts[lane]), np.int32(0))
+            )
         if index + 1 == len(terms) or terms[index + 1].fault != term.fault:
             for lane in range(len(intensities)):
                 intensities[lane, term.fault] += sums[lane]

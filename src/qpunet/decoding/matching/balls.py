@@ -213,9 +213,16 @@ def create_ball(state: State, balls: Balls, vertex: int, node: int) -> None:
 
 
 @inline_int64_kernel
-def remove_ball(balls: Balls, vertex: int) -> None:
-    """Keep later vertices from finding `vertex`."""
-    balls.vertex_paths[vertex] = _REMOVED
+def remove_ball(state: State, balls: Balls, vertex: int) -> None:
+    """Remove the candidate edges of `vertex`, and keep later vertices from finding it."""
+    balls.vertex_paths[vertex], span = _REMOVED, state.lists[vertex]
+    while span.stop > span.start:
+        span.stop -= 1
+        other = state.lists[state.candidates[span.stop] & LOW_HALF]
+        other.stop = index = other.stop - 1
+        while state.candidates[index] & LOW_HALF != vertex:
+            index -= 1
+        state.candidates[index] = state.candidates[other.stop]
 
 
 @int64_kernel

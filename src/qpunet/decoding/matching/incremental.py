@@ -4,9 +4,8 @@ The radii and blossoms of the state module stay between changes, so a change onl
 the few regions that it leaves unmatched.
 
 - A new vertex gets the largest radius that overlaps no other, which may be negative.
-- A removed top-level vertex gets a radius so negative that no edge to it becomes tight.
-- A removed vertex in a blossom stays. It gets a *pendant*: a new vertex whose only edge leads to
-  it and has length 0, so that no perfect matching can use its other edges.
+- A removed vertex loses its candidates. If it is in a blossom, it stays there and gets a *pendant*:
+  a new vertex whose only edge leads to it and has length 0. Every perfect matching has that edge.
 
 Vertices are never reused. When they run out, the matching starts again from the current defects.
 Which of several minimal matchings results depends on the order of the changes.
@@ -40,7 +39,6 @@ from qpunet.decoding.matching.state import (
     LIST_CAPACITY,
     LOW_HALF,
     NEUTRAL,
-    NEVER,
     NO_SLOT,
     OUTER,
     UNMATCHED,
@@ -178,14 +176,14 @@ def _add_vertex(matching: IncrementalMatching) -> int:
 def _remove_vertex(matching: IncrementalMatching, vertex: int) -> None:
     state = matching.state
     region = state.regions[vertex]
-    remove_ball(matching.balls, vertex)
+    remove_ball(state, matching.balls, vertex)
     if get_top(state, vertex) != vertex:
         region.reach, region.boundary_path = _INFINITE_REACH, INFINITE_PATH
         add_edge(state, vertex, _add_vertex(matching), 0)
         return
     mate = region.match.target
     matching.progress.label ^= region.match.path & LABEL_MASK
-    region.radius, region.match.target = -NEVER // 2, BOUNDARY
+    region.match.target = BOUNDARY
     if mate >= 0:
         store_edge(state.regions[get_top(state, mate)].match, (mate, UNMATCHED, 0))
         _add_root(matching, mate)
