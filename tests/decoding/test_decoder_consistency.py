@@ -18,10 +18,11 @@ from tests.support.decoding import (
     tally_shots,
 )
 
+GENERAL_NAMES = [name for name in DECODER_NAMES if name not in ("none", "chromobius")]
 PLUGIN_NAMES = ["plugin:sinter-pymatching", "plugin:files"]
 
 
-@pytest.fixture(params=[name for name in DECODER_NAMES if name != "none"] + PLUGIN_NAMES)
+@pytest.fixture(params=GENERAL_NAMES + PLUGIN_NAMES)
 def decoder_name(request, installed_plugins):
     return request.param
 

@@ -22,7 +22,7 @@ def test_auto_does_not_match_a_color_code_whose_faults_split():
     auto, matching, bposd = (
         tally_shots(text, name, shots).errors for name in ("auto", "matching", "bposd")
     )
-    assert auto == bposd < matching / 1.5
+    assert auto < 1.2 * bposd < matching / 1.25
 
 
 def test_auto_does_not_match_the_five_qubit_code_whose_y_errors_split():
@@ -57,7 +57,7 @@ def test_harmless_hyperedge_keeps_matching():
 @pytest.mark.parametrize("style", STYLES, ids=["gate", "packed", "state"])
 @pytest.mark.parametrize(
     ("generator", "expected"),
-    [("surface_code:rotated_memory_x", "matching"), ("color_code:memory_xyz", "bposd")],
+    [("surface_code:rotated_memory_x", "matching"), ("color_code:memory_xyz", "bp-ensemble")],
 )
 def test_every_cut_of_a_code_gets_the_same_decoder(generator, expected, style, noise):
     sections = {"network": {"qpu_count": 3}, "plan": {"partition": "contiguous", **style}}

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from qpunet.decoding import models
-from qpunet.decoding.decoders import MAX_SWEEP_COLUMNS
+from qpunet.decoding import hypergraphs
+from qpunet.decoding.libraries import MAX_SWEEP_COLUMNS
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
@@ -17,7 +17,7 @@ from tests.support.decoding import (
     tally_shots,
 )
 
-NATIVE_MODEL_DECODERS = ["matching", "pymatching", "pymatching-correlated", "bposd"]
+NATIVE_MODEL_DECODERS = ["matching", "pymatching", "pymatching-correlated", "bposd", "bp-ensemble"]
 STEANE_CODE = """
 X_ERROR(0.03) 0 1 2 3 4 5 6
 M 0 1 2 3 4 5 6
@@ -36,7 +36,7 @@ def test_matching_refuses_a_hyperedge(decoder_name):
 
 @pytest.mark.parametrize("decoder_name", ["auto", "bposd"])
 def test_oversized_check_matrix_is_refused(decoder_name, monkeypatch):
-    monkeypatch.setattr(models, "MAX_BPOSD_ENTRY_COUNT", 3)
+    monkeypatch.setattr(hypergraphs, "MAX_ENTRY_COUNT", 3)
     with pytest.raises(RefusalError, match="at least 15 entries"):
         create_model(HYPEREDGE_CIRCUIT, decoder_name)
 
@@ -49,9 +49,9 @@ def test_parallel_edges_predict_the_observable_of_the_likelier_fault(decoder_nam
     assert tally_shots(text, decoder_name, shots).errors == shots.measurements[:, 0].sum() > 0
 
 
-def test_auto_decodes_a_hyperedge_with_bposd():
+def test_auto_decodes_a_hyperedge_with_the_ensemble():
     shots = sample_shots(HYPEREDGE_CIRCUIT, 300)
-    assert get_decoder_name(create_model(HYPEREDGE_CIRCUIT, "auto")) == "bposd"
+    assert get_decoder_name(create_model(HYPEREDGE_CIRCUIT, "auto")) == "bp-ensemble"
     assert tally_shots(HYPEREDGE_CIRCUIT, "auto", shots).errors == 0 < shots.observables.sum()
 
 

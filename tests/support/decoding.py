@@ -12,6 +12,7 @@ from qpunet.decoding.decoders import check_installed
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.readout import build_readout
 from qpunet.decoding.tally import Tallier
+from qpunet.spec.decoder_options import DecoderOptions
 
 QPU_COUNT = 3
 
@@ -104,17 +105,25 @@ def create_readout(text, postselected_detectors=()):
     return store_and_load(readout)
 
 
-def create_model(text, decoder_name):
+def create_model(text, decoder_name, **options):
     circuit = parse_circuit(text)
-    model = build_decoder_model(decoder_name, circuit, lambda: text, circuit, input_text=text)
+    model = build_decoder_model(
+        decoder_name,
+        circuit,
+        lambda: text,
+        circuit,
+        input_text=text,
+        options=DecoderOptions(**options),
+    )
     check_installed(model)
     return store_and_load(add_lookup_tables(model))
 
 
-def create_tallier(text, decoder_name, postselected_detectors=()):
-    return Tallier(create_readout(text, postselected_detectors), create_model(text, decoder_name))
+def create_tallier(text, decoder_name, postselected_detectors=(), **options):
+    model = create_model(text, decoder_name, **options)
+    return Tallier(create_readout(text, postselected_detectors), model)
 
 
-def tally_shots(text, decoder_name, shots, postselected_detectors=()):
-    tallier = create_tallier(text, decoder_name, postselected_detectors)
+def tally_shots(text, decoder_name, shots, postselected_detectors=(), **options):
+    tallier = create_tallier(text, decoder_name, postselected_detectors, **options)
     return tallier.tally(shots.records, len(shots.measurements))

@@ -118,6 +118,7 @@ class CompiledConfiguration:
             self.export,
             self.circuit,
             input_text=self.circuit_text,
+            options=self.configuration.decoder_options,
         )
 
     def build_decoder_model(self) -> bytes:

@@ -4,16 +4,32 @@ The coefficients are fitted to one machine (journal/decoder-cost.md), and are th
 because the default batch size follows from them.
 """
 
+import math
 from typing import NamedTuple
 
 from qpunet.arrays import ArrayBundle
-from qpunet.decoding.bundles import decode_text
-from qpunet.spec.decoder_options import PLUGIN_PREFIX
+from qpunet.decoding.bundles import decode_text, get_options
+from qpunet.spec.decoder_options import DEFAULT_OPTIONS, PLUGIN_PREFIX
 
-_DEFECT_S = {"matching": 7e-8, "pymatching": 4e-7, "pymatching-correlated": 1e-6}
-_OSD_CELL_S = 5e-8
-"""Ordered-statistics decoding, per node and column."""
+_POWER_LAWS = {
+    "matching": (7e-8, 0, 1),
+    "pymatching": (4e-7, 0, 1),
+    "pymatching-correlated": (1e-6, 0, 1),
+    "chromobius": (2e-6, 0, 1),
+    "bp-ensemble": (2e-10, 1, 1),
+    "bposd": (2e-10, 2, 0),
+    "bplsd": (2e-8, 1, 1),
+    "relay-bp": (3e-8, 1, 1),
+    "tesseract": (3e-8, 1, 1),
+}
+"""By decoder: seconds, and the exponents of the check matrix's entries and of a shot's defects."""
+
+_WORK_OPTIONS = ("max_iter", "num_sets", "set_max_iter", "stop_nconv", "det_beam", "num_det_orders")
+"""Limits that only some shots reach. Time is taken to grow with their square roots."""
+
+_PLUGIN_CELL_S = 5e-8
 _MIN_PLUGIN_SHOT_S = 0.03
+"""A plug-in is presumed slow: on a hypergraph, like BP+OSD for each pair of detector and fault."""
 
 
 class DecoderCost(NamedTuple):
@@ -27,15 +43,18 @@ def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
     """Return the cost for a result of `build_decoder_model`."""
     name, node_count = decode_text(model["decoder"]), len(model["node_detectors"])
     if name.startswith(PLUGIN_PREFIX):
-        shot_s = _OSD_CELL_S * node_count * int(model["hypergraph_fault_count"][0])
+        shot_s = _PLUGIN_CELL_S * node_count * int(model["hypergraph_fault_count"][0])
         return DecoderCost(max(shot_s, _MIN_PLUGIN_SHOT_S), is_upper_bound=True)
     if not node_count:
         return DecoderCost(0.0)
+    entry_count = sum(int(a[-1]) for key, a in model.items() if key.endswith("column_offsets"))
     defect_count = float(model["defect_count"][0])
-    if name in _DEFECT_S:
-        shot_s = _DEFECT_S[name] * defect_count
-    else:
-        shot_s = _OSD_CELL_S * node_count * len(model["column_probabilities"])
-        shot_s *= min(defect_count, 1)
+    shot_s, entry_exponent, defect_exponent = _POWER_LAWS[name]
+    shot_s *= entry_count**entry_exponent * max(defect_count, 1) ** defect_exponent
+    shot_s *= min(defect_count, 1)  # A shot without a defect is not decoded.
+    options, defaults = get_options(model), DEFAULT_OPTIONS[name]
+    for key in _WORK_OPTIONS:
+        if isinstance(defaults.get(key), int):
+            shot_s *= math.sqrt(max(options[key] / defaults[key], 1))
     # Two digits hide the last bits of the probabilities, which may differ between processors.
     return DecoderCost(float(f"{shot_s:.2g}"))

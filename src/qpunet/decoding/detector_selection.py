@@ -16,6 +16,9 @@ from qpunet.decoding.set_table import SetTable
 _MAX_ELIMINATION_STEPS = 1 << 23
 """Bounds the search for redundant detectors in dense models. Those that it misses are decoded."""
 
+_MAX_LOCAL_TERM_COUNT = 8
+_MAX_GLOBAL_SUM_SIZE_RATIO = 1.5
+
 
 def clear_detectors(circuit: Circuit, is_cleared: Array) -> Circuit:
     """Return `circuit` without the records of some detectors. Every detector keeps its index."""
@@ -62,16 +65,24 @@ def find_heralds(circuit: Circuit) -> Array:
     return is_herald
 
 
-def remove_redundant_detectors(circuit: Circuit) -> tuple[Circuit, ErrorModel]:
+def remove_redundant_detectors(
+    circuit: Circuit, *, keeps_global_sums: bool = False
+) -> tuple[Circuit, ErrorModel]:
     """Return `circuit` without its redundant detectors, and its decomposed error model.
 
     A detector that is a sum of others has no information, but turns their edges into hyperedges.
     Without hyperedges it changes no matching's weight, and stays.
+
+    Args:
+        keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
+            the last checks of a bicycle code. Belief propagation converges faster with them.
     """
     parts = build_error_model(circuit, should_decompose=True)
-    if parts.has_hyperedges() and (is_redundant := _find_redundant_detectors(circuit)).any():
-        circuit = clear_detectors(circuit, is_redundant)
-        parts = build_error_model(circuit, should_decompose=True)
+    if parts.has_hyperedges():
+        is_redundant = _find_redundant_detectors(circuit, keeps_global_sums)
+        if is_redundant.any():
+            circuit = clear_detectors(circuit, is_redundant)
+            parts = build_error_model(circuit, should_decompose=True)
     return circuit, parts
 
 
@@ -92,7 +103,7 @@ def _list_generators(circuit: Circuit) -> SetTable:
     return sets.select(np.flatnonzero(sets.sizes))
 
 
-def _find_redundant_detectors(circuit: Circuit) -> Array:
+def _find_redundant_detectors(circuit: Circuit, keeps_global_sums: bool) -> Array:
     """Mark one detector of each linear dependency: the one that adds most to hyperedges."""
     is_redundant = np.zeros(len(circuit.detectors), np.bool_)
     faults = _list_generators(circuit)
@@ -107,12 +118,18 @@ def _find_redundant_detectors(circuit: Circuit) -> Array:
         is_redundant[detector] = rows.setdefault(row, detector) != detector
     excesses = np.maximum(faults.count_marked(~is_redundant[faults.elements]) - 2, 0)
     weights = np.bincount(faults.elements, np.repeat(excesses, faults.sizes), len(is_redundant))
-    is_redundant[_find_sums(rows, np.lexsort((detector_faults.sizes, weights)))] = True
+    sizes = detector_faults.sizes
+    sums = _find_sums(rows, np.lexsort((sizes, weights)))
+    is_redundant[list(sums)] = True
+    max_size = _MAX_GLOBAL_SUM_SIZE_RATIO * sizes[~is_redundant].max(initial=0)
+    for detector, term_count in sums.items():
+        if keeps_global_sums and term_count > _MAX_LOCAL_TERM_COUNT and sizes[detector] <= max_size:
+            is_redundant[detector] = False
     return is_redundant
 
 
-def _find_sums(rows: dict[tuple[int, ...], int], order: Array) -> list[int]:
-    """Return the detectors that are sums of those before them in `order`.
+def _find_sums(rows: dict[tuple[int, ...], int], order: Array) -> dict[int, int]:
+    """Return the detectors that are sums of those before them in `order`, with the term counts.
 
     This is Gaussian elimination on sparse rows, each a heap of negated faults followed by the
     detectors that were added into it. A row whose faults cancel leads with its last detector.
@@ -135,4 +152,4 @@ def _find_sums(rows: dict[tuple[int, ...], int], order: Array) -> list[int]:
         pivots[heap[0]] = list(row)
         if step_count > _MAX_ELIMINATION_STEPS:
             break
-    return [int(order[~key]) for key in pivots if key >= 0]
+    return {int(order[~key]): len(row) - 1 for key, row in pivots.items() if key >= 0}

@@ -80,21 +80,26 @@ def build_check_matrix(model: ErrorModel) -> dict[str, Array]:
     }
 
 
-def _prune_faults(model: ErrorModel) -> tuple[ErrorModel, Array, SetTable]:
-    """Keep the faults that are connected, through shared detectors, to an observable flip.
-
-    Returns:
-        Their model, the detectors that they flip, and each one's indices into those detectors.
-    """
+def find_connected_detectors(model: ErrorModel) -> Array:
+    """Return, by detector, whether a chain of faults joins it to an observable flip."""
     detectors = model.list_detectors()
     first_detectors = detectors.elements[detectors.offsets[:-1]]
     links = (np.repeat(first_detectors, detectors.sizes), detectors.elements)
     shape = (model.detector_count, model.detector_count)
     adjacency = scipy.sparse.coo_matrix((np.ones(len(links[0]), np.bool_), links), shape)
     _, labels = connected_components(adjacency, directed=False)
-    is_kept = np.isin(labels, labels[first_detectors[model.faults.sizes > detectors.sizes]])
-    kept = np.flatnonzero(is_kept[first_detectors])
-    detectors = detectors.select(kept)
+    return np.isin(labels, labels[first_detectors[model.faults.sizes > detectors.sizes]])
+
+
+def _prune_faults(model: ErrorModel) -> tuple[ErrorModel, Array, SetTable]:
+    """Keep the faults that are connected, through shared detectors, to an observable flip.
+
+    Returns:
+        Their model, the detectors that they flip, and each one's indices into those detectors.
+    """
+    is_kept = find_connected_detectors(model)
+    model = model.select(np.flatnonzero(is_kept[model.faults.elements[model.faults.offsets[:-1]]]))
+    detectors = model.list_detectors()
     node_indices = np.cumsum(is_kept, dtype=np.int32) - 1
     nodes = SetTable(detectors.offsets, node_indices[detectors.elements])
-    return model.select(kept), np.flatnonzero(is_kept).astype(np.int32), nodes
+    return model, np.flatnonzero(is_kept).astype(np.int32), nodes

@@ -3,40 +3,45 @@
 Every model has these arrays, and those of its decoder:
 
     decoder: the decoder's name.
+    options: JSON: the value of each of its options.
     node_detectors: int32: the detectors that the decoder reads. A defect indexes this array.
     target_flips: uint8, one per detector and then per observable: inverted before decoding.
 """
 
 import dataclasses
-import re
+import json
 from collections.abc import Callable
-from typing import Any
+from typing import NamedTuple
 
 import numpy as np
-import stim
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
-from qpunet.circuit.text import normalize_circuit_text
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.decoding.correlations import build_correlated_model
+from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
-from qpunet.decoding.detector_selection import (
-    find_heralds,
-    remove_redundant_detectors,
-)
-from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
-from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
+from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
+from qpunet.decoding.error_model import ErrorModel, propagate_deterministic
+from qpunet.decoding.graph import build_matching_graph, remove_likely_faults
+from qpunet.decoding.hypergraphs import build_hypergraph_model
 from qpunet.decoding.matchability import is_matchable, is_small
 from qpunet.decoding.matching import build_matching_tables
-from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX
+from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_model, is_decomposable
+from qpunet.errors import InvalidInputError
+from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 
-MAX_BPOSD_ENTRY_COUNT = 1 << 22
-"""Every decoder node holds its own copy of ldpc's matrix, at about 200 bytes an entry."""
+_DEFAULT_OPTIONS = DecoderOptions()
 
-_ERROR_LINE = re.compile(r"error(?:\[[^\]]*\])?\(([^)]*)\)")
+
+class _Analysis(NamedTuple):
+    """A distributed circuit with and without its redundant detectors, and the latter's parts."""
+
+    circuit: Circuit
+    reduced_circuit: Circuit
+    parts: ErrorModel
+    is_herald: Array
 
 
 def build_decoder_model(
@@ -46,13 +51,14 @@ def build_decoder_model(
     input_circuit: Circuit | None = None,
     *,
     input_text: str | bytes | None = None,
+    options: DecoderOptions = _DEFAULT_OPTIONS,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
     A circuit without observables has nothing to predict, and gets the decoder `none`.
 
     Args:
-        export_text: returns `circuit` as Stim text. Required only for plug-ins.
+        export_text: returns `circuit` as Stim text. Required only for plug-ins and `chromobius`.
         input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
             would mispredict single faults of the code itself.
         input_text: its text. `pymatching-correlated` accepts every cut of one that Stim decomposes.
@@ -65,16 +71,21 @@ def build_decoder_model(
         raise InvalidInputError(f"decoder is {decoder_name!r}, expected one of {DECODER_NAMES}")
     if decoder_name == "none" or not len(circuit.observables):
         decoder_name, arrays = "none", {"node_detectors": np.zeros(0, np.int32)}
-    elif is_plugin:
+    elif is_plugin or decoder_name == "chromobius":
         if export_text is None:
             raise ValueError(f"decoder {decoder_name!r} needs export_text")
-        arrays = _build_stim_arrays(decoder_name, circuit, export_text())
+        propagate_deterministic(circuit)
+        try:
+            arrays = (build_plugin_model if is_plugin else build_chromobius_model)(export_text())
+        except ValueError as error:
+            raise create_refusal(decoder_name, error) from error
     else:
         decoder_name, arrays = _build_native_arrays(
-            decoder_name, circuit, input_circuit, input_text
+            decoder_name, circuit, input_circuit, input_text, options
         )
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
+    arrays["options"] = encode_text(json.dumps(options.resolve_values(decoder_name)))
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
 
 
@@ -96,64 +107,52 @@ def get_decoder_name(model_arrays: ArrayBundle) -> str:
     return decode_text(model_arrays["decoder"])
 
 
-def _create_refusal(decoder_name: str, error: Exception) -> RefusalError:
-    cause = str(error).splitlines()[0].rstrip(".")
-    return RefusalError(
-        f'decoder "{decoder_name}" cannot represent the error model: {cause}; use decoder = "auto"'
-    )
-
-
 def _build_native_arrays(
     decoder_name: str,
     circuit: Circuit,
     input_circuit: Circuit | None,
     input_text: str | bytes | None,
+    options: DecoderOptions,
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
-    circuit, parts = remove_redundant_detectors(circuit)
-    source = dataclasses.replace(input_circuit or circuit, detectors=circuit.detectors)
-    is_herald = find_heralds(source)
-    if is_auto := decoder_name == "auto":
-        # The rule reads the input circuit, so that its cuts share a decoder.
-        needs_test = is_small(source) or parts.has_hyperedges()
-        if input_circuit and needs_test and not is_matchable(input_circuit):
-            decoder_name = "bposd"
-        elif is_herald.any():
-            decoder_name = "pymatching-correlated"
-        else:
-            decoder_name = "matching"
+    reduced_circuit, parts = remove_redundant_detectors(circuit)
+    # A cut moves flags between slots, so they are found in the input.
+    source = dataclasses.replace(input_circuit or circuit, detectors=reduced_circuit.detectors)
+    analysis = _Analysis(circuit, reduced_circuit, parts, find_heralds(source))
+    name = _choose_decoder(analysis, input_circuit) if decoder_name == "auto" else decoder_name
     try:
-        arrays = _build_arrays(decoder_name, circuit, parts, is_herald)
+        arrays = _build_arrays(name, analysis, options)
     except HyperedgeError as error:
-        if is_auto:
-            decoder_name, arrays = "bposd", _build_arrays("bposd", circuit, parts, is_herald)
-        elif (
-            decoder_name == "pymatching-correlated" and input_text and _is_decomposable(input_text)
-        ):
-            arrays = build_correlated_model(circuit, is_herald, is_strict=False)
+        if decoder_name == "auto":
+            name, arrays = "bp-ensemble", _build_arrays("bp-ensemble", analysis, options)
+        elif name == "pymatching-correlated" and input_text and is_decomposable(input_text):
+            arrays = build_correlated_model(reduced_circuit, analysis.is_herald, is_strict=False)
         else:
-            raise _create_refusal(decoder_name, error) from error
-    return decoder_name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
+            raise create_refusal(name, error) from error
+    return name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
 
 
-def _is_decomposable(text: str | bytes) -> bool:
-    try:
-        _analyze_errors(normalize_circuit_text(text).decode(), should_decompose=True)
-    except ValueError:
-        return False
-    return True
+def _choose_decoder(analysis: _Analysis, input_circuit: Circuit | None) -> str:
+    """Apply the rule of `auto`. It judges the input circuit, so that its cuts share a decoder."""
+    if (
+        input_circuit is not None
+        and (is_small(input_circuit) or analysis.parts.has_hyperedges())
+        and not is_matchable(input_circuit)
+    ):
+        return "bp-ensemble"
+    return "pymatching-correlated" if analysis.is_herald.any() else "matching"
 
 
-def _build_arrays(
-    decoder_name: str, circuit: Circuit, parts: ErrorModel, is_herald: Array
-) -> dict[str, Array]:
-    if decoder_name == "pymatching-correlated":
-        return build_correlated_model(circuit, is_herald, is_strict=True)
-    if decoder_name in ("matching", "pymatching"):
-        edges, flips = remove_likely_faults(split_hyperedges(parts))
+def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> dict[str, Array]:
+    if name in ("matching", "pymatching"):
+        edges, flips = remove_likely_faults(split_hyperedges(analysis.parts))
         return {"target_flips": flips, **build_matching_graph(edges)}
-    _check_bposd_size(parts)
-    return _build_bposd_arrays(circuit)
+    if name == "pymatching-correlated":
+        return build_correlated_model(analysis.reduced_circuit, analysis.is_herald, is_strict=True)
+    detectors = options.resolve_values(name)["detectors"]
+    return build_hypergraph_model(
+        analysis.circuit, analysis.is_herald, detectors, has_sectors=name == "bp-ensemble"
+    )
 
 
 def _count_defects(parts: ErrorModel, node_detectors: Array) -> Array:
@@ -165,60 +164,9 @@ def _count_defects(parts: ErrorModel, node_detectors: Array) -> Array:
     return np.array([np.sum(rates / (1 + 2 * rates))])
 
 
-def _check_bposd_size(model: ErrorModel) -> None:
-    if (entry_count := len(model.faults.elements)) > MAX_BPOSD_ENTRY_COUNT:
-        raise RefusalError(
-            f"the error model has at least {entry_count:,} entries, and the limit for "
-            f'decoder "bposd" is {MAX_BPOSD_ENTRY_COUNT:,}; use decoder = "none"'
-        )
-
-
-def _build_bposd_arrays(circuit: Circuit) -> dict[str, Array]:
-    model = build_error_model(circuit, should_decompose=False)
-    _check_bposd_size(model)
-    model, flips = remove_likely_faults(model)
-    return {"target_flips": flips, **build_check_matrix(model)}
-
-
-def _build_stim_arrays(decoder_name: str, circuit: Circuit, text: str) -> dict[str, Array]:
-    """Return Stim's error model over all detectors, as sinter would give it to the decoder."""
-    propagate_deterministic(circuit)
-    try:
-        error_model, is_graphlike = _analyze_errors_for_plugin(text)
-    except ValueError as error:
-        raise _create_refusal(decoder_name, error) from error
-    return {
-        "node_detectors": np.arange(len(circuit.detectors), dtype=np.int32),
-        "error_model": encode_text(_format_likeliest_first(error_model)),
-        "hypergraph_fault_count": np.array([0 if is_graphlike else error_model.num_errors]),
-    }
-
-
-def _format_likeliest_first(error_model: Any) -> str:
-    """PyMatching gives parallel edges the observables of the first, however unlikely it is."""
-
-    def get_probability(line: str) -> float:
-        return float(match[1]) if (match := _ERROR_LINE.match(line)) else 0.0
-
-    lines = str(error_model.flattened()).split("\n")
-    return "\n".join(sorted(lines, key=get_probability, reverse=True))
-
-
-def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
-    return stim.Circuit(text).detector_error_model(
-        decompose_errors=should_decompose, approximate_disjoint_errors=True
-    )
-
-
-def _analyze_errors_for_plugin(text: str) -> tuple[Any, bool]:
-    """Return Stim's model, and whether it is decomposed."""
-    try:
-        return _analyze_errors(text, should_decompose=True), True
-    except ValueError:
-        return _analyze_errors(text, should_decompose=False), False
-
-
 def load_kernels() -> None:
     """Compile or load the kernels that only some decoders need."""
     circuit = parse_circuit("X_ERROR(0.1) 0\nM 0\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-1]")
     build_decoder_model("pymatching-correlated", circuit)
+    if predict := load_decoder(build_decoder_model("bp-ensemble", circuit), 1):
+        predict(np.ones((1, 1), np.uint64))

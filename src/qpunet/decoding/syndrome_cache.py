@@ -28,7 +28,7 @@ class SyndromeCache:
         self._table = np.zeros((1 << _SLOT_BITS, syndrome_words + prediction_words), np.uint64)
 
     def predict(self, syndromes: Array) -> Array:
-        """Implement `decoders.Predict`."""
+        """Implement `bundles.Predict`."""
         flips = np.empty((len(syndromes), self._table.shape[1] - syndromes.shape[1]), np.uint64)
         misses = np.empty(len(syndromes), np.int64)
         misses = misses[: _look_up(self._table, syndromes, flips, misses)]

@@ -16,12 +16,39 @@ _BP_DEFAULTS = {
     "schedule": "serial",
     "max_iter": 10,
 }
+_RELAY_DEFAULTS = {
+    "detectors": "auto",
+    "gamma0": 0.1,
+    "gamma_dist_interval": (-0.24, 0.66),
+    "stop_nconv": 5,
+}
+_MAX_EXHAUSTIVE_ORDER = 15
 DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
     "auto": {},
     "matching": {},
     "pymatching": {},
     "pymatching-correlated": {},
-    "bposd": _BP_DEFAULTS | {"osd_method": "auto", "osd_order": 7},
+    "bp-ensemble": {
+        **_RELAY_DEFAULTS,
+        "ms_scaling_factor": 0.875,
+        "pre_iter": 10,
+        "num_sets": 12,
+        "set_max_iter": 15,
+        "stop_nconv": "auto",
+    },
+    "bposd": _BP_DEFAULTS | {"detectors": "all", "osd_method": "auto", "osd_order": 7},
+    "bplsd": _BP_DEFAULTS | {"lsd_method": "lsd_cs", "lsd_order": 0},
+    "relay-bp": _RELAY_DEFAULTS | {"pre_iter": 80, "num_sets": 60, "set_max_iter": 60},
+    "tesseract": {
+        "detectors": "auto",
+        "det_beam": 5,
+        "beam_climbing": False,
+        "no_revisit_dets": True,
+        "pqlimit": 200_000,
+        "num_det_orders": 1,
+        "det_penalty": 0.0,
+    },
+    "chromobius": {},
     "none": {},
 }
 """By decoder, the options that it takes."""
@@ -55,7 +82,7 @@ class DecoderOptions(FrozenModel):
 
     detectors: Annotated[_Detectors, _match_literal(_Detectors)] | None = None
     bp_method: Annotated[_BpMethod, _match_literal(_BpMethod)] | None = None
-    ms_scaling_factor: Annotated[float, Field(ge=0, le=1), NOT_BOOLEAN] | None = None
+    ms_scaling_factor: Annotated[float, Field(gt=0, le=1), NOT_BOOLEAN] | None = None
     schedule: Annotated[_Schedule, _match_literal(_Schedule)] | None = None
     max_iter: _Count | None = None
     osd_method: Annotated[_OsdMethod, _match_literal(_OsdMethod)] | None = None
@@ -89,6 +116,14 @@ class DecoderOptions(FrozenModel):
                 raise ValueError(
                     f'decoder_options.{key} = {value!r} is no option of decoder "{decoder_name}", '
                     f"which takes {', '.join(known_keys) or 'none'}"
+                )
+        values = self.resolve_values(decoder_name)
+        for prefix in ("osd", "lsd"):
+            order = values.get(f"{prefix}_order", 0)
+            if order > _MAX_EXHAUSTIVE_ORDER and values[f"{prefix}_method"] != f"{prefix}_cs":
+                raise ValueError(
+                    f"decoder_options.{prefix}_order = {order} exceeds {_MAX_EXHAUSTIVE_ORDER}, "
+                    f'which requires {prefix}_method = "{prefix}_cs"'
                 )
 
     def resolve_values(self, decoder_name: str) -> dict[str, Any]:

@@ -1,0 +1,94 @@
+"""Decodes the sectors of a model in turn.
+
+Groups of shots first share a few iterations, with one shot a lane. In the last sector, a shot that
+they leave unsolved then gets every lane, each with its own random memory strengths.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.ensemble.merging import merge_lane, toggle_faults
+from qpunet.decoding.ensemble.propagation import load_shots, run_iteration
+from qpunet.decoding.ensemble.state import LANES, Lanes, Sector, allocate_lanes, load_sector
+from qpunet.decoding.packed_rows import list_defects
+from qpunet.jit import leaf_kernel
+
+_CHUNK_SHOTS = 512
+_SOLUTIONS_PER_MERGED_LEG = 2
+"""In a large circuit no single lane may converge. A leg after which their merged result has no
+violation counts as this many solutions."""
+
+
+class BpEnsemble:
+    """Decodes the arrays of `sectors.build_sectors`. Each thread needs its own instance."""
+
+    def __init__(self, model: ArrayBundle, options: dict[str, Any]) -> None:
+        last_index = int(model["sector_count"][0]) - 1
+        sectors = [load_sector(model, i, options | {"num_sets": 0}) for i in range(last_index)]
+        sectors.append(load_sector(model, last_index, options))
+        self._passes = [(sector, allocate_lanes(sector)) for sector in sectors]
+        padding = ((sectors[-1].first_column, 0), (0, 0))
+        self._observables = np.pad(model["column_observables"], padding)
+
+    def predict(self, syndromes: Array) -> Array:
+        """Implement `bundles.Predict`."""
+        column_count, word_count = self._observables.shape
+        flips = np.zeros((len(syndromes), word_count), np.uint64)
+        nonempty_shots = np.flatnonzero(syndromes.any(axis=1))
+        for start in range(0, len(nonempty_shots), _CHUNK_SHOTS):
+            shots = nonempty_shots[start : start + _CHUNK_SHOTS]
+            solutions = np.zeros((len(shots), -(-column_count // 64)), np.uint64)
+            for sector, lanes in self._passes:
+                _decode_shots(sector, lanes, syndromes[shots], solutions)
+            offsets, columns = list_defects(solutions)
+            np.bitwise_xor.at(flips, np.repeat(shots, np.diff(offsets)), self._observables[columns])
+        return flips
+
+
+@leaf_kernel
+def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Array) -> None:
+    """Add the faults of `sector` to `solutions`, which has one solution a shot."""
+    for start in range(0, len(syndromes), LANES):
+        end = min(start + LANES, len(syndromes))
+        load_shots(sector, lanes, syndromes, solutions, start, end)
+        unsolved_lanes = np.int64((1 << end - start) - 1)
+        for iteration in range(sector.first_iteration_count):
+            ready_lanes = run_iteration(sector, lanes, 0, iteration) & unsolved_lanes
+            if iteration == sector.first_iteration_count - 1 and not sector.leg_count:
+                ready_lanes = unsolved_lanes
+            for lane in range(LANES):
+                if ready_lanes >> lane & 1:
+                    toggle_faults(sector, lanes, lane, solutions[start + lane])
+            unsolved_lanes ^= ready_lanes
+            if not unsolved_lanes:
+                break
+        for shot in range(start, end):
+            if unsolved_lanes >> shot - start & 1:
+                load_shots(sector, lanes, syndromes, solutions, shot, shot + 1)
+                _run_ensemble(sector, lanes, solutions[shot])
+
+
+@leaf_kernel
+def _run_ensemble(sector: Sector, lanes: Lanes, solution: Array) -> None:
+    """Decode the shot that every lane holds. A lane is merged when it converges or its leg ends."""
+    for row, cluster in enumerate(lanes.clusters):
+        cluster["is_violated"] = -lanes.signs[row * LANES]
+    solution_count = np.int64(0)
+    for leg in range(1, sector.leg_count + 1):
+        merged_lanes = np.int64(0)
+        for iteration in range(sector.leg_iteration_count):
+            if solution_count >= sector.solution_count:
+                return
+            solved_lanes = run_iteration(sector, lanes, leg, iteration)
+            ready_lanes = -1 if iteration == sector.leg_iteration_count - 1 else solved_lanes
+            for lane in range(LANES):
+                if (ready_lanes & ~merged_lanes) >> lane & 1:
+                    merge_lane(sector, lanes, lane, solution)
+                    solution_count += solved_lanes >> lane & 1
+            merged_lanes |= ready_lanes
+        violation_count = 0
+        for cluster in lanes.clusters:
+            violation_count += cluster["is_violated"]
+        solution_count += _SOLUTIONS_PER_MERGED_LEG * (violation_count == 0)

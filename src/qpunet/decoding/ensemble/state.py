@@ -1,0 +1,123 @@
+"""What the kernels read about one sector, and the memory that they work in."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.set_table import SetTable
+from qpunet.engine.simd import SHORT_LANES, allocate_aligned
+
+LANES = SHORT_LANES
+STRENGTH_BITS = 14
+SCALE_BITS = 15
+"""The fractional bits of a memory strength, and of the factor that scales messages."""
+
+MAX_MEMORY = 4095
+_MAX_MESSAGE_SUM = 20_000
+"""With `graph.MAX_WEIGHT`, these two bounds keep every marginal within int16."""
+
+_SOLUTION_WORK = 1 << 14
+_SOLUTION_COUNT_RANGE = (5, 32)
+"""`stop_nconv = "auto"` divides the work by the entries, so small sectors get more."""
+
+_CLUSTER = np.dtype([("cost", "i8"), ("parent", "i4"), ("is_violated", "i4")])
+
+
+class Sector(NamedTuple):
+    """One sector of `sectors.build_sectors`, with the options in fixed point.
+
+    A shot's solution is a uint64 array with one bit for each column of each sector.
+
+    Attributes:
+        nodes: by row, its bit in a syndrome.
+        first_column: the bit of column 0 in a solution.
+        column_hashes: int16, odd: the source of each column's memory strengths.
+    """
+
+    nodes: Array
+    columns: SetTable
+    rows: SetTable
+    weights: Array
+    implications: SetTable
+    implied_weights: Array
+    first_column: int
+    column_hashes: Array
+    max_message: int
+    message_scale: int
+    first_strength: int
+    mean_strength: int
+    strength_range: int
+    first_iteration_count: int
+    leg_iteration_count: int
+    leg_count: int
+    solution_count: int
+
+
+class Lanes(NamedTuple):
+    """The state of the runs. Unless stated, an array is int16 with one vector an item.
+
+    Attributes:
+        signs: by row: -1 where the detector fired, else 0.
+        messages: by entry of `Sector.rows`: what the row last sent to the column.
+        weights: by column: its weight, given the solutions of earlier sectors.
+        priors: by column: its weight, mixed with its previous marginal.
+        marginals: by column: its prior plus its messages. Negative means that the fault occurred.
+        violations: by row: -1 where the faults that occurred do not explain the detector.
+        active_columns: int32: the columns with a negative marginal in some lane, then -1.
+        clusters: by row: its parent in a union-find forest, what adopting a root's cluster would
+            cost, and whether the best solution so far violates the row.
+        difference: scratch space of a solution's type.
+    """
+
+    signs: Array
+    messages: Array
+    weights: Array
+    priors: Array
+    marginals: Array
+    violations: Array
+    active_columns: Array
+    clusters: Array
+    difference: Array
+
+
+def load_sector(model: ArrayBundle, index: int, options: dict[str, Any]) -> Sector:
+    """Return sector `index` of `model`."""
+    arrays = {key.removeprefix(f"sector{index}_"): array for key, array in model.items()}
+    columns = SetTable(arrays["column_offsets"], arrays["column_rows"])
+    low, high = options["gamma_dist_interval"]
+    if (solution_count := options["stop_nconv"]) == "auto":
+        solution_count = np.clip(_SOLUTION_WORK // len(columns.elements), *_SOLUTION_COUNT_RANGE)
+    return Sector(
+        nodes=np.searchsorted(model["node_detectors"], arrays["detectors"]),
+        columns=columns,
+        rows=columns.transpose(len(arrays["detectors"])),
+        weights=arrays["weights"],
+        implications=SetTable(arrays["implication_offsets"], arrays["implied_columns"]),
+        implied_weights=arrays["implied_weights"],
+        first_column=sum(len(model[f"sector{earlier}_weights"]) for earlier in range(index)),
+        column_hashes=np.random.PCG64(0).random_raw(columns.set_count).astype(np.int16) | 1,
+        max_message=min(_MAX_MESSAGE_SUM // int(columns.sizes.max()), MAX_MEMORY),
+        message_scale=min(round(options["ms_scaling_factor"] * 2**SCALE_BITS), 2**SCALE_BITS - 1),
+        first_strength=int(options["gamma0"] * 2**STRENGTH_BITS),
+        mean_strength=int((low + high) / 2 * 2**STRENGTH_BITS),
+        strength_range=int((high - low) * 2**STRENGTH_BITS),
+        first_iteration_count=options["pre_iter"],
+        leg_iteration_count=options["set_max_iter"],
+        leg_count=options["num_sets"],
+        solution_count=int(solution_count),
+    )
+
+
+def allocate_lanes(sector: Sector) -> Lanes:
+    """Return uninitialized memory for `sector`."""
+    row_count, column_count = len(sector.nodes), len(sector.weights)
+    sizes = (row_count, len(sector.rows.elements), *[column_count] * 3, row_count)
+    return Lanes._make(
+        [
+            *(allocate_aligned(size * LANES, np.int16) for size in sizes),
+            np.empty(column_count + 1, np.int32),
+            np.empty(row_count, _CLUSTER),
+            np.empty(-(-sector.implications.set_count // 64), np.uint64),
+        ]
+    )

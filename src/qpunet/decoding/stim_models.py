@@ -1,0 +1,69 @@
+"""Stim's own error model, for the decoders that read its detector coordinates and tags."""
+
+import re
+from typing import Any
+
+import numpy as np
+import stim
+
+from qpunet.arrays import Array
+from qpunet.circuit.text import normalize_circuit_text
+from qpunet.decoding.bundles import encode_text
+
+_ERROR_LINE = re.compile(r"error(?:\[[^\]]*\])?\(([^)]*)\)")
+
+
+def build_plugin_model(text: str) -> dict[str, Array]:
+    """Return the model of a circuit as sinter would give it to a decoder, or raise `ValueError`."""
+    try:
+        error_model, fault_count = _analyze_errors(text, should_decompose=True), 0
+    except ValueError:
+        error_model = _analyze_errors(text, should_decompose=False)
+        fault_count = error_model.num_errors
+    return _encode_model(error_model) | {"hypergraph_fault_count": np.array([fault_count])}
+
+
+def build_chromobius_model(text: str) -> dict[str, Array]:
+    """Return the undecomposed model of an annotated color code, or raise `ValueError`."""
+    error_model = _analyze_errors(text, should_decompose=False)
+    for detector, coordinates in error_model.get_detector_coordinates().items():
+        if len(coordinates) < 4 or coordinates[3] not in range(-1, 6):
+            raise ValueError(
+                f"detector {detector} has coordinates {coordinates}, expected a fourth with its "
+                "basis and color (0 to 2 for X, 3 to 5 for Z, or -1 to ignore it)"
+            )
+    faults = (fault for fault in error_model.flattened() if fault.type == "error")
+    defect_count = sum(fault.args_copy()[0] * len(fault.targets_copy()) for fault in faults)
+    return _encode_model(error_model) | {"defect_count": np.array([defect_count])}
+
+
+def is_decomposable(text: str | bytes) -> bool:
+    """Return whether Stim splits every fault of an input circuit into edges."""
+    try:
+        _analyze_errors(normalize_circuit_text(text).decode(), should_decompose=True)
+    except ValueError:
+        return False
+    return True
+
+
+def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
+    return stim.Circuit(text).detector_error_model(
+        decompose_errors=should_decompose, approximate_disjoint_errors=True
+    )
+
+
+def _encode_model(error_model: Any) -> dict[str, Array]:
+    return {
+        "node_detectors": np.arange(error_model.num_detectors, dtype=np.int32),
+        "error_model": encode_text(_format_likeliest_first(error_model)),
+    }
+
+
+def _format_likeliest_first(error_model: Any) -> str:
+    """PyMatching gives parallel edges the observables of the first, however unlikely it is."""
+
+    def get_probability(line: str) -> float:
+        return float(match[1]) if (match := _ERROR_LINE.match(line)) else 0.0
+
+    lines = str(error_model.flattened()).split("\n")
+    return "\n".join(sorted(lines, key=get_probability, reverse=True))

@@ -1,0 +1,136 @@
+"""The decoders of hypergraphs, against their libraries on Stim's model and against each other."""
+
+import importlib.util
+import re
+
+import chromobius
+import numpy as np
+import pytest
+import stim
+from tesseract_decoder import tesseract
+
+from qpunet.circuit import codes
+from qpunet.decoding.decoders import load_decoder
+from qpunet.decoding.models import get_decoder_name
+from qpunet.decoding.packed_rows import convert_to_words
+from qpunet.errors import RefusalError
+from tests.support.decoding import create_model, generate_memory, sample_shots, tally_shots
+
+BICYCLE = codes.generate_code_memory(codes.build_bicycle_code(), 4, 0.005)
+COLOR = codes.generate_code_memory(codes.build_color_code(5), 2, 0.008)
+CNOT = codes.generate_transversal_cnot(codes.build_surface_code(3), 2, 0.005, basis="X")
+ERASURE = codes.generate_code_memory(codes.build_color_code(5), 3, 0.001, erasure=0.02)
+
+
+def predict_flips(model, detectors):
+    nodes = model["node_detectors"]
+    syndromes = np.packbits(detectors[:, nodes], axis=1, bitorder="little")
+    return load_decoder(model, 1)(convert_to_words(syndromes, len(nodes)))
+
+
+@pytest.mark.parametrize("text", [COLOR, CNOT], ids=["color", "cnot"])
+def test_auto_is_close_to_a_most_likely_error_search_on_stims_model(text):
+    shots, error_model = sample_shots(text, 1500), stim.Circuit(text).detector_error_model()
+    order = list(range(error_model.num_detectors))
+    search = tesseract.TesseractConfig(error_model, det_orders=[order]).compile_decoder()
+    expected = (search.decode_batch(shots.detectors) != shots.observables).any(axis=1).sum()
+    assert get_decoder_name(create_model(text, "auto")) == "bp-ensemble"
+    assert 20 < tally_shots(text, "auto", shots).errors < 1.5 * expected
+
+
+def test_other_basis_lowers_the_errors_of_a_bicycle_code():
+    shots = sample_shots(BICYCLE, 4000)
+    connected = tally_shots(BICYCLE, "bp-ensemble", shots, detectors="connected").errors
+    assert 0 < tally_shots(BICYCLE, "auto", shots).errors < connected / 1.5 < 80
+
+
+def test_heralds_lower_the_errors_of_a_color_code():
+    shots = sample_shots(ERASURE, 3000)
+    undeclared = re.sub(r"DETECTOR rec.*\n", "", ERASURE)
+    errors, blind_errors = (tally_shots(t, "auto", shots).errors for t in (ERASURE, undeclared))
+    assert 0 < errors < blind_errors / 5
+
+
+def test_one_short_leg_decodes_many_independent_blocks_as_well_as_one():
+    """No lane solves all 40 blocks at once, so this needs their results to be merged."""
+    block = codes.generate_code_memory(codes.build_color_code(5), 2, 0.004)
+    text = "".join(block.replace("INCLUDE(0)", f"INCLUDE({index})") for index in range(40))
+    options = {"detectors": "connected", "num_sets": 1, "pre_iter": 1, "stop_nconv": 16}
+    together = tally_shots(text, "bp-ensemble", sample_shots(text, 250), **options)
+    apart = tally_shots(block, "bp-ensemble", sample_shots(block, 10_000), **options)
+    assert sum(together.observable_errors) == pytest.approx(apart.errors, rel=0.2)
+
+
+@pytest.mark.parametrize("extra_noise", ["", "E(0.001) Y0 X1"])
+def test_connected_detectors_are_those_of_the_observables_basis(extra_noise):
+    text = COLOR.replace("MX(", f"{extra_noise}\nMX(")
+    coordinates = stim.Circuit(text).get_detector_coordinates()
+    expected = [detector for detector, values in coordinates.items() if values[3] >= 3]
+    assert create_model(text, "bplsd", detectors="connected")["node_detectors"].tolist() == expected
+
+
+def test_libraries_drop_the_other_basis_only_where_it_is_costly():
+    def count_nodes(text, decoder_name):
+        return len(create_model(text, decoder_name)["node_detectors"])
+
+    assert (count_nodes(BICYCLE, "bplsd"), count_nodes(BICYCLE, "bposd")) == (5 * 36, 8 * 36)
+    assert count_nodes(COLOR, "bplsd") == stim.Circuit(COLOR).num_detectors
+    long_memory = codes.generate_code_memory(codes.build_bicycle_code(), 12, 0.005)
+    assert count_nodes(long_memory.replace("DEPOLARIZE2", "Y_ERROR"), "bplsd") == 24 * 36
+
+
+@pytest.mark.parametrize("name", ["auto", "bposd", "bplsd", "relay-bp", "tesseract", "chromobius"])
+def test_prediction_does_not_depend_on_other_shots(name):
+    text = codes.generate_code_memory(codes.build_color_code(5), 3, 0.02)
+    options = {} if name in ("auto", "chromobius") else {"detectors": "connected"}
+    model, detectors = create_model(text, name, **options), sample_shots(text, 500).detectors
+    order = np.random.default_rng(0).permutation(500)[:333]
+    assert (predict_flips(model, detectors)[order] == predict_flips(model, detectors[order])).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "weak_options", "strong_options"),
+    [
+        ("bp-ensemble", {"pre_iter": 1, "num_sets": 0}, {"gamma_dist_interval": (-0.2, 0.7)}),
+        ("bposd", {"max_iter": 1, "osd_method": "osd_0"}, {"bp_method": "product_sum"}),
+        ("bplsd", {"max_iter": 1, "schedule": "parallel"}, {"lsd_order": 10}),
+        ("relay-bp", {"pre_iter": 1, "num_sets": 0}, {"gamma0": 0.3}),
+        ("tesseract", {"pqlimit": 5}, {"num_det_orders": 3, "beam_climbing": True}),
+    ],
+)
+def test_options_reach_the_decoder(name, weak_options, strong_options):
+    shots = sample_shots(COLOR, 2000)
+    weak, strong = (
+        tally_shots(COLOR, name, shots, detectors="connected", **options).errors
+        for options in (weak_options, strong_options)
+    )
+    assert 1.2 * strong < weak
+
+
+def test_chromobius_equals_the_library():
+    shots = sample_shots(COLOR, 2000)
+    decoder = chromobius.compile_decoder_for_dem(stim.Circuit(COLOR).detector_error_model())
+    events = np.packbits(shots.detectors, axis=1, bitorder="little")
+    expected = (decoder.predict_obs_flips_from_dets_bit_packed(events) != shots.observables).sum()
+    assert tally_shots(COLOR, "chromobius", shots).errors == expected < shots.observables.sum() / 3
+
+
+def test_chromobius_refuses_detectors_without_colors_or_with_wrong_ones():
+    with pytest.raises(RefusalError, match=r"detector 0 has coordinates \[.*expected a fourth"):
+        create_model(generate_memory(), "chromobius")
+    with pytest.raises(RefusalError, match='"chromobius" cannot represent'):
+        create_model(re.sub(r", \d\) rec", ", 0) rec", COLOR), "chromobius")
+
+
+def test_only_a_named_decoder_needs_its_extra(monkeypatch):
+    monkeypatch.setattr(importlib.util, "find_spec", lambda name: None)
+    assert get_decoder_name(create_model(COLOR, "auto")) == "bp-ensemble"
+    with pytest.raises(RefusalError, match=r'install "qpunet\[relay-bp\]" on every host'):
+        create_model(COLOR, "relay-bp")
+
+
+def test_bposd_model_without_options_decodes_with_the_defaults():
+    model, detectors = create_model(CNOT, "bposd"), sample_shots(CNOT, 100).detectors
+    expected = predict_flips(model, detectors)
+    del model["options"], model["defect_count"]
+    assert (predict_flips(model, detectors) == expected).all()
