@@ -19,6 +19,11 @@ def list_outcomes(text):
     return {tuple(row) for row in sample_measurements(text, 500).astype(int).tolist()}
 
 
+def convert_qasm_feedback(statements):
+    return convert_qasm(f"""{HEADER} qubit[4] q; bit[1] a; bit[2] b; bit result;
+        h q[0:2]; a[0] = measure q[0]; b = measure q[1:2]; {statements} result = measure q[3];""")
+
+
 def assert_feedback(text, function):
     """Check that the fourth result is `function` of three random ones."""
     assert list_outcomes(text) == {(*bits, int(function(*bits))) for bits in np.ndindex(2, 2, 2)}
@@ -29,18 +34,26 @@ def assert_feedback(text, function):
     [
         ("a[0] == 1, 1 == a[0], a != 0, a, bool(a), a > 0, int[2](a) == 1", lambda a, b, c: a),
         ('a[0] == 0, !a, ~a[0], a[0] != true, a == "0", !(a == 1), a < 1', lambda a, b, c: not a),
-        ("b[1] == 1, b >= 2, (b & 2) != 0, b[1:1] == 1", lambda a, b, c: c),
+        ("b[1] == 1, b >= 2, (b & 2) != 0, (b >> 1) & 1, b[1:1] == 1", lambda a, b, c: c),
         ("b[0] != b[1], b[0] ^ b[1], b == 1 || b == 2, b != 0 && b <= 2", lambda a, b, c: b ^ c),
         ("a == 2, false", lambda a, b, c: 0),
     ],
 )
 def test_qasm_conditions(spellings, function):
     for condition in spellings.split(", "):
-        program = f"""{HEADER} qubit[4] q; bit[1] a; bit[2] b; bit result;
-            h q[0:2]; a[0] = measure q[0]; b = measure q[1:2];
-            if ({condition}) x q[3];
-            result = measure q[3];"""
-        assert_feedback(convert_qasm(program), function)
+        assert_feedback(convert_qasm_feedback(f"if ({condition}) x q[3];"), function)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "bool parity = b[0] ^ b[1]; if (parity) x q[3];",
+        'a = "0"; int n = 1; for int i in [0:n] { a[0] ^= b[i]; } if (a) x q[3];',
+        "switch (uint(b)) { case 0, 3 { z q[3]; } default { x q[3]; } }",
+    ],
+)
+def test_qasm_assignments_and_switches(statements):
+    assert_feedback(convert_qasm_feedback(statements), lambda a, b, c: b ^ c)
 
 
 def test_register_values_that_are_linear_only_together():

@@ -95,6 +95,7 @@ def test_qasm_measurements_and_feedback(program, expected):
         (QASM3_HEADER + "for int i in [1:999] {" * 3 + "x q[0];}}}", "imported operations"),
         (QASM2_HEADER + DOUBLING_GATES, "imported operations"),
         (QASM3_HEADER + DOUBLING_GATES, "imported operations"),
+        (QASM3_HEADER + "int n = 1; n = 2;", "line 6: only bits can be assigned"),
         ("// empty", "no statements"),
         (QASM2_HEADER + "rz(0.3) q[0];", r"rz\(0.3\) is not a Clifford"),
         (QASM2_HEADER + "rz(1e-7) q[0];", r"rz\(1e-07\) is not a Clifford"),
@@ -206,6 +207,8 @@ def test_cirq_pauli_channels():
         (cirq.CCZ, "CCZ.* is not a Clifford"),
         (cirq.amplitude_damp(0.1), "amplitude_damp.* is not a Pauli channel"),
         (cirq.H.with_probability(0.1), "can apply H"),
+        (cirq.MixedUnitaryChannel.from_mixture(cirq.bit_flip(0.1), key="k"), "with a key"),
+        (cirq.WaitGate(cirq.Duration(millis=1)).controlled(), "only some shots"),
     ],
 )
 def test_unsupported_cirq_operation_is_refused_by_name_and_moment(gate, message):

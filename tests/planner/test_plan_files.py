@@ -7,6 +7,7 @@ import random
 import numpy as np
 import pytest
 
+from qpunet import Sweep
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.errors import InvalidInputError, RefusalError
@@ -132,7 +133,7 @@ def test_edited_plan_keeps_the_distribution_or_names_an_entry(seed):
             {"gates": [{"gate": 0, "keep": True, "slot": "comm"}]},
             "copy 0 1, close 0 1, copy 0 1, close 0 1",
         ),
-        ({"gates": [{"gate": 0, "protocol": "state"}]}, "move 0 1, store 0 1"),
+        ({"gates": [{"gate": 0.0, "protocol": "State"}]}, "move 0 1, store 0 1"),
         (
             {
                 "gates": [
@@ -177,7 +178,7 @@ def test_purification_is_saved_and_applied():
         ({"gate_count": 4}, "gate_count = 4, but the circuit has 3"),
         ({"schedule": {"speed": 1}}, "schedule: .speed. is not one of"),
         ({"gates": [{"gate": 0, "protocl": "state"}]}, r"gates\[0\].*protocl"),
-        ({"gates": [{"gate": 0, "protocol": "cat"}]}, r"gates\[0\].protocol.*cat"),
+        ({"gates": [{"gate": 0, "protocol": "cat"}]}, "gate.: 0.* = .cat., expected one of gate"),
         ({"gates": [{"gate": -7}]}, r"gates\[0\].gate = -7"),
         ({"gates": [{"gate": 3}]}, r"gates\[0\]: gate 3 is not among"),
         ({"gates": [{"gate": 1, "qubits": [0, 2]}]}, r"gates\[0\]: gate 1 acts on qubits \[0, 4\]"),
@@ -212,3 +213,10 @@ def test_invalid_plan_names_the_entry(plan, message):
 def test_plan_that_does_not_fit_is_refused(sections, message):
     with pytest.raises(RefusalError, match=message):
         compile_small_plan({"gates": [{"gate": 0, "slot": "data"}]}, **sections)
+
+
+def test_malformed_file_is_rejected_before_submission(tmp_path):
+    (path := tmp_path / "cut.json").write_text('{"version": 1}')
+    circuit = {"generator": "repetition_code:memory", "distance": 3}
+    with pytest.raises(InvalidInputError, match=r"cut\.json.*placement"):
+        Sweep(circuit=circuit, network=NETWORK, plan={"file": path})

@@ -9,6 +9,7 @@ from qpunet.circuit.noise_model import add_standard_noise
 from qpunet.circuit.parser import parse_circuit, validate_circuit_text
 from qpunet.circuit.text import normalize_circuit_text
 from qpunet.errors import InvalidInputError
+from qpunet.planner.plan_files.schema import locate_plan_errors, parse_plan_file
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.submission import Submission
 from qpunet.spec.text_files import read_file
@@ -76,10 +77,20 @@ def _check_partitions(submission: Submission) -> None:
                     )
 
 
+def _check_plan_files(submission: Submission) -> None:
+    for file in dict.fromkeys(
+        configuration.plan.file for configuration in submission.configurations
+    ):
+        if file:
+            with locate_plan_errors(file.name):
+                parse_plan_file(submission.plan_files[file.digest])
+
+
 def check_circuits(submission: Submission) -> None:
-    """Raise `InvalidInputError` if a generator's values or a partition do not fit the circuit.
+    """Raise `InvalidInputError` for an invalid generator table, partition or plan file.
 
     The cluster would refuse these too, but only once their turn in the queue has come.
     """
     _check_generated_circuits(submission)
     _check_partitions(submission)
+    _check_plan_files(submission)

@@ -36,6 +36,8 @@ def _convert_mixture(operation: Any) -> Gates:
     qubit_count = len(operation.qubits)
     if qubit_count > 2 or not cirq.has_mixture(operation):
         raise UnsupportedOperationError("is not a Pauli channel on one or two qubits")
+    if cirq.is_measurement(operation):
+        raise UnsupportedOperationError("is a channel with a key, which is not supported")
     row = np.zeros((1, 4**qubit_count))
     for probability, matrix in cirq.mixture(operation):
         gates = convert_unitary(matrix, "big")
@@ -92,6 +94,9 @@ def _find_delay_seconds(operation: Any) -> float | None:
         if cirq.is_parameterized(operation):
             raise UnsupportedOperationError("has a parameter without a value")
         return float(operation.gate.duration.total_picos()) / 1e12
+    is_conditional = isinstance(operation.gate, cirq.ControlledGate | cirq.RandomGateChannel)
+    if is_conditional and isinstance(operation.gate.sub_gate, cirq.WaitGate):
+        raise UnsupportedOperationError("is a wait that only some shots take")
     for tag in operation.tags if isinstance(operation.gate, cirq.IdentityGate) else ():
         try:
             wait = parse_wait_tag(f"[{tag}]")

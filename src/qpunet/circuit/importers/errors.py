@@ -20,7 +20,8 @@ class Location(NamedTuple):
 
 class LocatedError(InvalidInputError):
     def __init__(self, location: Location, problem: object) -> None:
-        super().__init__(f"{location.position}: {location.operation!s:.80} {problem}")
+        operation = " ".join(str(location.operation).split())
+        super().__init__(f"{location.position}: {operation:.80} {problem}")
         self.top_index = location.top_index
 
 

@@ -1,5 +1,6 @@
 """Extends Qiskit's OpenQASM 3 importer with constants, loop indices and classical expressions."""
 
+import copy
 import dataclasses
 from typing import Any
 
@@ -101,6 +102,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if symbol in _LOGICAL_OPERATORS:
             sides = [self._resolve_condition(side, context) for side in (node.lhs, node.rhs)]
             return _LOGICAL_OPERATORS[symbol](*sides)
+        if symbol in ("<<", ">>"):
+            shift = expr.shift_left if symbol == "<<" else expr.shift_right
+            return shift(*(self._build_expression(side, context) for side in (node.lhs, node.rhs)))
         if symbol in _OPERATORS:
             sides = [self._build_expression(side, context) for side in (node.lhs, node.rhs)]
             common_type = Uint(max(getattr(side.type, "width", 1) for side in sides))
@@ -133,6 +137,44 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         context.symbol_table.insert(symbol)
         return context
 
+    def _store_expression(self, target: Any, node: Any, context: Any) -> None:
+        location = self._build_expression(target, context)
+        if isinstance(location, expr.Value):
+            raise_from_node(target, "only bits can be assigned to")
+        context.circuit.store(location, _cast(self._build_expression(node, context), location.type))
+
+    def visit_ClassicalDeclaration(self, node: Any, context: Any) -> Any:
+        """A `bool` is a bit. A number with an initial value is a constant."""
+        if isinstance(node.type, ast.BoolType):
+            node.type = ast.BitType()
+        if isinstance(node.init_expression, ast.QuantumMeasurement | None):
+            return super().visit_ClassicalDeclaration(node, context)
+        if not isinstance(node.type, ast.BitType):
+            return self.visit_ConstantDeclaration(node, context)
+        declaration = copy.copy(node)
+        declaration.init_expression = None
+        super().visit_ClassicalDeclaration(declaration, context)
+        self._store_expression(node.identifier, node.init_expression, context)
+        return context
+
+    def visit_ClassicalAssignment(self, node: Any, context: Any) -> Any:
+        value = node.rvalue
+        if symbol := node.op.name.removesuffix("="):
+            if symbol not in _OPERATORS:
+                raise_from_node(node, f"the operator '{node.op.name}' is not supported")
+            value = ast.BinaryExpression(ast.BinaryOperator[symbol], node.lvalue, value)
+        self._store_expression(node.lvalue, value, context)
+        return context
+
+    def visit_SwitchStatement(self, node: Any, context: Any) -> Any:
+        target = _cast(self._build_expression(node.target, context), Uint(64))
+        with context.circuit.switch(target) as case:
+            for labels, body in [*node.cases, *([(None, node.default)] if node.default else [])]:
+                values = [self._resolve_constant_int(label, context) for label in labels or ()]
+                with case(*(values or [case.DEFAULT])):
+                    self._visit_block(body.statements, context)
+        return context
+
     def visit_ForInLoop(self, node: Any, context: Any) -> Any:
         """Unroll a loop that uses its index, since Qiskit's loops cannot select qubits by it."""
         values, values_type = self._resolve_generic(node.set_declaration, context, True)
@@ -147,17 +189,20 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         check_operation_count(self._iteration_count * len(node.block))
         if _has_identifier(node.block, node.identifier.name):
             for value in values:
-                self._visit_iteration(node, value, context)
+                index = Symbol(
+                    node.identifier.name, value, types.Int(const=True), Scope.LOCAL, node
+                )
+                self._visit_block(node.block, context, index)
         else:
             super().visit_ForInLoop(node, context)
         self._iteration_count = outer_count
         return context
 
-    def _visit_iteration(self, loop: Any, value: int, context: Any) -> None:
-        index = Symbol(loop.identifier.name, value, types.Int(const=True), Scope.LOCAL, loop)
+    def _visit_block(self, statements: list[Any], context: Any, *symbols: Any) -> None:
         with LocalScope(context) as inner:
-            inner.symbol_table.insert(index)
-            for statement in loop.block:
+            for symbol in symbols:
+                inner.symbol_table.insert(symbol)
+            for statement in statements:
                 self.visit(statement, inner)
 
     def visit_DelayInstruction(self, node: Any, context: Any) -> Any:

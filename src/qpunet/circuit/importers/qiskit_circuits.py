@@ -102,6 +102,11 @@ class _Converter:
         if isinstance(node, expr.Binary) and node.op.name in OPERATOR_SYMBOLS:
             operator = conditions.OPERATORS[OPERATOR_SYMBOLS[node.op.name]]
             return operator(self._evaluate(node.left, scope), self._evaluate(node.right, scope))
+        is_shift = isinstance(node, expr.Binary) and node.op.name.startswith("SHIFT")
+        if is_shift and isinstance(node.right, expr.Value):
+            bits = dict(enumerate(self._evaluate(node.left, scope)))
+            offset = node.right.value if node.op.name == "SHIFT_RIGHT" else -node.right.value
+            return [bits.get(index + offset, FALSE) for index in bits]
         return [self.memory.get(address, FALSE) for address in _list_addresses(node, scope)]
 
     def _store_value(self, target: Any, source: Any, scope: _Scope) -> None:

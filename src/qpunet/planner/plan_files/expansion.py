@@ -151,10 +151,7 @@ class _Expander:
         entry_name = self.entry_name
         for index, action in enumerate(actions):
             self.entry_name = f"{entry_name}.{key}[{index}]"
-            kind, qubit = ACTION_KINDS.get(action.action), self.qubits_by_label.get(action.qubit)
-            if kind is None:
-                names = ", ".join(ACTION_KINDS)
-                raise self._build_error(f"{format_value(action.action)} is not one of {names}")
+            kind, qubit = ACTION_KINDS[action.action], self.qubits_by_label.get(action.qubit)
             if qubit is None:
                 raise self._build_error(f"the circuit does not use qubit {action.qubit}")
             bases = {self.pin_qubits[pin]: self.interactions.bases[pin] for pin in pins}

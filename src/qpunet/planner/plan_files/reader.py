@@ -17,7 +17,7 @@ from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.plan_files.expansion import expand_entries
-from qpunet.planner.plan_files.schema import PlanFile, parse_plan_file
+from qpunet.planner.plan_files.schema import PlanFile, locate_plan_errors, parse_plan_file
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.validation import format_value
 
@@ -86,10 +86,8 @@ def read_plan_file(
         RefusalError: the plan does not fit the network or the budget.
     """
     assert configuration.plan.file is not None
-    try:
+    with locate_plan_errors(configuration.plan.file.name):
         plan = _evaluate_plan_file(parse_plan_file(text), circuit, hardware)
-    except (InvalidInputError, RefusalError) as error:
-        raise type(error)(f"plan.file = {configuration.plan.file.name!r}: {error}") from None
     if violation := check_budget(plan.evaluation, configuration.budget):
         raise RefusalError(violation)
     return plan

@@ -1,13 +1,15 @@
 """The JSON form of a plan. Qubits have their Stim indices, and gate g is the g-th `GATE2`."""
 
+import contextlib
 import json
 import re
-from typing import Annotated, Any, Literal
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 
 from qpunet.compiler import routing_actions
-from qpunet.errors import InvalidInputError
+from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.spec.validation import format_value
 
 PLAN_FILE_VERSION = 1
@@ -22,6 +24,15 @@ ACTION_KINDS = {
 """A "move" to a QPU that has a copy of the qubit is a `PROMOTE_COPY`."""
 
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+_Protocol = Literal["gate", "state"]
+_Slot = Literal["data", "comm"]
+_Return = Literal["never", "after_gate", "at_reset"]
+_CHOICES = {
+    "protocol": get_args(_Protocol),
+    "slot": get_args(_Slot),
+    "returns": get_args(_Return),
+    "action": tuple(ACTION_KINDS),
+}
 
 
 class _Entry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,12 +50,12 @@ class Action(_Entry):
 class GateEntry(_Entry):
     gate: _Index
     qubits: tuple[_Index, _Index] | None = None
-    protocol: Literal["gate", "state"] = "gate"
+    protocol: _Protocol = "gate"
     operand: _Index | None = None
-    slot: Literal["data", "comm"] | None = None
+    slot: _Slot | None = None
     pair: int | str | None = None
     keep: bool = False
-    returns: Literal["never", "after_gate", "at_reset"] = "never"
+    returns: _Return = "never"
     before: list[Action] = msgspec.field(default_factory=list)
     after: list[Action] = msgspec.field(default_factory=list)
 
@@ -74,13 +85,28 @@ class PlanFile(_Entry, kw_only=True):
     resets: list[ResetEntry] = msgspec.field(default_factory=list)
 
 
+@contextlib.contextmanager
+def locate_plan_errors(file_name: str) -> Iterator[None]:
+    """Put `file_name` before the message of an error that reaches the user."""
+    try:
+        yield
+    except (InvalidInputError, RefusalError) as error:
+        raise type(error)(f"plan.file = {file_name!r}: {error}") from None
+
+
 def _build_object(items: list[tuple[str, Any]]) -> dict[str, Any]:
-    """JSON parsers keep the last of two equal keys, which would hide an edit."""
+    """Fold the letter case of choices, and refuse a repeated key, which would hide an edit."""
     result: dict[str, Any] = {}
     for key, value in items:
         if key in result:
             raise ValueError(f"{format_value(dict(items))} has the key {format_value(key)} twice")
-        result[key] = value
+        is_choice = key in _CHOICES and isinstance(value, str)
+        result[key] = value.strip().lower() if is_choice else value
+        if is_choice and result[key] not in _CHOICES[key]:
+            raise ValueError(
+                f"{format_value(dict(items))} has {key} = {format_value(value)}, expected one of "
+                + ", ".join(_CHOICES[key])
+            )
     return result
 
 
@@ -100,9 +126,9 @@ def parse_plan_file(text: bytes) -> PlanFile:
     try:
         document = json.loads(text, object_pairs_hook=_build_object)
     except (ValueError, RecursionError) as error:
-        raise InvalidInputError(str(error)) from None
+        raise InvalidInputError(f"invalid JSON: {error}") from None
     version = document.get("version") if isinstance(document, dict) else None
-    if version != PLAN_FILE_VERSION:
+    if version not in (PLAN_FILE_VERSION, str(PLAN_FILE_VERSION)):
         raise InvalidInputError(
             f'expected an object with "version": {PLAN_FILE_VERSION}, found '
             f"{format_value(document if version is None else version)}"
