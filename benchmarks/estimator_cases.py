@@ -3,7 +3,7 @@
 import random
 
 from benchmarks.exact_rates import build_repetition_codes, build_waiting_code
-from benchmarks.planner_circuits import generate_lattice_surgery, generate_toric_memory
+from benchmarks.planner_circuits import build_toric_code, generate_lattice_surgery
 from qpunet.circuit.codes import build_color_code, build_surface_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
@@ -20,7 +20,7 @@ FAMILIES = {
     "rotated Z 7": (_generate("surface_code:rotated_memory_z", 7, 5), "auto", 7),
     "rotated X 11": (_generate("surface_code:rotated_memory_x", 11, 7), "auto", 6.5),
     "unrotated X 3": (_generate("surface_code:unrotated_memory_x", 3, 2), "auto", 8),
-    "toric 5": (lambda p: generate_toric_memory(5, False).replace("0.001", str(p)), "auto", 7),
+    "toric 5": (lambda p: generate_code_memory(build_toric_code(5), 3, p, basis="X"), "auto", 7),
     "surgery 5": (lambda p: generate_lattice_surgery(5, 3, "X", p), "auto", 6.5),
     "correlated 5": (_generate("surface_code:rotated_memory_x", 5, 3), "pymatching-correlated", 7),
     "erasure 5": (

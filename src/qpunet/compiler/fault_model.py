@@ -1,21 +1,18 @@
-"""Writes `estimation.bin`, which holds what a configuration's estimation runs need."""
+"""Lowers a plan to the fault model of its estimates, with each fault's dependence on the waits."""
 
 from pathlib import Path
 
 import numpy as np
 
-from qpunet.arrays import Array, map_arrays, pack_arrays
+from qpunet.arrays import Array, map_arrays
 from qpunet.circuit.model import LINK_SAMPLED, PAULI_Z
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.link_lowering import to_ticks
 from qpunet.compiler.pipeline import CompiledConfiguration
 from qpunet.errors import RefusalError
 from qpunet.estimation.fault_model import build_fault_model
-from qpunet.estimation.path_graph import build_path_graph
-from qpunet.estimation.runs import ESTIMATION_FILE
-from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.settings import choose_settings
-from qpunet.estimation.timelines import TIMELINE_PREFIX, WAIT_TERM
+from qpunet.estimation.model_file import write_model_file
+from qpunet.estimation.timelines import TIMELINE_PREFIX, WAIT_TERM, LinkNoise
 
 
 def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> None:
@@ -40,22 +37,14 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
     operation_faults = np.full((len(circuit.operations), 3), -1, np.int32)
     operation_faults[sampled] = timeline_faults.site_faults
     repeated_pairs = evaluation.request_pairs[~evaluation.routes.is_direct]
-    values = {
-        "constant_intensities": timeline_faults.constant_intensities,
-        "wait_terms": _list_wait_terms(evaluation, operation_faults),
-        "pair_faults": operation_faults[evaluation.noisy.pair_positions[repeated_pairs]],
-        **{
-            TIMELINE_PREFIX + name: array
-            for name, array in evaluation.pilot.timeline._asdict().items()
-        },
-        "observable_count": len(circuit.observables),
-        **model._asdict(),
-        **build_path_graph(model)._asdict(),
-    }
-    arrays = {name: np.asarray(value) for name, value in values.items()}
-    settings = choose_settings(Sampler(arrays, decoder_model))
-    arrays |= {name: np.asarray(value) for name, value in settings._asdict().items()}
-    (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
+    noise = LinkNoise(
+        timeline_faults.constant_intensities,
+        _list_wait_terms(evaluation, operation_faults),
+        operation_faults[evaluation.noisy.pair_positions[repeated_pairs]],
+    )
+    program = evaluation.pilot.timeline._asdict()
+    link_arrays = noise._asdict() | {TIMELINE_PREFIX + name: program[name] for name in program}
+    write_model_file(model, link_arrays, directory)
 
 
 def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:

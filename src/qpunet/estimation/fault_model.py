@@ -53,6 +53,7 @@ class FaultModel(NamedTuple):
     base_row: Array
     node_count: int
     observable_start: int
+    observable_count: int
 
     @classmethod
     def from_arrays(cls, arrays: ArrayBundle) -> "FaultModel":
@@ -130,6 +131,7 @@ def build_fault_model(
         np.packbits(base_bits, bitorder="little").view(np.uint64),
         len(nodes),
         int(starts[2]),
+        len(circuit.observables),
     )
     return model, TimelineFaults(constant_intensities, site_faults)
 

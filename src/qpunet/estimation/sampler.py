@@ -34,7 +34,7 @@ class Sampler:
         self.model, self.decoder_model = FaultModel.from_arrays(arrays), decoder_model
         self.timeline_sampler = TimelineSampler(arrays)
         self._hops = build_hop_table(self.model)
-        self._predict = load_decoder(decoder_model, int(arrays["observable_count"]))
+        self._predict = load_decoder(decoder_model, self.model.observable_count)
         self._node_words = -(-self.model.node_count // 64)
         self.has_postselection = 64 * self._node_words < self.model.observable_start
 

@@ -18,7 +18,7 @@ from qpunet.estimation.shots import Noise, Shots, change_shots
 MAX_RUN_S = 60.0
 """A model whose smallest run would take longer is refused."""
 _MIN_RUN_S = 0.4
-_MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 16, 256
+_MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT = 128
@@ -28,7 +28,7 @@ _DECODES_PER_LEVEL = 14
 _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
-_DECODE_S_PER_FAULT, _SWEEP_S_PER_FAULT = 4e-7, 1.5e-5
+_DECODE_S_PER_FAULT, _SWEEP_S_PER_FAULT = 4e-7, 2e-5
 
 
 class RunSettings(NamedTuple):
@@ -38,6 +38,7 @@ class RunSettings(NamedTuple):
         start_scale: the noise scale at which failing shots are sampled directly.
         level_factor: the ratio of the scales of consecutive levels, below 1.
         particle_count: the number of failing shots that splitting keeps.
+        start_failure_count: the number of failing shots to sample at `start_scale`.
         max_start_count: the most shots that are sampled to find them.
         planted_count: the number of shots with a planted path, in each of two halves.
         timeline_move_count: the moves of each shot's timeline at each level.
@@ -46,6 +47,7 @@ class RunSettings(NamedTuple):
     start_scale: float
     level_factor: float
     particle_count: int
+    start_failure_count: int
     max_start_count: int
     planted_count: int
     timeline_move_count: int
@@ -98,7 +100,8 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         noise.scale,
         1 - _LEVEL_LOG_RATIO / exponent,
         particle_count,
-        16 * shot_count * particle_count,
+        2 * particle_count,
+        32 * shot_count * particle_count,
         min(max(int(_MIN_RUN_S / 16 / decode_s), 128), 4096),
         min(int(level_s / 2 / (1e-9 * sampler.timeline_sampler.size + 2e-6)) + 1, 32),
     )

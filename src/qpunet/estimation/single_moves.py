@@ -48,8 +48,8 @@ from qpunet.estimation.shots import (
 )
 from qpunet.jit import inline_int64_kernel, int64_kernel, kernel
 
-_HOP_RATE = 2.0
-_SWEEP_COUNT = 1.0
+_HOP_RATE = 0.5
+_SWEEP_COUNT = 2.0
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between
 two logical classes, about one in 10,000 still has it."""

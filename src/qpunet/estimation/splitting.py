@@ -71,7 +71,7 @@ def _sample_start(
     sampler: Sampler, settings: RunSettings, noise: Noise, find_failures: Callable[[Shots], Array]
 ) -> Population:
     """Sample up to, and without, one failure more than needed. That keeps the rate unbiased."""
-    parts, missing_count, shot_count = [], settings.particle_count, 0
+    parts, missing_count, shot_count = [], settings.start_failure_count, 0
     while missing_count >= 0 and shot_count < settings.max_start_count:
         shots = sampler.draw_shots(noise, 4 * settings.particle_count)
         failures = np.flatnonzero(find_failures(shots))

@@ -16,6 +16,7 @@ from qpunet.estimation.fault_model import convert_exclusive_cases
 from qpunet.estimation.random_numbers import (
     Generator,
     compute_log,
+    create_generator,
     draw_exponential,
     draw_integers,
     draw_uniform,
@@ -50,7 +51,9 @@ class Timelines(NamedTuple):
         return cls._make(map(np.concatenate, zip(*parts, strict=True)))
 
 
-class _LinkNoise(NamedTuple):
+class LinkNoise(NamedTuple):
+    """How the faults' intensities follow from a timeline."""
+
     constant_intensities: Array  # float64, by fault
     wait_terms: Array  # WAIT_TERM, ordered by fault
     pair_faults: Array  # int32, shape (repeated request count, 3): for X, Z and Y, or -1
@@ -64,14 +67,15 @@ class TimelineSampler:
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
-        timeline = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
-        self._clock_sampler = ClockSampler(timeline)
-        self._noise = noise = _LinkNoise._make(arrays[name] for name in _LinkNoise._fields)
-        self._draw_count = len(timeline.requests)
+        self._noise = noise = LinkNoise._make(arrays[name] for name in LinkNoise._fields)
         term_count = len(noise.wait_terms) + 30 * noise.pair_faults.size
+        self._draw_count = term_count and len(arrays[TIMELINE_PREFIX + "requests"])
         self.size = (
             term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
         )
+        if self.size:
+            program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
+            self._clock_sampler = ClockSampler(program)
 
     def draw_timelines(self, generator: Generator, count: int) -> Timelines:
         """Return `count` independent timelines."""
@@ -105,12 +109,11 @@ class TimelineSampler:
         return timelines, shots
 
     def _simulate_timelines(self, generator: Generator, draws: Array) -> Timelines:
-        sampler = self._clock_sampler
         intensities = np.empty((len(draws), len(self._noise.constant_intensities)), np.float32)
         intensities[:] = self._noise.constant_intensities.astype(np.float32)
         lane_draws = np.ones((self._draw_count, LANE_COUNT), np.float32)
         for start in range(0, len(draws) if self.size else 0, LANE_COUNT):
-            rows = draws[start : start + LANE_COUNT]
+            sampler, rows = self._clock_sampler, draws[start : start + LANE_COUNT]
             lane_draws[:, : len(rows)] = rows.T
             sampler.run(int(draw_integers(generator, 1, 1 << 52)[0]), lane_draws)
             _add_link_noise(
@@ -132,7 +135,7 @@ def _draw_exponentials(generator: Generator, count: int) -> Array:
 
 @kernel
 def _add_link_noise(
-    noise: _LinkNoise, clocks: Array, pair_errors: Array, intensities: Array
+    noise: LinkNoise, clocks: Array, pair_errors: Array, intensities: Array
 ) -> None:
     """Add the noise of each lane to the row of `intensities` with its index."""
     terms, sums, values = noise.wait_terms, np.zeros(LANE_COUNT, np.float32), np.empty(3)
@@ -188,3 +191,11 @@ def _move_draws(generator: Generator, draws: Array) -> None:
                 moved = threshold + abs(value - threshold + step)
                 if moved - value < draw_exponential(generator) and moved < _MAX_DRAW:
                     row[index] = moved
+
+
+def load_kernels(noise: LinkNoise) -> None:
+    """Compile the kernels that a `noise` without waits and pairs does not reach."""
+    rows = np.zeros((0, 0), np.float32)
+    _add_link_noise(noise, rows.view(np.int32), rows[None], rows)
+    _compute_log_likelihoods(rows, Shots.from_timelines(np.zeros(0, np.int64)), 1.0)
+    _move_draws(create_generator(0), rows)

@@ -1,0 +1,48 @@
+"""Completes a fault model with everything that all runs share, as `estimation.bin`."""
+
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from qpunet.arrays import ArrayBundle, map_arrays, pack_arrays
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.estimation import timelines
+from qpunet.estimation.fault_model import FaultModel, build_fault_model
+from qpunet.estimation.path_graph import build_path_graph
+from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
+from qpunet.estimation.sampler import Sampler
+from qpunet.estimation.settings import choose_settings
+
+
+def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Path) -> None:
+    """Write `estimation.bin` beside the `decoder.bin` in `directory`.
+
+    Args:
+        link_arrays: the fields of `LinkNoise` and, after `TIMELINE_PREFIX`, of the link program.
+
+    Raises:
+        RefusalError: as in `choose_settings`.
+    """
+    values = {**model._asdict(), **build_path_graph(model)._asdict(), **link_arrays}
+    arrays = {name: np.asarray(value) for name, value in values.items()}
+    settings = choose_settings(Sampler(arrays, map_arrays(directory / "decoder.bin")))
+    arrays |= {name: np.asarray(value) for name, value in settings._asdict().items()}
+    (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
+
+
+def load_kernels() -> None:
+    """Compile every kernel of an estimate, or load it from the cache."""
+    circuit = parse_circuit(generate_circuit_text("repetition_code:memory", 3, 2, 1e-3))
+    decoder_model = add_lookup_tables(build_decoder_model("matching", circuit))
+    model, (intensities, pair_faults) = build_fault_model(
+        circuit, decoder_model, np.zeros(0, np.int32), np.zeros(0, np.bool_)
+    )
+    noise = timelines.LinkNoise(intensities, np.zeros(0, timelines.WAIT_TERM), pair_faults)
+    timelines.load_kernels(noise)
+    with tempfile.TemporaryDirectory() as name:
+        Path(name, "decoder.bin").write_bytes(pack_arrays(decoder_model))
+        write_model_file(model, noise._asdict(), Path(name))
+        Estimator(Path(name)).execute_run(0, 0)
