@@ -2,11 +2,14 @@
 
 import pytest
 
-from benchmarks.exact_rates import build_repetition_codes
+from benchmarks.exact_rates import build_repetition_codes, build_waiting_code
+from qpunet.arrays import map_arrays
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
 from qpunet.estimation.runs import Estimator
 from tests.support.estimates import create_estimator, finish_estimate
-from tests.support.simulation import IDEAL_NETWORK, compile_text
+from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 NETWORK = IDEAL_NETWORK | {"network": {"qpu_count": 3}}
 
@@ -29,6 +32,48 @@ def test_estimate_matches_closed_form(codes, options, tmp_path):
     assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.1, abs=0)
 
 
+def test_postselection_divides_by_the_kept_shots(tmp_path):
+    # Beside the code of distance 3, one more detector discards 30% of the shots.
+    text = build_repetition_codes((3, 1e-4))[0] + "\nX_ERROR(0.3) 3\nM 3\nDETECTOR rec[-1]"
+    compiled = compile_text(text, NETWORK, {"postselected_detectors": "all"})
+    estimate, _ = finish_estimate(create_estimator(compiled, tmp_path), 1)
+    assert estimate["logical_error_rate"] == pytest.approx(1e-12, rel=0.1, abs=0)
+
+
+def test_each_shot_has_its_own_waits(tmp_path):
+    """The mean wait would give a rate 110 times lower."""
+    text, sections, expected_rate = build_waiting_code(9, 20)
+    estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1, 1.15)
+    assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.25, abs=0)
+
+
+@pytest.mark.parametrize(
+    "sections",
+    [
+        {"qpu": {"t1": 6, "t2": 8}, "link": {"memory_t1": 2, "memory_t2": 3}},
+        {
+            "decoder": "pymatching-correlated",
+            "network": {"topology": "line"},
+            "link": {"fidelity": 0.9, "pair_bias": [1, 0, 2], "purification_rounds": 1},
+        },
+    ],
+    ids=["relaxation", "repeaters"],
+)
+def test_estimate_matches_the_simulator(sections, tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 3, 2, 1e-4)
+    plan = {
+        "plan": {"partition": "contiguous", "remote_gate": "gate"},
+        "network": {"data_qubits": 6},
+    }
+    compiled = compile_text(text, NETWORK, plan, sections)
+    estimate, _ = finish_estimate(create_estimator(compiled, tmp_path), 1, 1.1)
+    batch = simulate_batch(compiled, 1 << 19)
+    tallier = Tallier(batch.readout, map_arrays(tmp_path / "decoder.bin"))
+    errors = tallier.tally(batch.records, batch.shot_count).errors
+    assert errors > 500
+    assert estimate["logical_error_rate"] == pytest.approx(errors / batch.shot_count, rel=0.2)
+
+
 def test_run_depends_only_on_key_and_index(tmp_path):
     compiled = compile_text(build_repetition_codes((5, 0.001))[0], NETWORK)
     estimator = create_estimator(compiled, tmp_path)
@@ -41,9 +86,10 @@ def test_run_depends_only_on_key_and_index(tmp_path):
     ("text", "reason"),
     [
         ("X_ERROR(0.1) 0\nM 0", "no observable"),
+        (build_repetition_codes((41, 0.05))[0], "nearly every shot is discarded"),
         ("Z_ERROR(0.1) 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]", "no shot fails"),
     ],
 )
 def test_refusal_names_cause(text, reason, tmp_path):
     with pytest.raises(RefusalError, match=reason):
-        create_estimator(compile_text(text, NETWORK), tmp_path)
+        create_estimator(compile_text(text, NETWORK, {"postselected_detectors": "all"}), tmp_path)

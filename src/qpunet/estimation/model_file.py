@@ -7,6 +7,7 @@ import numpy as np
 
 from qpunet.arrays import ArrayBundle, map_arrays, pack_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.estimation import timelines
@@ -33,16 +34,21 @@ def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Pat
     (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
 
 
-def load_kernels() -> None:
-    """Compile every kernel of an estimate, or load it from the cache."""
-    circuit = parse_circuit(generate_circuit_text("repetition_code:memory", 3, 2, 1e-3))
-    decoder_model = add_lookup_tables(build_decoder_model("matching", circuit))
+def write_uncut_model(circuit: Circuit, decoder_name: str, directory: Path) -> None:
+    """Write `decoder.bin` and `estimation.bin` for a circuit without a network."""
+    decoder_model = add_lookup_tables(build_decoder_model(decoder_name, circuit))
+    (directory / "decoder.bin").write_bytes(pack_arrays(decoder_model))
     model, (intensities, pair_faults) = build_fault_model(
         circuit, decoder_model, np.zeros(0, np.int32), np.zeros(0, np.bool_)
     )
     noise = timelines.LinkNoise(intensities, np.zeros(0, timelines.WAIT_TERM), pair_faults)
-    timelines.load_kernels(noise)
+    write_model_file(model, noise._asdict(), directory)
+
+
+def load_kernels() -> None:
+    """Compile every kernel of an estimate, or load it from the cache."""
+    timelines.load_kernels()
+    circuit = parse_circuit(generate_circuit_text("repetition_code:memory", 3, 2, 1e-3))
     with tempfile.TemporaryDirectory() as name:
-        Path(name, "decoder.bin").write_bytes(pack_arrays(decoder_model))
-        write_model_file(model, noise._asdict(), Path(name))
+        write_uncut_model(circuit, "matching", Path(name))
         Estimator(Path(name)).execute_run(0, 0)

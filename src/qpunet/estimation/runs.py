@@ -24,23 +24,23 @@ class Estimator:
     def __init__(self, directory: Path) -> None:
         """Map `estimation.bin` and `decoder.bin` in `directory`."""
         arrays = map_arrays(directory / ESTIMATION_FILE)
-        self._sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
-        self._settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
+        self.sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
+        self.settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
         graph = PathGraph._make(arrays[name] for name in PathGraph._fields)
-        self._planter = PathPlanter(self._sampler.model, graph)
+        self._planter = PathPlanter(self.sampler.model, graph)
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
-        sampler = self._sampler
+        sampler = self.sampler
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        population = sample_failures(sampler, self._settings)
+        population = sample_failures(sampler, self.settings)
         split_terms, path_terms = population.weights, np.zeros(0)
         if self._planter.has_paths:
             halves = [self._sample_path_weights() for _ in range(2)]
             # Each half's limit comes from the other, since its own would bias it.
             limits = np.array([[math.fsum(half) / 2] for half in reversed(halves)])
-            path_terms = np.minimum(halves, limits).ravel() / (2 * self._settings.planted_count)
+            path_terms = np.minimum(halves, limits).ravel() / (2 * self.settings.planted_count)
             weights = self._planter.compute_weights(population.noise, population.shots)
             shares = np.minimum(limits / np.maximum(weights, 1e-300), 1)
             split_terms = split_terms * (1 - (shares[0] + shares[1]) / 2)
@@ -57,7 +57,7 @@ class Estimator:
 
     def _sample_path_weights(self) -> Array:
         """Return the weights of new planted shots, with 0 for those that do not fail."""
-        sampler, count = self._sampler, self._settings.planted_count
+        sampler, count = self.sampler, self.settings.planted_count
         sampler.replace_timelines()
         noise = sampler.build_noise(1.0)
         shots = self._planter.draw_shots(
@@ -68,12 +68,12 @@ class Estimator:
         return weights
 
     def _estimate_shots_per_kept_shot(self) -> float:
-        noise = self._sampler.build_noise(1.0)
+        noise = self.sampler.build_noise(1.0)
         shot_count, missing_count = 0, _KEPT_SHOT_COUNT
         while missing_count:
             shot_count += missing_count
-            is_kept, _ = self._sampler.classify_shots(
-                self._sampler.draw_shots(noise, missing_count)
+            is_kept, _ = self.sampler.classify_shots(
+                self.sampler.draw_shots(noise, missing_count)
             )
             missing_count -= int(is_kept.sum())
         return shot_count / _KEPT_SHOT_COUNT

@@ -193,8 +193,9 @@ def _move_draws(generator: Generator, draws: Array) -> None:
                     row[index] = moved
 
 
-def load_kernels(noise: LinkNoise) -> None:
-    """Compile the kernels that a `noise` without waits and pairs does not reach."""
+def load_kernels() -> None:
+    """Compile the kernels that a circuit without a network does not reach."""
+    noise = LinkNoise(np.zeros(0), np.zeros(0, WAIT_TERM), np.zeros((0, 3), np.int32))
     rows = np.zeros((0, 0), np.float32)
     _add_link_noise(noise, rows.view(np.int32), rows[None], rows)
     _compute_log_likelihoods(rows, Shots.from_timelines(np.zeros(0, np.int64)), 1.0)

@@ -1,0 +1,75 @@
+"""Splitting alone. In whole runs on such small codes, planted paths take most of the weight."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xxhash
+from numpy._core._multiarray_umath import __cpu_dispatch__
+
+from benchmarks.exact_rates import build_repetition_codes, build_waiting_code
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.estimation.model_file import write_uncut_model
+from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
+from qpunet.estimation.splitting import sample_failures
+from tests.support.estimates import create_estimator
+from tests.support.simulation import compile_text
+
+
+def compute_mean_rate(estimator, run_count):
+    rates = []
+    for key in range(run_count):
+        estimator.sampler.restart(xxhash.xxh3_64_intdigest(b"", key))
+        rates.append(sample_failures(estimator.sampler, estimator.settings).weights.sum())
+    return np.mean(rates)
+
+
+@pytest.mark.parametrize("decoder", ["matching", "pymatching-correlated"])
+@pytest.mark.parametrize(
+    "codes", [[(9, 1e-3)], [(6, 1e-3)], [(5, 1e-3)] * 6], ids=["odd", "ties", "six observables"]
+)
+def test_splitting_matches_closed_form(codes, decoder, tmp_path):
+    text, expected_rate = build_repetition_codes(*codes)
+    write_uncut_model(parse_circuit(text), decoder, tmp_path)
+    assert compute_mean_rate(Estimator(tmp_path), 24) / expected_rate == pytest.approx(1, abs=0.17)
+
+
+def test_splitting_alone_misses_the_short_chain_that_a_run_finds(tmp_path):
+    text, expected_rate = build_repetition_codes((15, 0.002), (3, 1e-7), has_one_observable=True)
+    write_uncut_model(parse_circuit(text), "matching", tmp_path)
+    estimator = Estimator(tmp_path)
+    assert compute_mean_rate(estimator, 1) < expected_rate / 100
+    assert estimator.execute_run(1, 0).path_rate / expected_rate == pytest.approx(1, abs=0.15)
+
+
+def test_timeline_moves_reach_waits_that_are_never_sampled(tmp_path):
+    """The failures come from waits near 13 times the mean, which have probability 2e-6."""
+    text, sections, expected_rate = build_waiting_code(25, 5)
+    estimator = create_estimator(compile_text(text, sections), tmp_path)
+    assert compute_mean_rate(estimator, 10) / expected_rate == pytest.approx(1, abs=0.35)
+
+
+def compute_fingerprint():
+    circuit = parse_circuit(generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 1e-3))
+    with tempfile.TemporaryDirectory() as name:
+        write_uncut_model(circuit, "matching", Path(name))
+        digest = xxhash.xxh3_64_hexdigest(Path(name, ESTIMATION_FILE).read_bytes())
+        return f"{digest} {Estimator(Path(name)).execute_run(1, 0)}"
+
+
+def test_run_is_identical_on_a_processor_without_vector_extensions():
+    environment = os.environ | {
+        "NUMBA_CPU_NAME": "generic",
+        "NUMBA_CPU_FEATURES": "",
+        "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
+    }
+    program = "from tests.estimation.test_splitting import *; print(compute_fingerprint())"
+    output = subprocess.check_output(
+        [sys.executable, "-c", program], env=environment, cwd=Path(__file__).parents[2], text=True
+    )
+    assert output.strip() == compute_fingerprint()
