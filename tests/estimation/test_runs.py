@@ -54,7 +54,7 @@ def test_each_shot_has_its_own_waits(tmp_path):
         {
             "decoder": "pymatching-correlated",
             "network": {"topology": "line"},
-            "link": {"fidelity": 0.9, "pair_bias": [1, 0, 2], "purification_rounds": 1},
+            "link": {"fidelity": 0.87, "pair_bias": [1, 0, 2], "purification_rounds": 1},
         },
     ],
     ids=["relaxation", "repeaters"],
