@@ -75,7 +75,7 @@ def _run_ensemble(sector: Sector, lanes: Lanes, solution: Array) -> None:
     """Decode the shot that every lane holds. A lane is merged when it converges or its leg ends."""
     for row, cluster in enumerate(lanes.clusters):
         cluster["is_violated"] = -lanes.signs[row * LANES]
-    solution_count = np.int64(0)
+    solution_count, violation_count = np.int64(0), len(lanes.clusters)
     for leg in range(1, sector.leg_count + 1):
         merged_lanes = np.int64(0)
         for iteration in range(sector.leg_iteration_count):
@@ -88,7 +88,10 @@ def _run_ensemble(sector: Sector, lanes: Lanes, solution: Array) -> None:
                     merge_lane(sector, lanes, lane, solution)
                     solution_count += solved_lanes >> lane & 1
             merged_lanes |= ready_lanes
-        violation_count = 0
+        previous_count, violation_count = violation_count, 0
         for cluster in lanes.clusters:
             violation_count += cluster["is_violated"]
         solution_count += _SOLUTIONS_PER_MERGED_LEG * (violation_count == 0)
+        # Give up if the remaining legs cannot remove the violations at this leg's rate.
+        if violation_count > (sector.leg_count - leg) * max(previous_count - violation_count, 1):
+            return
