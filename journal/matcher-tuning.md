@@ -88,3 +88,42 @@ calls, so the blossom code was compiled into the tree loop several times. Settin
 marking the large kernels `noinline`, gave 8 to 11 s for 4% in speed, and 2.5 s more for the tables.
 Numba also optimises each callee before it is inlined, so `optsize` on the caller alone did not stop
 LLVM from vectorising the candidate loop.
+
+## Short augmenting paths without a tree
+
+Decoding was 58% of the reference sweep. Cycle counters on a busy Xeon (Emerald Rapids), in us a shot, for four
+distance-31 cuts of 21da57e with T2 = 90 s, which stood in for the shorter schedule:
+
+| Graph (defects) | Candidates | Mutual neighbours | Pass 0 (trees) | Later passes (trees) | Of those: far rows, searches |
+|---|---|---|---|---|---|
+| E: Z, F = 0.99 (814) | 18 | 5 | 8 (50) | 1 (2) | 0, 0 |
+| F: X, F = 0.97 (1,826) | 57 | 13 | 60 (236) | 21 (16) | 4, 4 |
+| G: X, F = 0.95 (2,663) | 88 | 15 | 133 (494) | 134 (54) | 19, 37 |
+| H: X, state, F = 0.96 (2,677) | 105 | 20 | 141 (471) | 130 (48) | 19, 37 |
+
+A tree of pass 0 took 250 ns for two or three scans. The commonest is a chain a - b = c - d whose middle was
+matched first. Growing a and d alone makes all three edges tight, so it needs no labels and no event queue.
+
+Times are medians of 160 alternations of 32 shots on one core, relative to 21da57e. Rows marked * are from 32
+alternations without pinning, and vary by 5%.
+
+| Change | E | F | G | H | Decision |
+|---|---|---|---|---|---|
+| `match_short_paths` | 0.95 | 0.91 | 0.92 | 0.91 | Kept |
+| With loop indices hidden from LLVM | 0.94 | 0.89 | 0.90 | 0.88 | Kept |
+| With boundary matches in the same pass | 0.93 | 0.87 | 0.88 | 0.87 | Kept |
+| The second row with 16 levels | 0.93 | 0.88 | 0.83 | 0.83 | Rejected again: 26 MB and 0.6 s on every host, for 1% on typical plans |
+| * `noimplicitfloat` alone | 1.01 | 0.99 | 1.00 | 1.00 | Rejected |
+| * Near rows of 9 entries alone | 0.96 | 0.98 | 1.02 | 0.98 | Rejected |
+| * Twice the members in passes 0 and 1 alone | 0.98 | 0.98 | 1.01 | 1.01 | Rejected |
+
+The disassembly showed that `optsize` does not stop LLVM from vectorising the candidate scan with gathers on this
+processor. That looked like the cause, and was a wrong guess: the scalar loop, which LLVM then unrolled, took as long.
+`minsize` changed nothing either. Afterwards the profile is flat: about 265 instructions a defect before any root grows.
+
+Not built, with the estimates that decided it:
+
+- **Lists on demand.** Only roots and their mates need candidates, but rows must then be symmetric and twice as long.
+  By instruction count that saves about 7%, before the doubled cache traffic.
+- **A certificate of the logical class for a slab along one boundary.** The slab's own gap must exceed the plain distance
+  from its far side to the other boundary. Defects about halve distances, so the slab would be two thirds of the graph.

@@ -11,7 +11,7 @@ when its time comes, but every edge that will become tight has an outer end whos
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import select_value
+from qpunet.decoding.matching.intrinsics import hide_value, select_value
 from qpunet.decoding.matching.state import (
     INITIAL_SLOT_COUNT,
     INNER,
@@ -44,11 +44,13 @@ def start_tree(state: State) -> None:
 def finish_tree(state: State, time: int) -> None:
     """Fix the radii of all members at `time`."""
     keep_loops_rolled()
-    for slot in range(state.counters.member_count):
+    slot = hide_value(0)
+    while slot < state.counters.member_count:
         region = state.regions[state.members[slot]]
         region.radius += region.rate * time
         region.rate = 0
         region.slot = NO_SLOT
+        slot = hide_value(slot + 1)
 
 
 @leaf_kernel
@@ -102,12 +104,14 @@ def schedule_vertex(state: State, vertex: int) -> None:
     region, span = state.regions[vertex], state.lists[vertex]
     radius, leader = region.radius, region.leader
     first = (get_max_radius(region) - radius) << 32 | MAX_RADIUS_EVENT & LOW_HALF
-    for index in range(span.start, span.stop):
+    index = hide_value(span.start)
+    while index < span.stop:
         candidate = state.candidates[index]
         other = state.regions[candidate & LOW_HALF]
         slack = get_length(candidate >> 32) - radius - other.radius
         key = select_value(other.rate == INNER, _NO_EVENT, slack << 32 >> (other.rate & 1) | index)
         first = min(first, select_value(other.leader == leader, _NO_EVENT, key))
+        index = hide_value(index + 1)
     region.event = first & LOW_HALF
     set_event(state, vertex, first >> 32)
 

@@ -105,3 +105,18 @@ def prefetch_item(_: Any, pointer: Any, index: Any) -> Any:
         return context.get_dummy_value()
 
     return types.none(pointer, types.int64), generate
+
+
+@intrinsic
+def hide_value(_: Any, value: Any) -> Any:
+    """Return an integer whose origin LLVM cannot see. This emits no instruction.
+
+    A loop whose index passes through it is neither unrolled nor vectorized, which would add
+    mispredictions to loops of about five iterations.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        function_type = ir.FunctionType(arguments[0].type, [arguments[0].type])
+        return builder.asm(function_type, "", "=r,0", arguments, side_effect=False)
+
+    return types.int64(types.int64), generate

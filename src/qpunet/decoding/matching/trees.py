@@ -16,23 +16,20 @@ from qpunet.decoding.matching.events import (
     schedule_vertex,
     start_tree,
 )
-from qpunet.decoding.matching.intrinsics import prefetch_item, select_value
-from qpunet.decoding.matching.paths import LABEL_BITS
+from qpunet.decoding.matching.greedy import match_mutual_neighbors, match_short_paths
+from qpunet.decoding.matching.intrinsics import prefetch_item
 from qpunet.decoding.matching.state import (
     BOUNDARY,
     INNER,
     LOOKAHEAD,
     LOW_HALF,
-    NEUTRAL,
     NEVER,
-    NO_SLOT,
     OUTER,
     UNMATCHED,
     Edge,
     State,
     Syndrome,
     get_length,
-    get_max_radius,
     get_top,
     load_edge,
     prefetch_vertex,
@@ -51,33 +48,6 @@ MAX_CACHED_VERTEX_COUNT = 4096
 _BLOCK_ROOT_COUNT = 64
 _SECOND_PASS_LAG = 768
 """In vertices. Trees that grow further before their neighbours are matched become larger."""
-
-
-@leaf_kernel
-def _match_mutual_neighbors(state: State, roots: Array) -> int:
-    """Give each vertex half the length of its shortest edge as radius, and match the tight edges.
-
-    Returns:
-        The number of unmatched vertices, which are written to `roots`.
-    """
-    keep_code_compact()
-    root_count = 0
-    for vertex in range(state.counters.vertex_count):
-        prefetch_item(state.regions, vertex + LOOKAHEAD)
-        prefetch_item(state.lists, vertex + LOOKAHEAD)
-        nearest = state.lists[vertex].nearest
-        target, path = nearest & LOW_HALF, nearest >> 32
-        region, distance = state.regions[vertex], path >> LABEL_BITS
-        max_radius = get_max_radius(region)
-        is_tight = distance <= min(max_radius, get_max_radius(state.regions[target]))
-        is_matched = is_tight & (state.lists[target].nearest & LOW_HALF == vertex)
-        region.radius, region.rate = min(distance, max_radius), NEUTRAL
-        region.leader, region.top, region.slot = vertex, vertex, NO_SLOT
-        region.level = region.mark = 0
-        store_edge(region.match, (vertex, select_value(is_matched, target, UNMATCHED), path))
-        roots[root_count] = vertex
-        root_count += 1 - is_matched
-    return root_count
 
 
 @inline_int64_kernel
@@ -186,7 +156,7 @@ def match_vertices(state: State, syndrome: Syndrome, roots: Array) -> None:
     counters = state.counters
     counters.region_count, counters.mark = counters.vertex_count, 0
     counters.free_blossom = NO_REGION
-    root_count = _match_mutual_neighbors(state, roots)
+    root_count = match_short_paths(state, roots, match_mutual_neighbors(state, roots))
     is_cached = counters.vertex_count <= MAX_CACHED_VERTEX_COUNT
     counters.prefetched_count = counters.vertex_count if is_cached else 0
     # The second pass reads what the first has suspended, from `second_stop` on.
