@@ -23,6 +23,7 @@ FILE_LIMIT = 512
 
 _IDLE_CONNECTION_COUNT = FILE_LIMIT + 100
 _BACKLOG_SWEEPS_PER_S = 40
+_RESTART_ROUND_S = 20
 _PROBE_INTERVAL_S = 0.1
 
 
@@ -60,7 +61,7 @@ def restart_hosts_in_turn(run: Run) -> None:
             run_client_group(run, client.settings, watch_sweep, sweep_id, 30) as watchers,
             run_client_group(run, client.settings, replay_batch, replayed_id, 2) as replayers,
         ):
-            for host in run.deployment.hosts:
+            for host in run.deployment.hosts * max(1, round(run.duration_s / _RESTART_ROUND_S)):
                 status = executor.submit(_poll_until_stopped, run, host, sweep_id)
                 role = "the leader" if host is run.deployment.find_leader() else "a follower"
                 with (

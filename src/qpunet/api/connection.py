@@ -53,7 +53,7 @@ def find_client_file() -> Path | None:
         return Path(path)
     directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
     default_path = directory / "qpunet" / CLIENT_FILE_NAME
-    return default_path if default_path.exists() else None
+    return default_path if os.path.exists(default_path) else None
 
 
 def decode_document(response: httpx.Response) -> dict[str, Any]:
@@ -170,7 +170,8 @@ class Connection:
         options: dict[str, Any] = {"params": params, **_build_body_options(json)}
         failures = _FailureLog()
         for pass_index in itertools.count():
-            options["timeout"] = _SILENCE_TIMEOUTS_S[min(pass_index, len(_SILENCE_TIMEOUTS_S) - 1)]
+            timeout_s = _SILENCE_TIMEOUTS_S[min(pass_index, len(_SILENCE_TIMEOUTS_S) - 1)]
+            options["timeout"] = httpx.Timeout(timeout_s, pool=None)
             if response := self._try_endpoints(method, path, options, failures):
                 _raise_for_status(response)
                 return response

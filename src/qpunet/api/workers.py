@@ -12,6 +12,7 @@ import loky
 from qpunet.analysis.progress import track_items
 from qpunet.errors import QpunetError
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, exit_with_parent
+from qpunet.resource_limits import append_limits
 
 _Result = TypeVar("_Result")
 # loky would take a large circuit after a small one for a leak, and restart the worker.
@@ -58,8 +59,7 @@ def run_in_workers(
         executor.shutdown()  # Killed workers can leave semaphores behind, which loky warns of.
         return [future.result() for future in futures]
     except loky.BrokenProcessPool as error:
-        raise QpunetError(
-            f"one of {worker_count} worker processes died; if memory ran out, use fewer workers"
-        ) from error
+        cause = f"one of {worker_count} worker processes died; if memory ran out, use fewer workers"
+        raise QpunetError(append_limits(cause)) from error
     finally:
         executor.shutdown(kill_workers=True)

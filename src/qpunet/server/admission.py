@@ -25,9 +25,18 @@ from qpunet.server.http_connection import HttpConnection
 DEFAULT_REQUEST_RATE = 200
 _BURST_S = 5
 
-_RequestKind = Literal["read", "status", "write", "replay"]
-_SLOT_COUNTS: dict[_RequestKind, int] = {"read": 4, "status": 4, "write": 32, "replay": 2}
+_RequestKind = Literal["read", "status", "write", "upload", "replay"]
+_SLOT_COUNTS: dict[_RequestKind, int] = {
+    "read": 4,
+    "status": 4,
+    "write": 32,
+    "upload": 4,
+    "replay": 2,
+}
 """Writes mostly wait for the disks, and share a sync if they are concurrent."""
+
+_MAX_WRITE_BYTES = 1 << 20
+"""A larger body, or one of unknown size, is an upload."""
 
 _PACED_KINDS = ("read", "status")
 _MAX_PAUSE_FACTOR = 15
@@ -138,8 +147,10 @@ async def suspend_request(request: Request) -> AsyncIterator[None]:
 
 def _classify_request(scope: Scope) -> _RequestKind:
     if scope["method"] != "GET":
-        return "write"
-    if scope["path"] == "/v1/cluster":
+        headers = Headers(scope=scope)
+        is_large = int(headers.get("content-length", 0)) > _MAX_WRITE_BYTES
+        return "upload" if is_large or "transfer-encoding" in headers else "write"
+    if scope["path"] == "/v1/cluster" or not scope["path"].startswith("/v1/"):
         return "status"
     return "replay" if scope["path"].endswith("/samples") else "read"
 
@@ -160,7 +171,7 @@ class Admission:
         user = self._host.state.authenticate(token)
         user_name = user.name if user else None
         scope["state"]["connection"].record_use(user_name)
-        if not scope["path"].startswith("/v1/"):
+        if scope["path"] == "/health":
             await self._app(scope, receive, send)
         elif user_name and (delay_s := self._limiter.acquire(user_name, time.monotonic())):
             detail = f"{user_name} exceeds the limit of {self._limiter.rate} requests a second"

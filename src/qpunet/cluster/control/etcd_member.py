@@ -32,12 +32,15 @@ from qpunet.cluster.control.identity import HostIdentity
 from qpunet.cluster.control.protocol import EtcdReport, StartEtcdRequest
 from qpunet.errors import QpunetError
 from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.etcd_client import EtcdClient
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Member
 from qpunet.processes import exit_with_parent
 from qpunet.resource_limits import append_limits, get_limit
 
 _SERVING_TIMEOUT_S = 1.0
+_TRANSFER_TIMEOUT_S = 0.15
+_POLL_INTERVAL_S = 0.02
 _STARTUP_PERIOD_S = 3.0
 _FAILURE_RETENTION_S = 30.0
 """Two failures within this time are reported. One alone may be due to another host's fault."""
@@ -62,6 +65,15 @@ def get_peer_url(member: Member) -> str:
 def _get_quota_bytes() -> int:
     """etcd maps a little more than its quota, but 10 GiB for the default quota of 2 GiB."""
     return int(min(_MAX_QUOTA_BYTES, _QUOTA_FRACTION * get_limit(resource.RLIMIT_AS)))
+
+
+async def _move_leader(client: EtcdClient) -> None:
+    """A member that does not lead refuses the request."""
+    reply = await client.call_once("cluster/member/list", {})
+    for member in reply["members"]:
+        if member["ID"] != reply["header"]["member_id"] and not member.get("isLearner"):
+            await client.call_once("maintenance/transfer-leadership", {"targetID": member["ID"]})
+            return
 
 
 class EtcdMember:
@@ -193,7 +205,7 @@ class EtcdMember:
         with suppress(TimeoutError):
             async with asyncio.timeout(_SERVING_TIMEOUT_S):
                 while self.pid:
-                    await asyncio.sleep(0.02)
+                    await asyncio.sleep(_POLL_INTERVAL_S)
                     with suppress(OSError):
                         _, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
                         writer.transport.abort()
@@ -208,6 +220,19 @@ class EtcdMember:
             await asyncio.to_thread(self._process.wait)
             self._process = None
         await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
+
+    async def transfer_leadership(self) -> None:
+        """If this member leads etcd, name a successor, which spares the others an election."""
+        if not self.pid:
+            return
+        url = get_client_url(self._identity.member)
+        with suppress(UnavailableError, OSError):
+            context = self._identity.credentials.create_context(is_server=False)
+            client = EtcdClient(lambda: [url], context, _TRANSFER_TIMEOUT_S)
+            try:
+                await asyncio.wait_for(_move_leader(client), _TRANSFER_TIMEOUT_S)
+            finally:
+                await client.close()
 
     async def stop(self, below_epoch: int | None = None) -> None:
         """End the process and delete its data; with `below_epoch`, only for an earlier epoch."""

@@ -104,6 +104,7 @@ class Participant:
         """Stop every activity, and store a checkpoint so that the next start replays nothing."""
         await self.rpc.close()
         await self.tasks.cancel()
+        await self.etcd.transfer_leadership()
         await self.etcd.stop()
         with suppress(UnavailableError):
             await self.replica.write_checkpoint(self.trim_index)
