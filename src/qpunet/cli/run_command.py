@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import shlex
+import textwrap
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -30,6 +31,8 @@ from qpunet.cli.run_records import RunRecords
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.spec.states import FINAL_STATES
 
+_MAX_LIST_WIDTH = 100
+
 
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
@@ -55,10 +58,8 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
     from qpunet.api.connection import find_client_file
 
-    other_ids = set(records.list_sweep_ids())
-    if find_client_file() is None:
-        other_ids.update(summary["sweep_id"] for summary in client.list_sweeps(is_active=True))
-    for other_id in sorted(other_ids - {sweep_id}):
+    other_ids = set()
+    for other_id in set(records.list_sweep_ids()) - {sweep_id}:
         with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
             if client.get_progress(other_id)["state"] in FINAL_STATES:
                 records.delete_record(other_id)
@@ -66,10 +67,12 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
                 client.cancel(other_id)
                 print_message(f"Cancelled sweep {other_id}, an interrupted version of this file")
             else:
-                print_message(
-                    f"Sweep {other_id} is unfinished and runs too. The output files hold the "
-                    "results of the last `run` to end."
-                )
+                other_ids.add(other_id)
+    if find_client_file() is None:
+        other_ids.update(summary["sweep_id"] for summary in client.list_sweeps(is_active=True))
+    if other_ids := other_ids - {sweep_id}:
+        names = textwrap.shorten(", ".join(sorted(other_ids)), _MAX_LIST_WIDTH)
+        print_message(f"Also running: {names}. The last `run` to end overwrites the output files.")
 
 
 def run_sweep(
