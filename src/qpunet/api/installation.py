@@ -14,10 +14,16 @@ from typing import Any
 from qpunet.api.workers import run_in_workers
 from qpunet.cluster.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
 
-_NODE_MODULES = ("decoding.models", "decoding.tally", "engine.links", "engine.frames")
+_KERNEL_MODULES = (
+    "decoding.models",
+    "decoding.tally",
+    "engine.links",
+    "engine.frames",
+    "estimation.model_file",
+)
 
 
-def _load_node_kernels(module_name: str) -> None:
+def _load_kernels(module_name: str) -> None:
     importlib.import_module(f"qpunet.{module_name}").load_kernels()
 
 
@@ -48,7 +54,7 @@ def _install_etcd() -> None:
 def prepare_installation(*, show_progress: bool) -> None:
     """Fill the user's cache with compiled kernels, and with etcd unless that is installed."""
     tasks: list[Callable[[], None]] = [
-        *(functools.partial(_load_node_kernels, name) for name in _NODE_MODULES),
+        *(functools.partial(_load_kernels, name) for name in _KERNEL_MODULES),
         _build_decoder_model,
         *(functools.partial(_compile_plan, settings) for settings in EXAMPLE_SETTINGS),
         _install_etcd,
