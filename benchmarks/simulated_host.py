@@ -75,6 +75,9 @@ class SimulatedMachine:
         costs = {"qpu_cpu_ns": int(1e9 * seconds)}
         return replace(perturb_result(self._simulation.result), costs=costs)
 
+    def find_plan_source(self, _: ConfigurationKey) -> None:
+        return None
+
     @contextlib.asynccontextmanager
     async def search_plan(
         self, _: ConfigurationKey, account: CpuAccount

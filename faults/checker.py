@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from faults.estimate_checker import can_follow, check_estimate
 from faults.history import Call, Event, Note
-from faults.truth import Truth
+from faults.truth import Truth, get_variant
 
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
 _STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
@@ -33,6 +34,7 @@ class View:
     error_count: int | None = None
     state: str | None = None
     batches: frozenset[int] | None = None
+    row: Mapping[str, Any] | None = None
 
     def includes(self, earlier: "View") -> bool:
         """Return whether this view can follow `earlier`."""
@@ -40,6 +42,12 @@ class View:
             if _STATE_RANKS[self.state] < _STATE_RANKS[earlier.state]:
                 return False
             if earlier.state in FINAL_STATES and self.state != earlier.state:
+                return False
+        if self.row and earlier.row:
+            reused_count = self.row["reused_shots"] - earlier.row["reused_shots"]
+            if not 0 <= reused_count <= self.shot_count - earlier.shot_count:
+                return False
+            if not can_follow(self.row["estimate"], earlier.row["estimate"]):
                 return False
         if self.batches is not None and not self.batches >= (earlier.batches or set()):
             return False
@@ -49,8 +57,11 @@ class View:
 
     def __str__(self) -> str:
         batches = "" if self.batches is None else f" in batches {sorted(self.batches)}"
+        row = "".join(
+            f", {key} {self.row[key]}" for key in ("reused_shots", "estimate") if self.row
+        )
         return (
-            f"{self.state}, {self.error_count} errors, {self.shot_count} shots{batches} "
+            f"{self.state}, {self.error_count} errors, {self.shot_count} shots{batches}{row} "
             f"({_describe_call(self.call)})"
         )
 
@@ -117,7 +128,8 @@ def _check_order(views: Sequence[View]) -> Iterator[Violation]:
     earlier_views: dict[tuple[Any, ...], View] = {}
     for index, ended in _pair_with_predecessors([view.call for view in views]):
         for view in (views[earlier] for earlier in ended):
-            earlier_views[view.shot_count, view.error_count, view.state, view.batches] = view
+            row = view.row and (view.row["reused_shots"], repr(view.row["estimate"]))
+            earlier_views[view.shot_count, view.error_count, view.state, view.batches, row] = view
         view = views[index]
         if stale := [earlier for earlier in earlier_views.values() if not view.includes(earlier)]:
             yield Violation("stale_read", view.call.end_s, f"{view} follows {stale[-1]}")
@@ -159,11 +171,13 @@ class _ConfigurationChecker:
                 self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
         if (result["min_pair_fidelity"] or 1.0) < self._truth.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
-        self._add_view(View(call, shot_count, error_count, result["state"], batches))
+        self._add_view(View(call, shot_count, error_count, result["state"], batches, result))
         self._check_state(self.views[-1], result["reason"])
 
     def add_progress(self, call: Call, progress: Mapping[str, Any]) -> None:
-        view = View(call, progress["committed_shots"], progress["errors"], progress["state"])
+        view = View(
+            call, progress["committed_shots"], progress["errors"], progress["state"], row=progress
+        )
         if not self._truth.has_subset(view.shot_count, progress["errors"]):
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
@@ -210,12 +224,26 @@ def _select_rows(calls: Sequence[Call], index: int) -> Iterator[tuple[Call, Mapp
             yield call, call.reply[index]
 
 
+def _has_identical_configuration(
+    call: Call, index: int, submissions: Sequence[Call], truths: Mapping[str, Truth]
+) -> bool:
+    """Return whether another configuration submitted by the end of `call` has the same shots."""
+    first_batches = {
+        (submission.key, other_index): (truths[name].batches or [])[:1]
+        for submission in submissions
+        if submission.start_s < call.end_s
+        for other_index, name in enumerate(submission.argument)
+    }
+    return first_batches.pop((call.key, index)) in first_batches.values()
+
+
 def _check_configurations(
-    calls: Sequence[Call], truths: Mapping[str, Truth]
+    calls: Sequence[Call], truths: Mapping[str, Truth], submissions: Sequence[Call]
 ) -> Iterator[Violation]:
-    """Check the calls about one sweep."""
+    """Check the calls about one sweep. `submissions` has the first of each sweep of its variant."""
     names = next(call.argument for call in calls if call.operation == "submit")
     cancellations = [call for call in calls if call.operation == "cancel"]
+    writes = [call for call in calls if call.operation in ("cancel", "estimate")]
     checkers = [_ConfigurationChecker(truths[name], cancellations) for name in names]
     reads = []
     for call in (call for call in calls if call.is_successful):
@@ -232,6 +260,15 @@ def _check_configurations(
         for call, row in _select_rows(reads, index):
             add_row = checker.add_result if call.operation == "results" else checker.add_progress
             add_row(call, row)
+            for rule, message in check_estimate(
+                call, row["estimate"], truths[names[index]], writes
+            ):
+                yield _report(rule, call, message)
+            if row["reused_shots"] and (
+                row["reused_shots"] > checker.views[-1].shot_count
+                or not _has_identical_configuration(call, index, submissions, truths)
+            ):
+                yield _report("false_reuse", call, f"no configuration can have supplied {row}")
         yield from checker.violations
         yield from _check_order(checker.views)
 
@@ -250,9 +287,13 @@ def check_history(events: Iterable[Event], truths: Mapping[str, Truth]) -> list[
     violations += _check_protocol(calls)
     successes = [call for call in calls if call.is_successful]
     violations += _check_sweeps([c for c in successes if c.operation in ("submit", "list")])
-    for key_calls in calls_by_key.values():
+    submissions: dict[str, list[Call]] = defaultdict(list)
+    for key, key_calls in calls_by_key.items():
+        if key_calls[0].operation == "submit":
+            submissions[get_variant(key)].append(key_calls[0])
+    for key, key_calls in calls_by_key.items():
         if key_calls[0].operation == "add_user":
             violations += _check_account(key_calls)
         elif key_calls[0].operation == "submit":
-            violations += _check_configurations(key_calls, truths)
+            violations += _check_configurations(key_calls, truths, submissions[get_variant(key)])
     return sorted(violations, key=lambda violation: violation.time_s)

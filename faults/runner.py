@@ -36,6 +36,8 @@ class Report(msgspec.Struct):
     reply_count: int
     sweep_count: int
     partial_result_count: int
+    reused_result_count: int
+    estimate_count: int
     durations_s: dict[str, list[float]]
     violations: list[Violation]
 
@@ -56,6 +58,8 @@ def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report
         request_count=len(calls),
         reply_count=len(replies),
         sweep_count=len({call.key for call in replies if call.operation == "submit"}),
+        reused_result_count=sum(bool(row["reused_shots"]) for row in results),
+        estimate_count=sum(bool(r["estimate"] and r["estimate"]["run_count"]) for r in results),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
         durations_s=durations_s,
         violations=check_history(events, truths),

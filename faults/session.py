@@ -9,16 +9,24 @@ from typing import Any
 import httpx
 
 from faults.history import NO_REPLY, Call, History
-from faults.truth import build_submission, extract_counts
+from faults.truth import ESTIMATE_PRECISION, build_submission, extract_counts
 from qpunet.cluster.client_file import POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
-_RESULT_KEYS = ("state", "reason", "outcome_digest", "min_pair_fidelity")
-_PROGRESS_KEYS = ("state", "reason", "committed_shots", "errors")
+_RESULT_KEYS = (
+    "state",
+    "reason",
+    "outcome_digest",
+    "min_pair_fidelity",
+    "reused_shots",
+    "estimate",
+)
+_PROGRESS_KEYS = ("state", "reason", "committed_shots", "errors", "reused_shots", "estimate")
 ROUTES = {
     "submit": ("POST", "/v1/sweeps"),
     "list": ("GET", "/v1/sweeps?limit=1000000"),
     "cancel": ("POST", "/v1/sweeps/{sweep_id}/cancel"),
+    "estimate": ("POST", "/v1/sweeps/{sweep_id}/estimate"),
     "results": ("GET", "/v1/sweeps/{sweep_id}?detail=false"),
     "progress": ("GET", "/v1/sweeps/{sweep_id}/progress"),
     "batches": ("GET", "/v1/sweeps/{sweep_id}/configurations/{argument}/batches"),
@@ -94,6 +102,8 @@ class Session:
         token = _derive_token(key, self._http.headers["Authorization"])
         if operation == "add_user":
             body = {"name": key, "token": token}
+        elif operation == "estimate":
+            body = {"precision": ESTIMATE_PRECISION}
         elif operation == "authenticate":
             headers["Authorization"] = f"Bearer {token}"
         start_s = self._history.get_time()

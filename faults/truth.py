@@ -12,6 +12,7 @@ import msgspec
 
 from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.fault_model import write_estimation_file
 from qpunet.compiler.pipeline import (
     CompiledConfiguration,
     compile_configuration,
@@ -22,11 +23,14 @@ from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import RefusalError
+from qpunet.estimation.runs import Estimator
 from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import Configuration, hash_circuit_text
+from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
 
 BATCH_SIZE = 32_768
 BATCH_COUNT = 12
+ESTIMATE_PRECISION = 1.1
 _MAX_CANDIDATE_COUNT = 2_000_000
 """Bounds the search for the batches of an `outcome_digest`. It is exhaustive up to 23 batches."""
 
@@ -38,28 +42,44 @@ _DEFAULTS = {
 }
 _CATALOG: dict[str, dict[str, Any]] = {
     "gate": {},
+    "gate_prefix": {"shots": 7 * BATCH_SIZE + 5},
+    "gate_early_stop": {"max_errors": 2000},
     "state": {"plan": {"partition": "graph", "remote_gate": "state"}},
     "ring": {"network": {"qpu_count": 5, "data_qubits": 16, "topology": "ring"}, "seed": 1},
     "cutoff": {"link": {"cutoff": "30 ms"}, "budget": {"min_pair_fidelity": 0.96}},
     "early_stop": {"max_errors": 2500, "seed": 2},
+    "few_shots": {"shots": 300, "seed": 3},
+    "estimated": {"shots": 2 * BATCH_SIZE, "estimate": {"precision": 1.03}},
     "over_budget": {"link": {"fidelity": 0.9}, "budget": {"min_pair_fidelity": 0.95}},
 }
 CONFIGURATION_NAMES = tuple(_CATALOG)
-_CIRCUIT_TEXT = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.002)
+_MEMORY_TEXT = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.002)
+_EMPTY_DETECTOR_COUNT = 24
+_CIRCUIT_TEXT = "DETECTOR\n" * _EMPTY_DETECTOR_COUNT + _MEMORY_TEXT
+
+
+def get_variant(key: str) -> str:
+    """Return the end of a sweep's `key`. Only sweeps of one variant can reuse each other's work."""
+    return key.rpartition(":")[2]
 
 
 def build_submission(key: str, names: Iterable[str]) -> dict[str, Any]:
     """Return the body of a sweep of the configurations `names`, whose name is `key`.
 
-    A comment makes its circuit a new blob, which the cluster must make durable before it replies.
+    The variant selects empty detectors to postselect, which changes the programs but no result.
+    In half of the variants, a comment makes each sweep's circuit a new blob, which the cluster must
+    make durable before it replies. In the others, sweeps also share their plans.
     """
-    text = f"# {key}\n{_CIRCUIT_TEXT}"
+    bits = hashlib.sha256(get_variant(key).encode()).digest()
+    postselected = [index for index in range(_EMPTY_DETECTOR_COUNT) if bits[index] % 2]
+    text = f"# {key if bits[-1] % 2 else get_variant(key)}\n{_CIRCUIT_TEXT}"
     circuit = {"digest": hash_circuit_text(text), "name": "memory.stim"}
+    shared = _DEFAULTS | {"circuit": circuit, "postselected_detectors": postselected}
     return {
         "name": key,
         "idempotency_key": key,
         "circuits": {circuit["digest"]: text},
-        "configurations": [_DEFAULTS | _CATALOG[name] | {"circuit": circuit} for name in names],
+        "configurations": [shared | _CATALOG[name] for name in names],
     }
 
 
@@ -84,6 +104,8 @@ class Truth(msgspec.Struct, dict=True):
         is_complete: whether `batches` are all of the completed configuration's.
         is_recomputed: False if `batches` are those that the cluster listed at the end. Their
             counts then hold only `committed_shots`.
+        estimates: the estimate after 1, 2, ... runs, up to the final one. Empty if none is needed.
+        is_estimated: whether the configuration has an estimate without a request.
     """
 
     batches: list[BatchTruth] | None
@@ -91,6 +113,8 @@ class Truth(msgspec.Struct, dict=True):
     min_pair_fidelity: float = 0.0
     is_complete: bool = True
     is_recomputed: bool = True
+    estimates: list[dict[str, Any]] = []
+    is_estimated: bool = False
 
     def find_batches(self, outcome_digest: str | None, shot_count: int) -> frozenset[int] | None:
         """Return the indices of the batches that `outcome_digest` covers, or None if none match."""
@@ -177,8 +201,34 @@ def _run_batches(
     return batches
 
 
+def _run_estimate(
+    compiled: CompiledConfiguration, directory: Path, batches: list[BatchTruth]
+) -> list[dict[str, Any]]:
+    errors, shots = (sum(b.counts[name] for b in batches) for name in ("errors", "committed_shots"))
+    options = compiled.configuration.estimate
+    if not (options or needs_estimate(errors, shots, ESTIMATE_PRECISION)):
+        return []
+    write_estimation_file(compiled, directory)
+    inputs = EstimateInputs(
+        precision=options.precision if options else ESTIMATE_PRECISION,
+        errors=errors,
+        kept_shots=shots,
+    )
+    estimator, runs, documents = Estimator(directory), [], []
+    for index in itertools.count():
+        runs.append(estimator.execute_run(compiled.stream_key, index))
+        is_finished, _, document = decide_estimate(runs, inputs)
+        documents.append(document)
+        if is_finished:
+            break
+    return documents
+
+
 def compute_truth(
-    configuration: Configuration, circuit_text: str | None, batch_count: int
+    configuration: Configuration,
+    circuit_text: str | None,
+    batch_count: int,
+    with_estimate: bool = False,
 ) -> Truth:
     """Plan `configuration` and run its first `batch_count` batches, in this process."""
     try:
@@ -187,11 +237,14 @@ def compute_truth(
         return Truth(None)
     with tempfile.TemporaryDirectory() as directory:
         batches = _run_batches(compiled, Path(directory), batch_count)
+        estimates = _run_estimate(compiled, Path(directory), batches) if with_estimate else []
     return Truth(
         batches,
         is_ordered=configuration.max_errors is not None,
         min_pair_fidelity=configuration.budget.min_pair_fidelity or 0.0,
         is_complete=batch_count * compiled.batch_size >= configuration.shots,
+        estimates=estimates,
+        is_estimated=configuration.estimate is not None,
     )
 
 
@@ -199,7 +252,9 @@ def _compute_catalog_truth(name: str) -> Truth:
     submission = build_submission("truth", [name])
     configuration = Configuration.model_validate(submission["configurations"][0])
     [circuit_text] = submission["circuits"].values()
-    return compute_truth(configuration, circuit_text, BATCH_COUNT)
+    return compute_truth(
+        configuration, circuit_text, -(-configuration.shots // BATCH_SIZE), with_estimate=True
+    )
 
 
 def load_truths(path: Path) -> dict[str, Truth]:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from faults.checker import FINAL_STATES
+from faults.estimate_checker import ACTIVE_STATES
 from faults.history import Call, History
 from faults.session import Session, open_http_client
 from faults.truth import CONFIGURATION_NAMES
@@ -24,6 +25,7 @@ _REQUEST_TIMEOUT_S = 2.0
 
 _REQUEST_INTERVAL_S = 0.15
 _CANCEL_PROBABILITY = 0.15
+_ESTIMATE_PROBABILITY = 0.3
 _REPLAY_COUNT = 4
 """Batches that each host replays at the end, for which it needs their circuits and plans."""
 
@@ -135,8 +137,9 @@ class Workload:
         return not self._is_stopping.wait(_REQUEST_INTERVAL_S)
 
     def _write_sweep(self, session: Session, generator: random.Random) -> None:
-        """Submit a sweep, perhaps cancel it, follow it to its end, and submit it once more."""
-        key = f"{self.seed}-{session.name}-{generator.getrandbits(32):08x}"
+        """Submit a sweep, perhaps estimate or cancel it, follow it to its end, and resubmit it."""
+        variant = f"{self.seed}.{len(self._sweeps) // _WRITER_COUNT}"
+        key = f"{session.name}-{generator.getrandbits(32):08x}:{variant}"
         names = generator.choices(CONFIGURATION_NAMES, k=generator.randint(1, 2))
         is_cancelled = generator.random() < _CANCEL_PROBABILITY
         router = random.Random(key)
@@ -148,6 +151,12 @@ class Workload:
         while not (call := send_request("submit")).is_successful:
             if not self._wait_for_next_request():
                 return
+        if not is_cancelled and router.random() < _ESTIMATE_PROBABILITY:
+            self._is_stopping.wait(router.random())  # The sampling may end first.
+            while (
+                send_request("estimate", call.reply).is_retryable and self._wait_for_next_request()
+            ):
+                pass
         self._sweeps.append(sweep := _Sweep(key, names, call.reply, call.start_s))
         while not sweep.is_finished and self._wait_for_next_request():
             endpoint = router.choice(session.select_responsive(self.settings.endpoints))
@@ -194,7 +203,11 @@ class Workload:
         if call.is_successful:
             counts = [row.get("counts", row) for row in call.reply]
             sweep.shot_count = sum(row.get("committed_shots", 0) for row in counts)
-            sweep.is_finished |= all(row["state"] in FINAL_STATES for row in call.reply)
+            sweep.is_finished |= all(
+                row["state"] in FINAL_STATES
+                and (row["estimate"] or row)["state"] not in ACTIVE_STATES
+                for row in call.reply
+            )
             for index, row in enumerate(call.reply):
                 if row["state"] == "completed":
                     sweep.completed_index = index

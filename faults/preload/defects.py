@@ -20,16 +20,16 @@ def _plant_double_count() -> None:
     """One batch's errors are added twice. Shot counts and digests stay right."""
     from msgspec.structs import replace
 
-    from qpunet.ledger import transitions
+    from qpunet.ledger import sampling
 
     def count_batch(
-        original: Any, state: Any, key: Any, index: int, result: Any, *args: Any
-    ) -> None:
+        original: Any, state: Any, status: Any, index: int, result: Any, *args: Any
+    ) -> Any:
         if index == 1:
             result = replace(result, tally=replace(result.tally, errors=2 * result.tally.errors))
-        original(state, key, index, result, *args)
+        return original(state, status, index, result, *args)
 
-    _wrap_function(transitions, "_count_batch", count_batch)
+    _wrap_function(sampling, "_count_batch", count_batch)
 
 
 def _plant_lost_acknowledgement() -> None:
@@ -90,7 +90,7 @@ def _plant_partial_commit() -> None:
     """One batch commits without its last QPU's record."""
     from msgspec.structs import replace
 
-    from qpunet.ledger import transitions
+    from qpunet.ledger import sampling
 
     def commit_batch(original: Any, state: Any, entry: Any) -> Any:
         if entry.batch_index == 1:
@@ -98,8 +98,30 @@ def _plant_partial_commit() -> None:
             entry = replace(entry, result=result)
         return original(state, entry)
 
-    _wrap_function(transitions, "_commit_batch", commit_batch)
-    _wrap_function(transitions, "_require_complete_batch", lambda *_: None)
+    _wrap_function(sampling, "commit_batch", commit_batch)
+    _wrap_function(sampling, "_require_complete_batch", lambda *_: None)
+
+
+def _plant_wrong_reuse() -> None:
+    """All plans with one batch size share their batches, whatever their programs."""
+    from msgspec.structs import replace
+
+    from qpunet.cluster import programs
+
+    def add_reuse_keys(_: Any, plan: Any, *args: Any) -> Any:
+        return replace(plan, reuse_key=str(plan.batch_size))
+
+    _wrap_function(programs, "add_reuse_keys", add_reuse_keys)
+
+
+def _plant_repeated_run() -> None:
+    """Every other run of an estimate repeats the previous one."""
+    from qpunet.cluster import lease_runner
+
+    def create_task(original: Any, directory: str, stream_key: int, index: int) -> Any:
+        return original(directory, stream_key, index // 2)
+
+    _wrap_function(lease_runner, "EstimateTask", create_task)
 
 
 def _plant_clock_seeded_link() -> None:
@@ -119,6 +141,8 @@ _DEFECTS = {
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
     "false-relay-reports": (_AGENT_MODULE, _plant_false_relay_reports),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),
+    "wrong-reuse": (_AGENT_MODULE, _plant_wrong_reuse),
+    "repeated-run": (_AGENT_MODULE, _plant_repeated_run),
     "clock-seeded-link": (_NODE_MODULE, _plant_clock_seeded_link),
 }
 DEFECT_NAMES = tuple(_DEFECTS)

@@ -173,6 +173,15 @@ class Client:
         """Stop the sweep and return its summary. Committed batches stay readable."""
         return dict(self.request("POST", f"{_get_sweep_path(sweep_id)}/cancel").json())
 
+    def estimate(self, sweep_id: str, *, precision: float = 1.3) -> Document:
+        """Add estimates where the sampled interval reaches beyond the factor `precision`.
+
+        Returns the sweep's summary, with those configurations in `estimate_indices`. The sweep runs
+        until its estimates have ended, so `wait_for_results` returns them.
+        """
+        path = f"{_get_sweep_path(sweep_id)}/estimate"
+        return dict(self.request("POST", path, json={"precision": precision}).json())
+
     def list_batches(self, sweep_id: str, index: int) -> list[Document]:
         """Return `batch`, `shot_count` and `digest` of a configuration's committed batches."""
         path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches"

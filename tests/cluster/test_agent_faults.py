@@ -1,6 +1,7 @@
 """Sweeps give their fault-free results when processes die, pause or restart under them."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 
@@ -9,11 +10,19 @@ import pytest
 
 from qpunet import Client
 from qpunet.cluster.client_file import ClientSettings
-from tests.support.cluster import RunningCluster, create_sweep, get_outcomes, is_alive, wait_until
+from tests.support.cluster import (
+    RunningCluster,
+    compute_outcomes,
+    create_sweep,
+    get_outcomes,
+    is_alive,
+    wait_until,
+)
 
 pytestmark = pytest.mark.xdist_group("agent_faults")
 
-SWEEP = create_sweep(shots=3_000_000, batch_size=8192, sweep={"seed": [1, 2]})
+SEEDS = itertools.count()
+"""Each sweep gets new seeds, or the cluster would reuse the batches of an earlier one."""
 SLOW_TO_COMPILE = {
     "circuit": {"generator": "surface_code:rotated_memory_x", "distance": 15, "noise": 0.001},
     "network": {"qpu_count": 16},
@@ -28,19 +37,16 @@ def cluster(tmp_path_factory):
         yield running_cluster
 
 
-@pytest.fixture(scope="module")
-def expected_outcomes(cluster):
-    return get_outcomes(cluster.client.run(SWEEP))
-
-
 @pytest.fixture
-def sweep_id(cluster, expected_outcomes):
+def sweep_id(cluster):
     """A sweep that has begun on a whole cluster. After the test it must finish as expected."""
     cluster.start()
-    sweep_id = cluster.client.submit(SWEEP)
+    seeds = [next(SEEDS), next(SEEDS)]
+    sweep = create_sweep(shots=3_000_000, batch_size=8192, sweep={"seed": seeds})
+    sweep_id = cluster.client.submit(sweep)
     assert cluster.wait_for_shots(sweep_id)["state"] == "running"
     yield sweep_id
-    assert get_outcomes(cluster.client.wait_for_results(sweep_id)) == expected_outcomes
+    assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
 
 
 def test_killed_nodes_are_replaced(cluster, sweep_id):

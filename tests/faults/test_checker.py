@@ -1,6 +1,7 @@
 """The checker on small histories that break one rule each."""
 
 import pytest
+from msgspec.structs import replace
 
 from faults.checker import check_history
 from faults.history import NO_REPLY, Call, History, Note, read_history
@@ -11,10 +12,21 @@ BATCHES = [
     BatchTruth(digest, {"committed_shots": 10, "errors": error_count})
     for digest, error_count in (("a", 1), ("b", 2), ("c", 4))
 ]
+ESTIMATES = [
+    {
+        "state": state,
+        "run_count": count,
+        "logical_error_rate": count / 10,
+        "confidence_interval": None,
+    }
+    for count, state in enumerate(("running", "running", "completed"), 1)
+]
+DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None}
 TRUTHS = {
     "plain": Truth(BATCHES, min_pair_fidelity=0.9),
     "ordered": Truth(BATCHES, is_ordered=True),
     "refused": Truth(None),
+    "wide": Truth(BATCHES, estimates=ESTIMATES),
 }
 LISTED_TRUTH = Truth(
     [BatchTruth(batch.digest, {"committed_shots": 10}) for batch in BATCHES], is_recomputed=False
@@ -36,12 +48,12 @@ def create_results(start_s, indices, state="running", row=None, **fields):
     digest = combine_digests(BATCHES[index].digest for index in indices) if indices else None
     result = {"state": state, "reason": None, "outcome_digest": digest, "min_pair_fidelity": 0.95}
     result["counts"] = TRUTHS["plain"].sum_counts(indices)
-    return create_call("results", start_s, [result | (row or {})], **fields)
+    return create_call("results", start_s, [DEFAULT_FIELDS | result | (row or {})], **fields)
 
 
 def create_progress(start_s, shot_count, error_count):
     row = {"state": "running", "reason": None, "committed_shots": shot_count, "errors": error_count}
-    return create_call("progress", start_s, [row])
+    return create_call("progress", start_s, [DEFAULT_FIELDS | row])
 
 
 def create_batch_list(start_s, *rows):
@@ -108,6 +120,31 @@ def test_accepts_any_commit_order_overlapping_reads_and_outages():
 )
 def test_finds_violation(rule, events):
     assert find_rules(create_submission(), *events) == {rule}
+
+
+@pytest.mark.parametrize(
+    ("estimates", "rules"),
+    [
+        (ESTIMATES, set()),
+        (ESTIMATES[::-1], {"stale_read"}),
+        ([None], {"lost_acknowledgement"}),
+        ([ESTIMATES[1] | {"logical_error_rate": 0.1}], {"wrong_estimate"}),
+        ([ESTIMATES[1] | {"run_count": 4}], {"wrong_estimate"}),
+        ([ESTIMATES[1] | {"state": "completed"}], {"wrong_state"}),
+        ([ESTIMATES[1] | {"state": "cancelled"}], {"wrong_state"}),
+    ],
+)
+def test_checks_a_requested_estimate(estimates, rules):
+    reads = [create_results(2 + i, [0], row={"estimate": e}) for i, e in enumerate(estimates)]
+    assert find_rules(create_submission("wide"), create_call("estimate", 1), *reads) == rules
+
+
+def test_reused_shots_need_an_identical_configuration_and_never_fall():
+    other = replace(create_submission(), key="other:key", reply="other")
+    reads = [create_results(2 + i, [0], row={"reused_shots": n}) for i, n in enumerate((10, 0))]
+    assert not find_rules(create_submission(), other, reads[0])
+    assert find_rules(create_submission(), reads[0]) == {"false_reuse"}
+    assert find_rules(create_submission(), other, *reads) == {"stale_read"}
 
 
 def test_requires_a_prefix_with_max_errors():

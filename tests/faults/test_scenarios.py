@@ -2,15 +2,18 @@
 
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from faults.history import read_history
+from faults.history import History, read_history
 from faults.network import NETWORK_REQUIREMENTS, is_network_available
-from faults.runner import HISTORY_FILE_NAME, build_report, run_scenario
+from faults.runner import HISTORY_FILE_NAME, build_preload_environment, build_report, run_scenario
 from faults.scenario_steps import DIRECTIONS
 from faults.scenarios import SCENARIOS
+from faults.session import Session, open_http_client
+from tests.support.cluster import SMALL_SIZE, RunningCluster
 
 SEED = 1
 pytestmark = pytest.mark.xdist_group("faults")
@@ -52,6 +55,25 @@ def test_promises_hold_on_a_network(tmp_path, truths, name, expected_faults):
 def test_checker_finds_planted_defect(tmp_path, truths, defect, rule):
     events = run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path, defect)
     assert rule in {violation.rule for violation in build_report(events, truths).violations}
+
+
+@pytest.mark.parametrize(
+    ("defect", "rule"), [("wrong-reuse", "wrong_digest"), ("repeated-run", "wrong_estimate")]
+)
+def test_checker_finds_defect_of_reuse_or_estimates(tmp_path, truths, monkeypatch, defect, rule):
+    for name, value in build_preload_environment(defect).items():
+        monkeypatch.setenv(name, value)
+    history = History(tmp_path / HISTORY_FILE_NAME)
+    with (
+        RunningCluster(tmp_path / "cluster", replace(SMALL_SIZE, hosts=1)) as cluster,
+        open_http_client(cluster.settings, 60) as http,
+    ):
+        session, [endpoint] = Session("client", http, history, False), cluster.settings.endpoints
+        for name in ("estimated", "state"):
+            sweep_id = session.call(endpoint, "submit", name, argument=[name]).reply
+            cluster.client.wait_for_results(sweep_id)
+            session.call(endpoint, "results", name, sweep_id)
+    assert rule in {violation.rule for violation in build_report(history.events, truths).violations}
 
 
 def test_the_same_run_without_a_defect_has_no_violation(tmp_path, truths):

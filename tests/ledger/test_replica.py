@@ -8,6 +8,7 @@ import pytest
 
 from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.errors import QpunetError
+from qpunet.ledger.database import FORMAT_VERSION
 from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
@@ -134,8 +135,8 @@ async def test_a_lost_row_is_detected(directory):
 
 @run_async
 async def test_a_later_format_is_refused_and_kept(directory):
-    run_statement(directory, "PRAGMA user_version = 3")
-    with pytest.raises(QpunetError, match="has format 3"):
+    run_statement(directory, f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    with pytest.raises(QpunetError, match=f"has format {FORMAT_VERSION + 1}"):
         await Replica(directory).open()
     assert not list(directory.glob("corrupt-*"))
 

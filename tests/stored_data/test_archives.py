@@ -14,16 +14,15 @@ from qpunet import Client
 from qpunet.cluster.control.backup import restore_backup
 from qpunet.cluster.control.identity import JOIN_FILE_NAME, list_identities
 from qpunet.cluster.control.tls import create_authority, issue_host_certificate
+from qpunet.errors import QpunetError
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
-from tests.support.cluster import SMALL_SIZE, RunningCluster, get_outcomes
-
-ARCHIVE_PATH = Path(__file__).with_name("format-1.tar.xz")
+from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep
 
 
-@pytest.fixture
-def expected(tmp_path):
-    """Extract the archive into `tmp_path`, and yield its `expected.json`."""
-    with ARCHIVE_PATH.open("rb") as file:
+@pytest.fixture(params=["format-1", "format-2"])
+def expected(request, tmp_path):
+    """Extract an archive into `tmp_path`, and yield its `expected.json`."""
+    with Path(__file__).with_name(f"{request.param}.tar.xz").open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # The stored hosts have fixed ports.
         with tarfile.open(fileobj=file) as archive:
             archive.extractall(tmp_path, filter="data")
@@ -56,18 +55,23 @@ def assert_includes(actual, stored, path="results"):
 
 
 def assert_complete(cluster, expected):
-    """Check what each host replies, and that the unfinished sweep ends as it did originally."""
-    progress = cluster.client.get_progress(expected["unfinished_id"])
-    assert progress["committed_shots"] >= expected["committed_shots"]
+    """Check what each host replies. The archives' shots are from engine version 1."""
     for index, endpoint in enumerate(cluster.settings.endpoints):
         settings = replace(cluster.settings, endpoints=(endpoint,))
         with Client(settings) as client:
             for stored in expected["results"]:
                 assert_includes(client.get_results(stored["sweep_id"]), stored)
-            results = client.wait_for_results(expected["unfinished_id"])
-            assert get_outcomes(results) == expected["final_outcomes"]
-        with Client(replace(settings, token=expected["user_token"])) as user:
-            assert hash_samples(user, expected["results"][0]["sweep_id"]) == expected["samples"]
+            [stopped] = client.wait_for_results(expected["unfinished_id"]).configurations
+        assert stopped["state"] == "failed"
+        assert "planned by engine version 1" in stopped["reason"]
+        assert (
+            expected["committed_shots"] <= stopped["committed_shots"] < stopped["requested_shots"]
+        )
+        with (
+            Client(replace(settings, token=expected["user_token"])) as user,
+            pytest.raises(QpunetError, match="planned by engine version 1"),
+        ):
+            hash_samples(user, expected["results"][0]["sweep_id"])
         revoked_session = cluster.open_session(index, expected["revoked_token"])
         assert revoked_session.get("/v1/sweeps").status_code == 401
 
@@ -76,6 +80,11 @@ def test_stored_data_directory_resumes(tmp_path, expected):
     write_keys(tmp_path / "cluster", expected["seeds"])
     with RunningCluster(tmp_path / "cluster") as cluster:
         assert_complete(cluster, expected)
+        sweep_id = expected["results"][0]["sweep_id"]
+        cluster.client.estimate(sweep_id, precision=1.01)
+        result = cluster.client.wait_for_results(sweep_id).configurations[0]
+        assert "planned by engine version 1" in result["estimate"]["reason"]
+        assert cluster.client.run(create_sweep()).state == "completed"
     assert not list(tmp_path.rglob("corrupt-*"))
 
 

@@ -15,6 +15,7 @@ import pytest
 from qpunet import Client, Sweep
 from qpunet.cluster import launcher
 from qpunet.cluster.machine import DataDirectory
+from qpunet.spec.batches import combine_digests
 
 SMALL_SIZE = launcher.ClusterSize(hosts=3, qpu_nodes=4, cores=2)
 ENDLESS_SHOTS = 10**10
@@ -54,6 +55,21 @@ def get_outcomes(results):
     """Return what must not depend on the cluster or on faults, for each configuration."""
     keys = ("state", "committed_shots", "errors", "detection_events", "outcome_digest")
     return [{key: result[key] for key in keys} for result in results["configurations"]]
+
+
+def compute_outcomes(sweep):
+    """Return the `get_outcomes` of a sweep of generated circuits, computed without a cluster."""
+    from faults.truth import compute_truth  # It loads Numba, which most tests do not need.
+
+    outcomes = []
+    for configuration in sweep.configurations:
+        batch_count = -(-configuration.shots // configuration.batch_size)
+        batches = compute_truth(configuration, None, batch_count).batches
+        names = ("committed_shots", "errors", "detection_events")
+        counts = {name: sum(batch.counts[name] for batch in batches) for name in names}
+        digest = combine_digests(batch.digest for batch in batches)
+        outcomes.append({"state": "completed", **counts, "outcome_digest": digest})
+    return outcomes
 
 
 def is_alive(process):

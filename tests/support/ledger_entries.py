@@ -11,9 +11,11 @@ BATCH_SIZE = 100
 PROGRAM_DIGEST = "program"
 
 
-def create_sweep(name, *, shots=1000, max_errors=None, configuration_count=1, circuit=None):
+def create_sweep(
+    name, *, shots=1000, max_errors=None, configuration_count=1, circuit=None, **fields
+):
     digest = compute_digest(circuit) if circuit else None
-    spec = ConfigurationSpec("{}", shots, max_errors, digest)
+    spec = ConfigurationSpec("{}", shots, max_errors, digest, **fields)
     return SubmitSweep("alice", name, name, [spec] * configuration_count)
 
 
@@ -21,9 +23,14 @@ def get_key(sweep, index=0):
     return ConfigurationKey(sweep.sweep_id, index)
 
 
-def create_plan(key, *, decoder=None, qpu_count=2, recipe=b"recipe"):
+def create_plan(key, *, decoder=None, qpu_count=2, recipe=b"recipe", reuse_key=None):
     digest = compute_digest(decoder) if decoder else None
-    return CommitPlan(key, Plan(recipe, "{}", PROGRAM_DIGEST, 1, 7, BATCH_SIZE, qpu_count, digest))
+    return CommitPlan(
+        key,
+        Plan(
+            recipe, "{}", PROGRAM_DIGEST, 1, 7, BATCH_SIZE, qpu_count, digest, reuse_key, reuse_key
+        ),
+    )
 
 
 def create_batch(key, index, *, shot_count=BATCH_SIZE, errors=1, qpu_count=2, seed=0, duration=1):

@@ -2,20 +2,19 @@
 
 import asyncio
 import contextlib
-import math
 import time
-from collections.abc import Iterable
 
 import msgspec
 
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.control.rpc import Method
-from qpunet.cluster.leases import REPORT_INTERVAL_S, HostReport, Lease, SchedulerStatus
-from qpunet.cluster.scheduler import Scheduler
-from qpunet.cluster.work_queue import Work, WorkQueue
+from qpunet.cluster.estimate_publisher import EstimatePublisher
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Position
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.model import ConfigurationKey, Position
+from qpunet.ledger.reuse import find_batch
+from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease, SchedulerStatus
+from qpunet.scheduler.ledger_feed import LedgerFeed
+from qpunet.scheduler.scheduler import Scheduler
 
 
 class Empty(msgspec.Struct):
@@ -41,51 +40,8 @@ _WAKE_DUTY_CYCLE = 0.1
 _FULL_DUTY_HOST_COUNT = 16
 """A larger cluster searches proportionally less, because its leader has more other work."""
 
-_SECONDS_PER_EVENT = 1e-8
-"""A rough cost of a shot's detectors, measurements and ebits, until a batch is measured."""
-
-_MAX_PREFIX_GROWTH = 8
-
-
-class _PlanSize(msgspec.Struct):
-    detector_count: int = 0
-    measurement_count: int = 0
-    ebits_per_shot: float = 0.0
-
-
-def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
-    """Return how many batches are worth running, given the errors in the committed prefix."""
-    if status.max_errors is None:
-        return status.batch_count
-    limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
-    if error_count:
-        limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
-    return min(limit, status.batch_count)
-
-
-def update_queue(queue: WorkQueue, state: LedgerState, keys: Iterable[ConfigurationKey]) -> None:
-    """Make the configurations `keys` in `queue` equal to those in `state`."""
-    for key in sorted(keys):
-        work, status = queue.works.get(key), state.active_statuses.get(key)
-        if status is None:
-            if work:
-                queue.remove_configuration(key)
-            continue
-        if work is None:
-            owner = state.sweeps[key.sweep_id].owner
-            work = queue.add_configuration(key, owner, status.requested_shots)
-        if status.batch_size:
-            _update_progress(work, status, state)
-
-
-def _update_progress(work: Work, status: ConfigurationStatus, state: LedgerState) -> None:
-    if not work.batch_size and (plan := state.get_plan(work.key)):
-        size = msgspec.json.decode(plan.summary_json, type=_PlanSize)
-        event_count = 1 + sum(msgspec.structs.astuple(size))
-        work.set_plan(plan.batch_size, _SECONDS_PER_EVENT * event_count)
-    error_count = state.get_packed_totals(work.key).tally.errors if status.max_errors else 0
-    work.batch_limit = get_batch_limit(status, error_count)
-    work.set_committed(status.prefix_length, status.later_batches)
+_TIME_SLICE_S = 0.005
+"""After this long, background work lets the event loop serve heartbeats and requests."""
 
 
 class Dispatcher:
@@ -93,7 +49,8 @@ class Dispatcher:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._scheduler: Scheduler | None = None
+        self._publisher = EstimatePublisher(host)
+        self._current: tuple[Scheduler, LedgerFeed] | None = None
         self._changed = asyncio.Event()
         self._waking: set[str] = set()
         host.register(REPORT, self._handle_report)
@@ -101,53 +58,81 @@ class Dispatcher:
         host.subscribe(self._handle_ledger_change)
 
     async def serve(self) -> None:
-        """Expire silent hosts and wake those with work, until cancelled."""
-        async with asyncio.TaskGroup() as calls:
+        """Load the queue, expire unresponsive hosts and wake those with work, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._publisher.serve())
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(REPORT_INTERVAL_S / 2):
                         await self._changed.wait()
                 self._changed.clear()
-                if self._scheduler is None:
-                    continue
-                started_at = time.monotonic()
-                self._scheduler.expire_hosts(started_at)
-                for name in set(self._scheduler.list_hosts_to_wake(started_at)) - self._waking:
-                    self._waking.add(name)
-                    calls.create_task(self._wake_host(name))
-                pause_s = (time.monotonic() - started_at) / _WAKE_DUTY_CYCLE
-                await asyncio.sleep(
-                    pause_s * max(1, len(self._host.state.members) / _FULL_DUTY_HOST_COUNT)
-                )
+                while self._load_slice():
+                    await asyncio.sleep(0)
+                if self._current:
+                    busy_s = await self._wake_hosts(self._current[0], tasks)
+                    scale = max(1, len(self._host.state.members) / _FULL_DUTY_HOST_COUNT)
+                    await asyncio.sleep(scale * busy_s / _WAKE_DUTY_CYCLE)
+
+    def _load_slice(self) -> bool:
+        """Load deferred configurations for one time slice, and return whether more are left."""
+        deadline = time.monotonic() + _TIME_SLICE_S
+        try:
+            while self._current and self._current[1].update_next():
+                if time.monotonic() > deadline:
+                    return True
+        except UnavailableError:  # The replica is damaged. The next report starts a new queue.
+            self._current = None
+        return False
+
+    async def _wake_hosts(self, scheduler: Scheduler, tasks: asyncio.TaskGroup) -> float:
+        """Return the CPU time of the search."""
+        scheduler.expire_hosts(time.monotonic())
+        scheduler.decay_recent_usage(time.monotonic())
+        busy_s = 0.0
+        for name in set(scheduler.list_host_names()) - self._waking:
+            started_at = time.thread_time()
+            if scheduler.has_work_for(name, time.monotonic()):
+                self._waking.add(name)
+                tasks.create_task(self._wake_host(name))
+            busy_s += time.thread_time() - started_at
+            await asyncio.sleep(0)
+        return busy_s
 
     async def _wake_host(self, name: str) -> None:
         with contextlib.suppress(UnavailableError):
             await self._host.call(name, WAKE, Empty(), timeout=REPORT_INTERVAL_S)
         self._waking.remove(name)
 
-    def _get_scheduler(self) -> Scheduler:
+    def _get_current(self) -> tuple[Scheduler, LedgerFeed]:
         if not self._host.is_leader:
             raise UnavailableError(f"{self._host.name} is not the leader")
-        if self._scheduler is None:
-            scheduler, state = Scheduler(), self._host.state
-            update_queue(scheduler.queue, state, state.active_statuses)
-            self._scheduler = scheduler
-        return self._scheduler
+        if self._current is None:
+            state = self._host.state
+            scheduler = Scheduler(lambda key, batch: find_batch(state, key, batch) is not None)
+            self._current = scheduler, LedgerFeed(scheduler.queue, state)
+            self._changed.set()
+        return self._current
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         if keys is None or not self._host.is_leader:
-            self._scheduler = None
-        elif self._scheduler and keys:
-            update_queue(self._scheduler.queue, self._host.state, keys)
+            self._current = None
+        elif self._current and keys:
+            self._current[1].handle_change(keys)
             self._changed.set()
 
     async def _handle_report(self, report: HostReport) -> Grant:
-        leases = self._get_scheduler().handle_report(report, time.monotonic())
+        scheduler, feed = self._get_current()
+        for key in (*report.prepared, *(lease.key for lease in report.leases)):
+            if key not in scheduler.queue.works:  # The feed may not have reached it yet.
+                feed.update_key(key)
+        leases = scheduler.handle_report(report, time.monotonic())
         if leases or report.usage:
             self._changed.set()
         # Waiting for a position costs the host a read, which a prepared configuration never needs.
-        is_prepared = all(lease.batches and lease.key in report.prepared for lease in leases)
+        is_prepared = all(
+            lease.kind == "sample" and lease.key in report.prepared for lease in leases
+        )
         return Grant(leases, Position() if is_prepared else self._host.state.position)
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
-        return self._get_scheduler().get_status()
+        return self._get_current()[0].get_status()

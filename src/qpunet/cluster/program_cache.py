@@ -22,12 +22,13 @@ class DirectoryNames(NamedTuple):
     with_decoder: str
     plain: str
     with_reference_sample: str
+    with_estimation_file: str
 
 
 def list_directory_names(plan: Plan) -> DirectoryNames:
     """Return names that identify the contents of the directories of `plan`."""
-    digest = plan.program_digest
-    return DirectoryNames(f"{digest}-{plan.decoder_digest}", digest, f"{digest}-replay")
+    digest, with_decoder = plan.program_digest, f"{plan.program_digest}-{plan.decoder_digest}"
+    return DirectoryNames(with_decoder, digest, f"{digest}-replay", f"{with_decoder}-estimate")
 
 
 class ProgramDirectory:

@@ -7,21 +7,33 @@ from collections.abc import AsyncIterator
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.cluster.program_transfer import ProgramTransfer
+from qpunet.cluster.reuse_keys import add_reuse_keys, compute_input_digest
 from qpunet.cluster.worker_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
+    ExtraFile,
     Samples,
     SampleTask,
 )
 from qpunet.cluster.workers import CpuAccount, TaskFailedError, WorkerPool
-from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.engine.version import ENGINE_VERSION
+from qpunet.errors import QpunetError
+from qpunet.ledger.model import ConfigurationKey, Phase, Plan
 from qpunet.spec.aliases import SampleKind
 
 
-def get_program_name(plan: Plan) -> str:
-    """Return a name for the contents of the directory from which nodes run `plan`."""
-    return list_directory_names(plan).with_decoder
+class EngineVersionError(QpunetError):
+    """A committed plan belongs to another engine version, whose shots this one cannot produce."""
+
+
+def _check_engine_version(plan: Plan) -> None:
+    if plan.engine_version != ENGINE_VERSION:
+        raise EngineVersionError(
+            f"the configuration was planned by engine version {plan.engine_version}, and this "
+            f"cluster has version {ENGINE_VERSION}, which cannot continue, replay or estimate it. "
+            "Its committed counts stay valid; submit it again to run it on the current engine"
+        )
 
 
 class ProgramBuilder:
@@ -33,30 +45,53 @@ class ProgramBuilder:
         self._cache = cache
         self._transfer = ProgramTransfer(host, cache, self._rebuild_for_peer)
 
+    def find_plan_source(self, key: ConfigurationKey) -> tuple[ConfigurationKey, Plan] | None:
+        """Return an earlier configuration with the same input to the compiler, and its plan."""
+        state = self._host.state
+        input_digest = compute_input_digest(state.get_spec(key).configuration_json)
+        source_key = state.plan_sources.get(input_digest) if input_digest else None
+        if source_key and (plan := state.get_plan(source_key)):
+            return source_key, plan
+        return None
+
     @contextlib.asynccontextmanager
     async def search_plan(
         self, key: ConfigurationKey, account: CpuAccount
     ) -> AsyncIterator[tuple[Plan, bytes]]:
-        """Yield a new plan and its decoder model, while the cache holds them."""
-        with self._cache.create_directory() as directory:
-            plan = await self._compile(key, directory, account)
-            model = await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
-            self._cache.publish_directory(directory, get_program_name(plan))
-            yield plan, model
+        """Yield a plan and its decoder model, while the cache holds them."""
+        reused = None
+        if source := self.find_plan_source(key):
+            with contextlib.suppress(TaskFailedError):  # This machine builds other bits.
+                reused = await self.open_programs(*source, account)
+        with reused or self._cache.create_directory() as directory:
+            if source and reused:
+                plan = source[1]
+            else:
+                found = await self._compile(key, directory, account, None, ["decoder_model"])
+                assert found.plan is not None
+                plan = add_reuse_keys(found.plan, self._host.state.get_spec(key).configuration_json)
+                self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
+            yield plan, await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
 
     async def open_programs(
-        self, key: ConfigurationKey, plan: Plan, account: CpuAccount
+        self, key: ConfigurationKey, plan: Plan, account: CpuAccount, phase: Phase = "sample"
     ) -> ProgramDirectory:
-        """Return the programs of a committed plan, which are rebuilt unless they are cached."""
-        if directory := self._cache.open_directory(get_program_name(plan)):
+        """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
+        _check_engine_version(plan)
+        names = list_directory_names(plan)
+        name = names.with_decoder if phase == "sample" else names.with_estimation_file
+        if directory := self._cache.open_directory(name):
             return directory
-        assert plan.decoder_digest is not None
-        model = await self._host.get_blob(plan.decoder_digest)
+        extra_files: list[ExtraFile] = [] if phase == "sample" else ["estimation"]
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
-            await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
-            await self._rebuild(key, plan, directory, account)
-            self._cache.publish_directory(directory, get_program_name(plan))
+            if plan.decoder_digest in self._host.state.blob_references.rows:
+                model = await self._host.get_blob(plan.decoder_digest)
+                await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
+            else:
+                extra_files.append("decoder_model")
+            await self._rebuild(key, plan, directory, account, extra_files)
+            self._cache.publish_directory(directory, name)
             cleanup.pop_all()
         return directory
 
@@ -68,13 +103,15 @@ class ProgramBuilder:
         plan, status = state.get_plan(key), state.get_status(key)
         digest = state.get_batch_digest(key, batch_index)
         assert plan and status and digest
+        _check_engine_version(plan)
         needs_reference_sample = kind == "measurements"
         names = list_directory_names(plan)
         name = names.with_reference_sample if needs_reference_sample else names.plain
         cached = self._cache.open_directory(name)
         with cached or self._cache.create_directory() as directory:
             if cached is None:
-                await self._rebuild(key, plan, directory, CpuAccount(), needs_reference_sample)
+                files: list[ExtraFile] = ["reference_sample"] if needs_reference_sample else []
+                await self._rebuild(key, plan, directory, CpuAccount(), files)
                 self._cache.publish_directory(directory, name)
             shot_count = status.get_shot_count(batch_index)
             task = SampleTask(
@@ -84,7 +121,7 @@ class ProgramBuilder:
 
     async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
         with self._cache.create_directory() as directory:
-            rebuilt = await self._compile(key, directory, CpuAccount(), plan.recipe)
+            rebuilt = await self._compile(key, directory, CpuAccount(), plan.recipe, [])
             if rebuilt.program_digest != plan.program_digest:
                 raise TaskFailedError(f"the rebuilt programs have digest {rebuilt.program_digest}")
             self._cache.publish_directory(directory, list_directory_names(plan).plain)
@@ -95,15 +132,15 @@ class ProgramBuilder:
         plan: Plan,
         directory: ProgramDirectory,
         account: CpuAccount,
-        needs_reference_sample: bool = False,
+        extra_files: list[ExtraFile],
     ) -> None:
-        rebuilt = await self._compile(key, directory, account, plan.recipe, needs_reference_sample)
-        if rebuilt.engine_version != plan.engine_version:
+        rebuilt = await self._compile(key, directory, account, plan.recipe, extra_files)
+        if rebuilt.decoder_digest not in (None, plan.decoder_digest):
             raise TaskFailedError(
-                f"the plan needs engine version {plan.engine_version}, but {self._host.name} "
-                f"has version {rebuilt.engine_version}"
+                f"{self._host.name} rebuilt the decoder model as {rebuilt.decoder_digest}, "
+                f"but the shots were decoded with {plan.decoder_digest}"
             )
-        # The decoder and the reference sample do not depend on the programs, and so stay.
+        # The extra files do not depend on the programs, and so stay.
         if (
             rebuilt.program_digest != plan.program_digest
             and not await self._transfer.fetch_programs(key, plan, directory.path)
@@ -118,9 +155,9 @@ class ProgramBuilder:
         key: ConfigurationKey,
         directory: ProgramDirectory,
         account: CpuAccount,
-        recipe: bytes | None = None,
-        needs_reference_sample: bool = False,
-    ) -> Plan:
+        recipe: bytes | None,
+        extra_files: list[ExtraFile],
+    ) -> Compilation:
         spec = self._host.state.get_spec(key)
         task = CompileTask(
             spec.configuration_json,
@@ -128,6 +165,7 @@ class ProgramBuilder:
             str(directory.path),
             str(self._cache.stage_directory),
             recipe,
-            needs_reference_sample,
+            tuple(extra_files),
+            await self._host.get_blob(spec.plan_file_digest) if spec.plan_file_digest else None,
         )
-        return (await self._workers.run(task, Compilation, account)).plan
+        return await self._workers.run(task, Compilation, account)

@@ -52,6 +52,8 @@ def _build_spec(configuration: Configuration) -> ConfigurationSpec:
         configuration.shots,
         configuration.max_errors,
         circuit.digest if isinstance(circuit, StoredCircuit) else None,
+        configuration.estimate.precision if configuration.estimate else msgspec.UNSET,
+        configuration.plan.file.digest if configuration.plan.file else msgspec.UNSET,
     )
 
 
@@ -69,4 +71,4 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
         submission.swept_keys,
         time.time(),
     )
-    return ParsedSubmission(entry, list(submission.circuits.values()))
+    return ParsedSubmission(entry, [*submission.circuits.values(), *submission.plan_files.values()])

@@ -22,7 +22,7 @@ from typing import NoReturn
 import msgspec
 
 from qpunet.cluster import worker_operations
-from qpunet.cluster.worker_tasks import Failure, Reply, Task
+from qpunet.cluster.worker_tasks import URGENT_MARKER, Failure, Reply, Task
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes import exit_with_parent
 
@@ -42,10 +42,12 @@ def _run_task(task: Task) -> Reply:
     return Reply(failure, time.process_time())
 
 
-def _run_worker(task_descriptor: int, server_pid: int) -> NoReturn:
+def _run_worker(task_descriptor: int, server_pid: int, is_urgent: bool) -> NoReturn:
     try:
         exit_with_parent(server_pid)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        if is_urgent:
+            os.setsid()
         with open(task_descriptor, "r+b") as file:
             reply = _run_task(msgspec.msgpack.decode(file.read(), type=Task))
             file.seek(0)
@@ -74,11 +76,12 @@ def serve_tasks(control: socket.socket) -> None:
             os.read(signal_reader, 4096)
             _report_exits(control)
             continue
-        if not (descriptors := socket.recv_fds(control, 1, 1)[1]):
+        marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+        if not descriptors:
             return
         if (pid := os.fork()) == 0:
             control.close()
-            _run_worker(descriptors[0], server_pid)
+            _run_worker(descriptors[0], server_pid, marker == URGENT_MARKER)
         os.close(descriptors[0])
         control.send(json.dumps([pid, None]).encode())
 

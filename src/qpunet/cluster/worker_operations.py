@@ -1,4 +1,4 @@
-"""What worker processes do: compile configurations, replay batches and parse large submissions."""
+"""What worker processes do: compile, replay batches, run estimates and parse large submissions."""
 
 import fcntl
 import json
@@ -16,6 +16,8 @@ from qpunet.cluster.worker_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
+    EstimateRun,
+    EstimateTask,
     Manifest,
     ParseTask,
     Result,
@@ -24,13 +26,14 @@ from qpunet.cluster.worker_tasks import (
     Task,
 )
 from qpunet.compiler.cache import hash_source_code
+from qpunet.compiler.fault_model import write_estimation_file
 from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
-from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
+from qpunet.estimation.runs import Estimator
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.model import Plan
 from qpunet.paths import get_cache_directory
@@ -45,6 +48,9 @@ def run_task(task: Task) -> Result:
     """Run `task` in this process."""
     if isinstance(task, ParseTask):
         return parse_submission(task)
+    if isinstance(task, EstimateTask):
+        estimator = Estimator(Path(task.program_directory))
+        return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
     return _compile(task) if isinstance(task, CompileTask) else _replay(task)
 
 
@@ -86,25 +92,28 @@ def _compile(task: CompileTask) -> Compilation:
         task.circuit,
         Path(task.cache_directory),
         task.recipe,
+        plan_file_text=task.plan_file,
     )
     compiled.write_programs(directory)
     manifest = build_manifest(directory, compiled.qpu_count)
     (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
-    summary = dict(compiled.summary)
     model_path = directory / MODEL_FILE_NAME
     decoder_digest = None
-    if task.recipe is None:
+    if "decoder_model" in task.extra_files:
         model = compiled.build_decoder_model()
         decoder_digest = compute_digest(model)
         model_path.write_bytes(model)
-        summary["decoder"] = get_decoder_name(map_arrays(model_path))
     if model_path.exists():  # A directory for replaying samples has no decoder.
         write_decoder_file(model_path.read_bytes(), directory)
-    if task.needs_reference_sample:
+    if "estimation" in task.extra_files:
+        write_estimation_file(compiled, directory)
+    if "reference_sample" in task.extra_files:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+    if task.recipe:
+        return Compilation(compiled.program_digest, decoder_digest)
     plan = Plan(
         compiled.recipe,
-        msgspec.json.encode(summary).decode(),
+        msgspec.json.encode(compiled.summary).decode(),
         compiled.program_digest,
         compiled.engine_version,
         compiled.stream_key,
@@ -112,7 +121,7 @@ def _compile(task: CompileTask) -> Compilation:
         compiled.qpu_count,
         decoder_digest,
     )
-    return Compilation(plan)
+    return Compilation(compiled.program_digest, decoder_digest, plan)
 
 
 def _replay(task: SampleTask) -> Samples:

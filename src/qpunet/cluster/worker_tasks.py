@@ -7,10 +7,16 @@ import msgspec
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import Plan
 from qpunet.spec.aliases import SampleKind
+from qpunet.spec.estimates import RunResult
 
 MODEL_FILE_NAME = "model.bin"
 """The decoder model, from which a worker builds `decoder.bin`."""
 MANIFEST_FILE_NAME = "manifest.json"
+
+URGENT_MARKER = b"!"
+"""The packet of a task that gets its own session, and so its own scheduling autogroup."""
+
+ExtraFile = Literal["decoder_model", "reference_sample", "estimation"]
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -25,9 +31,8 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     """Writes a configuration's programs to `output_directory`.
 
     Attributes:
-        recipe: a committed plan's decisions, or None to search for a plan and to build the
-            decoder model.
-        needs_reference_sample: whether to add the file that measurement samples need.
+        recipe: a committed plan's decisions, or None to search for a plan.
+        extra_files: what to build besides the programs.
     """
 
     configuration_json: str
@@ -35,7 +40,8 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     output_directory: str
     cache_directory: str
     recipe: bytes | None = None
-    needs_reference_sample: bool = False
+    extra_files: tuple[ExtraFile, ...] = ("decoder_model",)
+    plan_file: bytes | None = None
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
@@ -49,6 +55,20 @@ class SampleTask(msgspec.Struct, frozen=True, tag=True):
     kind: SampleKind
 
 
+class EstimateTask(msgspec.Struct, frozen=True, tag=True):
+    """Executes one run of an estimate."""
+
+    program_directory: str
+    stream_key: int
+    run_index: int
+
+
+class EstimateRun(msgspec.Struct, frozen=True, tag=True):
+    """The result of an `EstimateTask`."""
+
+    result: RunResult
+
+
 class ParseTask(msgspec.Struct, frozen=True, tag=True):
     """Validates the JSON `body` that the user `owner` has submitted."""
 
@@ -60,13 +80,15 @@ class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
     """The result of a `ParseTask`: the entry, and the blobs that it refers to."""
 
     entry: SubmitSweep
-    circuits: list[bytes]
+    blobs: list[bytes]
 
 
 class Compilation(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `CompileTask`. A rebuilt plan has no `decoder_digest`."""
+    """The result of a `CompileTask`, with the digest of a new decoder model and a search's plan."""
 
-    plan: Plan
+    program_digest: str
+    decoder_digest: str | None
+    plan: Plan | None = None
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):
@@ -87,8 +109,8 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = CompileTask | SampleTask | ParseTask
-Result = Compilation | Samples | ParsedSubmission
+Task = CompileTask | SampleTask | ParseTask | EstimateTask
+Result = Compilation | Samples | ParsedSubmission | EstimateRun
 
 
 class Reply(msgspec.Struct, frozen=True):

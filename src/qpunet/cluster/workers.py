@@ -17,7 +17,7 @@ from typing import IO, TypeVar
 import msgspec
 import psutil
 
-from qpunet.cluster.worker_tasks import Failure, Reply, Result, Task
+from qpunet.cluster.worker_tasks import URGENT_MARKER, Failure, Reply, Result, Task
 from qpunet.errors import QpunetError, RefusalError
 from qpunet.processes import create_memory_file
 
@@ -28,6 +28,9 @@ _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4
 _SHORT_TASK_SECONDS = 1.0
 _BACKGROUND_NICENESS = 3
+_BACKGROUND_GROUP_NICENESS = 10
+"""Gives a scheduling group of one process about the weight of one node in the nodes' group."""
+
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
 """SIGKILL usually comes from outside and says little about the task."""
@@ -61,6 +64,7 @@ class _Worker:
     account: CpuAccount = field(default_factory=CpuAccount)
     cpu_seconds: float = 0.0
     keeps_priority: bool | None = None
+    has_priority_group: bool = False
     pid: int | None = None
     paused_check_count: int = 0
 
@@ -72,6 +76,12 @@ class _Worker:
         self.keeps_priority = False
         with contextlib.suppress(psutil.Error):
             psutil.Process(self.pid).nice(os.nice(0) + _BACKGROUND_NICENESS)
+
+    def lower_group_priority(self) -> None:
+        """Linux allows one such change in 100 ms, so the monitor repeats this until it succeeds."""
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{self.pid}/autogroup").write_text(str(_BACKGROUND_GROUP_NICENESS))
+            self.has_priority_group = False
 
     def kill(self, error: Exception | None = None) -> None:
         if error and not self.exit_code.done():
@@ -185,7 +195,9 @@ class WorkerPool:
         if (server := self._server) is None:
             raise WorkerUnavailableError("the compiler process is starting")
         try:
-            socket.send_fds(server.control, [b"."], [task_file.fileno()])
+            worker.has_priority_group = worker.account.is_urgent
+            marker = URGENT_MARKER if worker.has_priority_group else b"."
+            socket.send_fds(server.control, [marker], [task_file.fileno()])
         except OSError as error:
             raise WorkerUnavailableError(f"cannot reach the compiler process: {error}") from error
         server.starting.append(worker)
@@ -239,6 +251,8 @@ class WorkerPool:
                 worker.keeps_priority = True
             else:
                 worker.lower_priority()
+        if worker.has_priority_group and worker.keeps_priority is False:
+            worker.lower_group_priority()
         if process.memory_info().rss > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
             worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))

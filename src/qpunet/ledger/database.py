@@ -21,8 +21,8 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 2
-"""Format 2 only adds to format 1, but a release that expects format 1 would misread it."""
+FORMAT_VERSION = 3
+"""Each format only adds to the previous one, but an earlier release would misread it."""
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
 """The header has no checksum, so any other value is taken for corruption."""

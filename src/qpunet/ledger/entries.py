@@ -1,7 +1,7 @@
-"""The entries of the ledger. Applying any entry a second time changes nothing."""
+"""The entries of the ledger. Applying any entry a second time counts nothing twice."""
 
 import hashlib
-from typing import Literal, Self
+from typing import ClassVar, Literal, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -9,9 +9,21 @@ from msgspec.structs import replace
 from qpunet.ledger.counters import PackedCounters, pack_counters
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Member, Plan
 from qpunet.spec.batches import BatchResult
+from qpunet.spec.estimates import RunResult
+
+_TYPICAL_PLAN_BYTES = 128 << 10
+_TYPICAL_BATCH_BYTES = 8 << 10
 
 
 class _Entry(msgspec.Struct, frozen=True, tag=True):
+    is_bulk: ClassVar[bool] = False
+    """Whether entries of this kind come by the hundred from all hosts, and may wait for a group."""
+
+    @property
+    def copied_bytes(self) -> int:
+        """About how much stored data this entry reads. It counts towards a record's size."""
+        return 0
+
     @property
     def blob_digests(self) -> set[str]:
         """The blobs that a host must hold before it acknowledges this entry."""
@@ -40,7 +52,8 @@ class SubmitSweep(_Entry, frozen=True):
 
     @property
     def blob_digests(self) -> set[str]:
-        return {spec.circuit_digest for spec in self.configurations if spec.circuit_digest}
+        pairs = ((spec.circuit_digest, spec.plan_file_digest) for spec in self.configurations)
+        return {digest for pair in pairs for digest in pair if digest}
 
 
 class CancelSweep(_Entry, frozen=True):
@@ -51,14 +64,42 @@ class CancelSweep(_Entry, frozen=True):
 
 
 class CommitPlan(_Entry, frozen=True):
-    """Fixes a configuration's plan. The first one wins: read it back before running a batch."""
+    """Fixes a configuration's plan. The first one wins: read it back before running a batch.
 
+    The configuration then reuses the leading batches that the ledger has for the plan.
+    """
+
+    is_bulk = True
     key: ConfigurationKey
     plan: Plan
 
     @property
     def blob_digests(self) -> set[str]:
         return {self.plan.decoder_digest} if self.plan.decoder_digest else set()
+
+
+class ReuseConfiguration(_Entry, frozen=True):
+    """Completes a configuration with the plan of `source` and reused batches, or does nothing."""
+
+    is_bulk = True
+    key: ConfigurationKey
+    source: ConfigurationKey
+
+    @property
+    def copied_bytes(self) -> int:
+        return _TYPICAL_PLAN_BYTES
+
+
+class ReuseBatches(_Entry, frozen=True):
+    """Commits those of `batch_indices` that the ledger has from an identical configuration."""
+
+    is_bulk = True
+    key: ConfigurationKey
+    batch_indices: tuple[int, ...]
+
+    @property
+    def copied_bytes(self) -> int:
+        return _TYPICAL_BATCH_BYTES * len(self.batch_indices)
 
 
 class CommitBatch(_Entry, frozen=True):
@@ -69,6 +110,7 @@ class CommitBatch(_Entry, frozen=True):
         counters: after `pack`, the lists of the link statistics and the tally of `result`.
     """
 
+    is_bulk = True
     key: ConfigurationKey
     batch_index: int
     program_digest: str
@@ -84,14 +126,63 @@ class CommitBatch(_Entry, frozen=True):
 
     def unpack_result(self) -> BatchResult:
         """Return the result with all of its lists."""
-        if self.counters is None:
-            return self.result
-        statistics, tally = self.counters.merge_into(self.result.link_statistics, self.result.tally)
-        return replace(self.result, link_statistics=statistics, tally=tally)
+        return self.counters.unpack_result(self.result) if self.counters else self.result
 
 
 class EndConfiguration(_Entry, frozen=True):
     """Refuses or fails a configuration that has not ended yet."""
+
+    key: ConfigurationKey
+    state: Literal["refused", "failed"]
+    reason: str
+
+
+class RequestEstimates(_Entry, frozen=True):
+    """Adds conditional estimates to some of a sweep's configurations, or resumes theirs.
+
+    Attributes:
+        revision: of the sweep at the request, so that a delayed retry undoes no cancellation.
+    """
+
+    sweep_id: str
+    configuration_indices: list[int]
+    precision: float
+    revision: int
+
+    @property
+    def copied_bytes(self) -> int:
+        return _TYPICAL_BATCH_BYTES * len(self.configuration_indices)
+
+
+class CommitEstimateRun(_Entry, frozen=True):
+    """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it."""
+
+    is_bulk = True
+    key: ConfigurationKey
+    runs_key: str
+    run_index: int
+    result: RunResult
+
+
+class PublishEstimate(_Entry, frozen=True):
+    """Records the leader's judgement of the first `run_count` runs. A final `state` ends them.
+
+    The judgement is an entry so that replaying the log needs no floating-point arithmetic.
+    """
+
+    is_bulk = True
+    key: ConfigurationKey
+    precision: float
+    runs_key: str
+    state: str
+    reason: str | None
+    run_count: int
+    target_run_count: int
+    document_json: str
+
+
+class EndEstimate(_Entry, frozen=True):
+    """Refuses or fails an estimate that has not ended yet."""
 
     key: ConfigurationKey
     state: Literal["refused", "failed"]
@@ -134,7 +225,13 @@ Entry = (
     | CancelSweep
     | CommitPlan
     | CommitBatch
+    | ReuseConfiguration
+    | ReuseBatches
     | EndConfiguration
+    | RequestEstimates
+    | CommitEstimateRun
+    | PublishEstimate
+    | EndEstimate
     | AddUser
     | RevokeUser
     | SetMembers
@@ -147,3 +244,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
     status: Literal["applied", "duplicate", "rejected"]
     reason: str | None = None
+
+
+APPLIED = Outcome("applied")
+DUPLICATE = Outcome("duplicate")

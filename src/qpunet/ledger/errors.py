@@ -11,5 +11,9 @@ class StorageFullError(UnavailableError):
     """Too few hosts have free disk space."""
 
 
+class RejectionError(Exception):
+    """Rejects the entry that is being applied. The message is the reason."""
+
+
 class CorruptReplicaError(UnavailableError):
     """This host's stored data failed a checksum."""

@@ -12,6 +12,9 @@ from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
 
 ConfigurationState = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
 ACTIVE_STATES = ("queued", "running")
+Phase = Literal["sample", "estimate"]
+SKIPPED = "skipped"
+"""The state of a conditional estimate that was not needed. Results show no estimate."""
 
 
 class Position(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -76,12 +79,16 @@ class ConfigurationSpec(msgspec.Struct, frozen=True):
 
     Attributes:
         circuit_digest: the blob with the circuit's text, or None for a generated circuit.
+        estimate_precision: of the requested estimate. Unset values keep a sweep's fingerprint.
+        plan_file_digest: the blob with the plan file's text.
     """
 
     configuration_json: str
     shots: int
     max_errors: int | None = None
     circuit_digest: str | None = None
+    estimate_precision: float | msgspec.UnsetType = msgspec.UNSET
+    plan_file_digest: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class Sweep(msgspec.Struct, frozen=True):
@@ -93,6 +100,8 @@ class Sweep(msgspec.Struct, frozen=True):
         submission_index: ledger index of the submission.
         revision: ledger index of the last change to any of its configurations.
         state_counts: number of configurations in each state; zero counts are absent.
+        skipped_shots: the requested shots that ended configurations have not committed.
+        estimate_request_index: ledger index of the last `RequestEstimates` that had an effect.
     """
 
     sweep_id: str
@@ -107,11 +116,20 @@ class Sweep(msgspec.Struct, frozen=True):
     revision: int
     state_counts: dict[ConfigurationState, int]
     committed_shots: int = 0
+    reused_shots: int = 0
+    skipped_shots: int = 0
+    active_estimate_count: int = 0
+    estimate_request_index: int = 0
+
+    @property
+    def is_sampling(self) -> bool:
+        """Whether any configuration is queued or running."""
+        return any(state in self.state_counts for state in ACTIVE_STATES)
 
     @property
     def is_active(self) -> bool:
-        """Whether any configuration is queued or running."""
-        return any(state in self.state_counts for state in ACTIVE_STATES)
+        """Whether any configuration or estimate is queued or running."""
+        return self.is_sampling or self.active_estimate_count > 0
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -120,6 +138,8 @@ class Plan(msgspec.Struct, frozen=True):
     Attributes:
         qpu_count: number of QPU records in every batch.
         decoder_digest: the blob with the decoder model, kept until the configuration ends.
+        input_digest: equal for configurations that compile to this plan; None disables its reuse.
+        reuse_key: equal for plans whose batches have equal results; None disables their reuse.
     """
 
     recipe: bytes
@@ -130,13 +150,16 @@ class Plan(msgspec.Struct, frozen=True):
     batch_size: int
     qpu_count: int
     decoder_digest: str | None = None
+    input_digest: str | None = None
+    reuse_key: str | None = None
 
 
 class BatchFormat(NamedTuple):
-    """The values of a `Plan` that every batch must match."""
+    """The values of a `Plan` that every commit of a batch needs."""
 
     program_digest: str
     qpu_count: int
+    reuse_key: str | None
 
 
 class ConfigurationStatus(msgspec.Struct, frozen=True):
@@ -149,6 +172,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         later_batches: the other recorded batches, ascending. With `max_errors` they are held:
             they count in no figure until the prefix reaches them.
         outcome_digest: set once the configuration has ended.
+        reused_shots: the part of `committed_shots` that other configurations ran.
     """
 
     key: ConfigurationKey
@@ -162,6 +186,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     prefix_length: int = 0
     later_batches: tuple[int, ...] = ()
     outcome_digest: str | None = None
+    reused_shots: int = 0
 
     @property
     def is_active(self) -> bool:
@@ -177,9 +202,61 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         """Return the number of shots in batch `batch_index`."""
         return min(self.batch_size, self.requested_shots - batch_index * self.batch_size)
 
+    def is_complete(self, error_count: int) -> bool:
+        """Return whether the prefix, which has `error_count` errors, is the final one."""
+        has_max_errors = self.max_errors is not None and error_count >= self.max_errors
+        return self.prefix_length > 0 and (self.prefix_length == self.batch_count or has_max_errors)
+
     def has_batch(self, batch_index: int) -> bool:
         """Return whether batch `batch_index` is committed or held."""
         return batch_index < self.prefix_length or batch_index in self.later_batches
+
+
+class EstimateStatus(msgspec.Struct, frozen=True):
+    """The progress of a configuration's estimate. Its runs start when the sampling has ended.
+
+    Attributes:
+        state: as in `qpunet.spec.estimates`, or `SKIPPED`.
+        is_conditional: whether it is skipped if the sampled interval already has `precision`.
+        decoder_digest: the blob that it keeps referenced after the sampling has ended.
+        runs_key: names its runs, which identical configurations share. Empty until they start.
+        run_count: the length of the prefix of runs that `document_json` describes.
+        target_run_count: the runs below this index are worth running.
+    """
+
+    precision: float
+    state: str = "queued"
+    reason: str | None = None
+    is_conditional: bool = False
+    decoder_digest: str | None = None
+    runs_key: str = ""
+    run_count: int = 0
+    target_run_count: int = 0
+    document_json: str = "{}"
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the estimate is queued or running."""
+        return self.state in ACTIVE_STATES
+
+
+class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
+    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`."""
+
+    result: BatchResult
+    counters: PackedCounters | None
+
+
+class ReuseSources(msgspec.Struct, frozen=True):
+    """The ended configurations of one reuse key.
+
+    Attributes:
+        prefixes: by n, a configuration whose full-size batches are exactly the first n.
+        is_disputed: two runs of a batch have differed, so nothing is reused.
+    """
+
+    prefixes: dict[int, ConfigurationKey] = {}
+    is_disputed: bool = False
 
 
 class Totals(msgspec.Struct, frozen=True):

@@ -2,23 +2,29 @@
 
 from typing import Any
 
+from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import (
     BatchFormat,
     Certificate,
     ConfigurationKey,
     ConfigurationSpec,
     ConfigurationStatus,
+    EstimateStatus,
     Member,
+    Phase,
     Plan,
     Position,
+    ReuseSources,
+    SharedBatch,
     Sweep,
     Totals,
     User,
     hash_token,
 )
 from qpunet.ledger.sweep_table import SweepTable
-from qpunet.ledger.tables import ResidentTable, RowSource, Table
+from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
 from qpunet.spec.batches import BatchResult, combine_digests
+from qpunet.spec.estimates import RunResult
 
 DIGEST_PAGE_SIZE = 256
 """Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
@@ -37,6 +43,9 @@ class LedgerState:
 
     Attributes:
         active_statuses: the queued and running configurations, in order of submission.
+        active_estimates: the queued and running estimates.
+        estimate_groups: their keys, by `runs_key`.
+        plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
         epoch_ends: the last index of each earlier epoch that has a record.
         batch_formats: caches `get_batch_format` for running configurations.
         changed_keys: the configurations that changed since the owner last cleared this set.
@@ -44,25 +53,40 @@ class LedgerState:
 
     def __init__(self, source: RowSource, position: Position) -> None:
         self.position = position
-        self.sweeps = SweepTable(source)
+        cache: RowCache = BoundedCache("table_rows")
+        self.sweeps = SweepTable(source, cache)
         self.users = ResidentTable("users", User, source)
         self.hosts = ResidentTable("hosts", Member, source)
         self.epoch_ends = ResidentTable("epoch_ends", int, source)
         self.certificates = ResidentTable("certificates", Certificate, source)
         self.blob_references = ResidentTable("blob_references", int, source)
-        self.specs = Table("specs", ConfigurationSpec, source)
-        self.statuses = Table("statuses", ConfigurationStatus, source)
-        self.plans = Table("plans", Plan, source)
-        self.totals = Table("totals", Totals, source)
-        self.digest_pages = Table("digest_pages", dict[int, str], source)
-        self.held_results = Table("held_results", BatchResult, source)
+        self.specs = Table("specs", ConfigurationSpec, source, cache, expansion=1)
+        self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
+        self.plans = Table("plans", Plan, source, cache, expansion=1)
+        self.totals = Table("totals", Totals, source, cache)
+        self.digest_pages = Table("digest_pages", dict[int, str], source, cache)
+        self.held_results = Table("held_results", BatchResult, source, cache)
+        self.estimates = Table("estimates", EstimateStatus, source, cache, expansion=2)
+        self.estimate_runs = Table("estimate_runs", dict[int, RunResult], source, cache)
+        self.plan_sources = Table("plan_sources", ConfigurationKey, source, cache)
+        self.reuse_sources = Table("reuse_sources", ReuseSources, source, cache)
+        self.prefix_totals = Table("prefix_totals", Totals, source, cache)
+        self.shared_batches = Table("shared_batches", SharedBatch, source, cache)
+        self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
+        self.shared_counts = ResidentTable("shared_counts", int, source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
-        for sweep_id in self.sweeps.active:
+        self.active_estimates: dict[ConfigurationKey, EstimateStatus] = {}
+        self.estimate_groups: dict[str, set[ConfigurationKey]] = {}
+        for sweep_id, sweep in self.sweeps.active.items():
             statuses = self.list_statuses(sweep_id)
             self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
+            for status in statuses if sweep.active_estimate_count else ():
+                if (estimate := self.get_estimate(status.key)) and estimate.is_active:
+                    self.active_estimates[status.key] = estimate
+                    self.estimate_groups.setdefault(estimate.runs_key, set()).add(status.key)
 
     @property
     def members(self) -> dict[str, Member]:
@@ -110,7 +134,7 @@ class LedgerState:
         """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
         batch_format = self.batch_formats.get(key)
         if batch_format is None and (plan := self.get_plan(key)):
-            batch_format = BatchFormat(plan.program_digest, plan.qpu_count)
+            batch_format = BatchFormat(plan.program_digest, plan.qpu_count, plan.reuse_key)
             if key in self.active_statuses:
                 self.batch_formats[key] = batch_format
         return batch_format
@@ -143,6 +167,20 @@ class LedgerState:
         """Return the hash of an existing configuration's committed shot digests."""
         final_digest = self._get_existing_status(key).outcome_digest
         return final_digest or combine_digests(self.get_batch_digests(key).values())
+
+    def get_estimate(self, key: ConfigurationKey) -> EstimateStatus | None:
+        """Return a configuration's estimate, or None if none was requested."""
+        return self.active_estimates.get(key) or self.estimates.get(format_row_key(key))
+
+    def get_estimate_runs(self, runs_key: str) -> dict[int, RunResult]:
+        """Return the committed runs of `EstimateStatus.runs_key`, by run index."""
+        return self.estimate_runs.get(runs_key) or {}
+
+    def get_phase(self, key: ConfigurationKey) -> Phase | None:
+        """Return the kind of work that a configuration needs now, or None if it needs none."""
+        if key in self.active_statuses:
+            return "sample"
+        return "estimate" if key in self.active_estimates else None
 
     def authenticate(self, token: str) -> User | None:
         """Return the user who holds `token`, or None if it is unknown or revoked."""

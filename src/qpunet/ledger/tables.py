@@ -1,6 +1,5 @@
 """Typed tables that buffer their changes in memory, over a source of stored rows."""
 
-from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
@@ -8,14 +7,15 @@ from typing import Any, Generic, Protocol, TypeVar
 import msgspec
 import zstandard
 
+from qpunet.ledger.caches import BoundedCache
+
 Value = TypeVar("Value")
 
 RowGroup = tuple[str, dict[str, bytes | None]]
 """A table's name, and some of its changed rows in their stored form; None deletes a row."""
 
-_CACHE_BYTES = 8 << 20
-_ROW_OVERHEAD_BYTES = 2 << 10
-"""Added to the length of a cached row's JSON, which understates the objects of a small row."""
+RowCache = BoundedCache[tuple[str, str], Any]
+"""Decoded rows, by table name and key."""
 
 _GROUP_ROW_COUNT = 200
 
@@ -57,43 +57,43 @@ class RowSource(Protocol):
 class Table(Generic[Value]):
     """A mapping from strings to immutable values.
 
+    Args:
+        cache: shared with the other tables. None caches nothing.
+        expansion: the most bytes of memory that a value takes for each byte of its JSON.
+
     Attributes:
         changes: the rows written since the last checkpoint; None marks a deleted row.
     """
 
-    def __init__(self, name: str, value_type: type[Value], source: RowSource) -> None:
+    def __init__(
+        self,
+        name: str,
+        value_type: type[Value],
+        source: RowSource,
+        cache: RowCache | None = None,
+        expansion: int = 8,
+    ) -> None:
         self.name = name
         self.changes: dict[str, Value | None] = {}
         self._source = source
         self._decoder = msgspec.json.Decoder(value_type)
-        self._cache: OrderedDict[str, tuple[Value, int]] = OrderedDict()
-        """Values with their estimated sizes, least recently used first."""
-        self._cached_bytes = 0
+        self._cache = cache
+        self._expansion = expansion
 
     def _decode(self, data: bytes) -> tuple[Value, int]:
         text = zstandard.decompress(data)
-        return self._decoder.decode(text), len(text) + _ROW_OVERHEAD_BYTES
-
-    def _evict(self, key: str) -> tuple[Value, int] | None:
-        if cached := self._cache.pop(key, None):
-            self._cached_bytes -= cached[1]
-        return cached
+        return self._decoder.decode(text), len(text) * self._expansion
 
     def get(self, key: str) -> Value | None:
         """Return the value of `key`, or None."""
         if key in self.changes:
             return self.changes[key]
-        cached = self._evict(key)
-        if cached is None:
-            data = self._source.read_row(self.name, key)
-            if data is None:
-                return None
-            cached = self._decode(data)
-        while self._cached_bytes > _CACHE_BYTES:
-            self._evict(next(iter(self._cache)))
-        self._cache[key] = cached
-        self._cached_bytes += cached[1]
-        return cached[0]
+        value: Value | None = self._cache.get((self.name, key)) if self._cache else None
+        if value is None and (data := self._source.read_row(self.name, key)) is not None:
+            value, size_bytes = self._decode(data)
+            if self._cache:
+                self._cache.put((self.name, key), value, size_bytes)
+        return value
 
     def __getitem__(self, key: str) -> Value:
         value = self.get(key)
@@ -102,7 +102,8 @@ class Table(Generic[Value]):
         return value
 
     def __setitem__(self, key: str, value: Value | None) -> None:
-        self._evict(key)
+        if self._cache and key not in self.changes:
+            self._cache.discard((self.name, key))
         self.changes[key] = value
 
     def __delitem__(self, key: str) -> None:

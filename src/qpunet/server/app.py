@@ -18,6 +18,7 @@ from qpunet.server import cluster_routes, dashboard, models, sweep_routes, user_
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.metrics import Metrics
 from qpunet.server.views import SweepViews
+from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
 
@@ -56,7 +57,7 @@ class _Application(FastAPI):
         """Add the schemas of the bodies that routes read themselves."""
         document = super().openapi()
         _, schemas = models_json_schema(
-            [(Submission, "validation"), (models.NewAccount, "validation")],
+            [(model, "validation") for model in (Submission, EstimateOptions, models.NewAccount)],
             ref_template=SCHEMA_REFERENCE,
         )
         # JSON has no infinity. Submissions spell such a default "inf".

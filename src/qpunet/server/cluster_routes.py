@@ -1,7 +1,6 @@
 """Routes that describe the cluster: status, health and metrics."""
 
 import asyncio
-from collections import Counter
 
 import msgspec
 import prometheus_client
@@ -9,8 +8,8 @@ from fastapi import APIRouter, Request, Response, status
 
 from qpunet.cluster.agent import Agent, AgentStatus
 from qpunet.cluster.control.etcd_binary import DEGRADED
-from qpunet.cluster.leases import SchedulerStatus
 from qpunet.cluster.machine import DataDirectory
+from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum
@@ -58,13 +57,12 @@ def _summarize_host(agent: Agent, name: str, found: AgentStatus | None) -> model
 
 
 def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
-    queued_counts: Counter[str] = Counter()
-    for sweep in agent.host.state.sweeps.active.values():
-        queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0)
+    queued_counts = agent.host.state.sweeps.queued_counts
     return [
         models.UserShare(
             user=name,
             cpu_seconds=scheduler.cpu_seconds.get(name, 0.0),
+            recent_cpu_seconds=scheduler.recent_cpu_seconds.get(name, 0.0),
             running_batches=scheduler.leased_batch_counts.get(name, 0),
             queued_configurations=queued_counts[name],
         )

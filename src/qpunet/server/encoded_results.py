@@ -5,20 +5,18 @@ import time
 from collections import deque
 from contextlib import suppress
 
-import cachetools
 import msgspec
 import zstandard
 
 from qpunet.cluster.control.host import LedgerHost
+from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
+from qpunet.server.snapshots import ConfigurationRow, read_row
 from qpunet.spec.aliases import Document
+from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.results import CommittedTotals, build_configuration_result
-
-_CACHE_BYTES = 64 << 20
-_ENTRY_OVERHEAD_BYTES = 2 << 10
-"""More than an entry's objects take, so that small results fill only a part of `_CACHE_BYTES`."""
 
 _PREFETCH_DUTY_CYCLE = 0.02
 _MAX_PREFETCH_COUNT = 1000
@@ -33,12 +31,22 @@ def read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTot
     if not status.committed_shots:
         return CommittedTotals()
     sums, digest = state.get_totals(status.key), state.get_outcome_digest(status.key)
-    return CommittedTotals(sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest)
+    return CommittedTotals(
+        sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest, status.reused_shots
+    )
+
+
+def _build_estimate(estimate: EstimateStatus) -> Document:
+    """A cancellation or a new request changes the state, and keeps the published figures."""
+    empty = build_empty_estimate(estimate.state, estimate.reason, estimate.precision)
+    published: Document = msgspec.json.decode(estimate.document_json)
+    return empty | published | {key: empty[key] for key in ("state", "reason", "precision")}
 
 
 def _encode_result(
-    state: LedgerState, status: ConfigurationStatus, totals: CommittedTotals, is_detailed: bool
+    state: LedgerState, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
 ) -> bytes:
+    status = row.status
     plan = state.get_plan(status.key) if status.batch_size else None
     summary: Document = {
         key: value if key in _COPIED_PLAN_KEYS else msgspec.json.decode(value)
@@ -51,6 +59,7 @@ def _encode_result(
         decoder=summary.pop("decoder", None),
         plan=summary,
         totals=totals,
+        estimate=_build_estimate(row.estimate) if row.estimate else None,
         is_detailed=is_detailed,
     )
     del result["reason"]
@@ -66,9 +75,7 @@ class ResultCache:
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._state = host.state
-        self._entries = cachetools.LRUCache[tuple[ConfigurationKey, bool], tuple[int, bytes]](
-            _CACHE_BYTES, getsizeof=lambda entry: len(entry[1]) + _ENTRY_OVERHEAD_BYTES
-        )
+        self._entries = BoundedCache[tuple[ConfigurationKey, bool], tuple[int, bytes]]("results")
         self._compressor = zstandard.ZstdCompressor(level=1)
         self._decompressor = zstandard.ZstdDecompressor()
         self._completed_keys = deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT)
@@ -77,26 +84,28 @@ class ResultCache:
 
     def get_result(self, status: ConfigurationStatus, is_detailed: bool) -> bytes | None:
         """Return the cached result of exactly `status`, or None."""
-        revision, compressed = self._entries.get((status.key, is_detailed), (None, b""))
+        revision, compressed = self._entries.get((status.key, is_detailed)) or (None, b"")
         return self._decompressor.decompress(compressed) if revision == status.revision else None
 
     def encode_result(
-        self, status: ConfigurationStatus, totals: CommittedTotals, is_detailed: bool
+        self, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
     ) -> bytes:
-        """Encode, cache and return the result of `status`, whose sums are `totals`."""
-        encoded = _encode_result(self._host.state, status, totals, is_detailed)
+        """Encode, cache and return the result of `row`, whose sums are `totals`."""
+        encoded = _encode_result(self._host.state, row, totals, is_detailed)
         # `compress` returns its worst-case allocation unshrunk, which the copy releases.
         compressed = bytes(memoryview(self._compressor.compress(encoded)))
-        with suppress(ValueError):  # The result is larger than the whole cache.
-            self._entries[status.key, is_detailed] = status.revision, compressed
+        entry = row.status.revision, compressed
+        self._entries.put((row.status.key, is_detailed), entry, len(compressed))
         return encoded
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         if self._state is not self._host.state:  # A revision may now stand for other counts.
             self._state = self._host.state
             self._entries.clear()
+            self._completed_keys.clear()
         for key in keys or ():
-            if (status := self._state.get_status(key)) and status.state == "completed":
+            status = None if self._state.get_phase(key) else self._state.get_status(key)
+            if status and status.state == "completed":
                 self._completed_keys.append(key)
         if self._completed_keys and self._prefetch_task is None:
             self._prefetch_task = asyncio.create_task(self._prefetch_results())
@@ -106,9 +115,8 @@ class ResultCache:
             while self._completed_keys:
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError):
-                    status = state.get_status(self._completed_keys.popleft())
-                    if status:
-                        self.encode_result(status, read_totals(state, status), is_detailed=True)
+                    row = read_row(state, self._completed_keys.popleft())
+                    self.encode_result(row, read_totals(state, row.status), is_detailed=True)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
             self._prefetch_task = None

@@ -23,7 +23,10 @@ class SubmitReply(BaseModel):
 
 
 class SweepSummary(BaseModel):
-    """A sweep's state. `submitted_at` is Unix time."""
+    """A sweep's state, which is `running` until its estimates have ended too.
+
+    `submitted_at` is Unix time. `shots_per_second` covers about the last minute.
+    """
 
     sweep_id: str
     name: str
@@ -34,12 +37,30 @@ class SweepSummary(BaseModel):
     state_counts: dict[ConfigurationState, int]
     requested_shots: int
     committed_shots: int
+    reused_shots: int
+    remaining_shots: int
+    shots_per_second: float | None
+    active_estimate_count: int
+
+
+class EstimateReply(SweepSummary):
+    """A sweep's state, with the configurations that a request for estimates has selected."""
+
+    estimate_indices: list[int]
 
 
 class SweepList(BaseModel):
     """Sweeps, newest first."""
 
     sweeps: list[SweepSummary]
+
+
+class EstimateProgress(BaseModel):
+    """An estimate's state. `target_run_count` is the current forecast of its runs."""
+
+    state: str
+    run_count: int
+    target_run_count: int
 
 
 class ConfigurationProgress(BaseModel):
@@ -51,7 +72,9 @@ class ConfigurationProgress(BaseModel):
     queue_position: int | None
     requested_shots: int
     committed_shots: int
+    reused_shots: int
     errors: int
+    estimate: EstimateProgress | None
 
 
 class SweepProgress(SweepSummary):
@@ -114,10 +137,14 @@ class HostSummary(BaseModel):
 
 
 class UserShare(BaseModel):
-    """A user's load. `cpu_seconds` counts from the last change of leader."""
+    """A user's load. `cpu_seconds` counts from the last change of leader.
+
+    `recent_cpu_seconds` decays with a time constant of one minute.
+    """
 
     user: str
     cpu_seconds: float
+    recent_cpu_seconds: float
     running_batches: int
     queued_configurations: int
 

@@ -1,11 +1,12 @@
 """Explains why a configuration is queued."""
 
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
+from qpunet.ledger.sweep_table import SweepTable
 
 
 def _interleave(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
@@ -19,24 +20,21 @@ def _interleave(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
 def explain_queue(
     sweep: Sweep,
     statuses: Sequence[ConfigurationStatus],
-    all_sweeps: Iterable[Sweep],
+    sweeps: SweepTable,
     compiling: Container[ConfigurationKey],
 ) -> dict[int, tuple[int, str]]:
     """Return the queue position, from 1, and the reason of each queued one of `statuses`.
 
-    Users take turns, and so do each user's sweeps. The position is exact if all configurations
-    cost the same.
+    Users take turns. The position assumes that all configurations cost the same, that a user's
+    other sweeps are equally long, and that all but the newest one wait for the older ones.
     """
-    own_lengths, other_lengths = [], Counter[str]()
-    for other in all_sweeps:
-        if (length := other.state_counts.get("queued")) and other.sweep_id != sweep.sweep_id:
-            if other.owner == sweep.owner:
-                own_lengths.append(length)
-            else:
-                other_lengths[other.owner] += length
     keys = [status.key for status in statuses if status.state == "queued"]
-    own_counts = _interleave(np.arange(len(keys)), own_lengths)
-    ahead_counts = _interleave(own_counts, list(other_lengths.values())).tolist()
+    other_lengths = dict(sweeps.queued_counts)
+    own_count = other_lengths.pop(sweep.owner) - len(keys)
+    older_count, newer_count = sweeps.get_active_rank(sweep)
+    first_rank = own_count * older_count // (older_count + newer_count) if newer_count else 0
+    ranks = first_rank + _interleave(np.arange(len(keys)), [own_count - first_rank])
+    ahead_counts = _interleave(ranks, list(other_lengths.values())).tolist()
     return {
         key.configuration_index: (
             ahead_count + 1,

@@ -5,15 +5,15 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from typing import NamedTuple, TypeVar
 
-import cachetools
+import msgspec
 
 from qpunet.cluster.control.host import LedgerHost
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
-from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
+from qpunet.ledger.caches import BoundedCache
+from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
+from qpunet.ledger.state import LedgerState
 
 _Item = TypeVar("_Item")
 _MAX_BLOCKING_S = 0.005
-_CACHED_ROW_COUNT = 2 * MAX_CONFIGURATION_COUNT
 _turn_lock = asyncio.Lock()
 """Lets one long iteration resume per pass of the event loop. A hundred would delay heartbeats."""
 
@@ -30,10 +30,22 @@ async def iterate_cooperatively(items: Iterable[_Item]) -> AsyncIterator[_Item]:
 
 
 class ConfigurationRow(NamedTuple):
-    """A configuration's status, and the errors in its committed shots."""
+    """A configuration's status, the errors in its committed shots, and its estimate."""
 
     status: ConfigurationStatus
     error_count: int
+    estimate: EstimateStatus | None
+
+
+def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
+    """Return the current row of an existing configuration."""
+    status, estimate = state.get_status(key), None
+    assert status is not None
+    if not status.is_active or key in state.active_estimates:
+        estimate = state.get_estimate(key)
+    error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
+    is_shown = estimate is not None and estimate.state != SKIPPED
+    return ConfigurationRow(status, error_count, estimate if is_shown else None)
 
 
 class SnapshotReader:
@@ -41,33 +53,36 @@ class SnapshotReader:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._ended_rows = cachetools.LRUCache[ConfigurationKey, ConfigurationRow](
-            _CACHED_ROW_COUNT
-        )
+        self._ended_rows = BoundedCache[ConfigurationKey, ConfigurationRow]("progress_rows")
+        self._open_reads: dict[int, dict[ConfigurationKey, ConfigurationRow]] = {}
+        """The rows that each running `read_rows` has collected, by the dictionary's `id`."""
         host.subscribe(self._discard_rows)
 
     async def read_rows(self, sweep_id: str) -> list[ConfigurationRow]:
         """Return the rows in index order. They are current until the caller's next `await`."""
         count = self._host.state.sweeps[sweep_id].configuration_count
         keys = [ConfigurationKey(sweep_id, index) for index in range(count)]
-        async for key in iterate_cooperatively(keys):
-            if key not in self._host.state.active_statuses:
-                self._read_row(key)
-        return list(map(self._read_row, keys))
+        rows: dict[ConfigurationKey, ConfigurationRow] = {}
+        self._open_reads[id(rows)] = rows
+        try:
+            async for key in iterate_cooperatively(keys):
+                rows[key] = self._read_row(key)
+        finally:
+            del self._open_reads[id(rows)]
+        return [rows.get(key) or self._read_row(key) for key in keys]
 
     def _read_row(self, key: ConfigurationKey) -> ConfigurationRow:
-        state = self._host.state
-        status = state.active_statuses.get(key)
-        if status is None and key in self._ended_rows:
-            return self._ended_rows[key]
-        status = status or state.get_status(key)
-        assert status is not None
-        error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
-        row = ConfigurationRow(status, error_count)
-        if not status.is_active:
-            self._ended_rows[key] = row
+        if (row := self._ended_rows.get(key)) is None:
+            row = read_row(self._host.state, key)
+            if not row.status.is_active:
+                self._ended_rows.put(key, row, len(msgspec.json.encode(row)))
         return row
 
     def _discard_rows(self, keys: set[ConfigurationKey] | None) -> None:
-        for key in list(self._ended_rows) if keys is None else keys:
-            self._ended_rows.pop(key, None)
+        if keys is None:
+            self._ended_rows.clear()
+        for key in keys or ():
+            self._ended_rows.discard(key)
+        for rows in self._open_reads.values():
+            for key in list(rows) if keys is None else rows.keys() & keys:
+                del rows[key]

@@ -1,7 +1,6 @@
-"""Routes that submit, read and cancel sweeps."""
+"""Routes that submit, read, estimate and cancel sweeps."""
 
 import asyncio
-from collections.abc import Iterable
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
@@ -10,20 +9,23 @@ from qpunet.cluster.agent import Agent
 from qpunet.cluster.submissions import parse_submission
 from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.ledger.entries import CancelSweep
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
+from qpunet.ledger.entries import CancelSweep, RequestEstimates
+from qpunet.ledger.estimates import can_estimate
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep, User
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
-from qpunet.server.views import summarize_sweep
 from qpunet.spec.aliases import SampleKind
+from qpunet.spec.configuration import EstimateOptions
+from qpunet.spec.estimates import needs_estimate
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
-from qpunet.spec.validation import format_value
+from qpunet.spec.validation import format_value, parse_json
 
 MAX_QUEUED_PER_USER = 50_000
 _MAX_INLINE_BODY_BYTES = 1 << 20
+_MAX_ESTIMATE_BODY_BYTES = 1 << 10
 _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20
 """The slowest replication of a submission for which the host waits beyond `_APPEND_TIMEOUT_S`."""
@@ -33,13 +35,13 @@ _APPEND_TIMEOUT_S = 10
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
 
 
-async def _get_sweep(agent: AgentDependency, sweep_id: str) -> Sweep:
+async def get_sweep(agent: AgentDependency, sweep_id: str) -> Sweep:
     if (sweep := agent.host.state.get_sweep(sweep_id)) is None:
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no sweep has ID {format_value(sweep_id)}")
     return sweep
 
 
-SweepDependency = Annotated[Sweep, Depends(_get_sweep)]
+SweepDependency = Annotated[Sweep, Depends(get_sweep)]
 
 
 async def _get_configuration(
@@ -55,6 +57,14 @@ async def _get_configuration(
 
 
 _Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
+
+
+def _require_owner(user: User, sweep: Sweep, action: str) -> None:
+    if sweep.owner != user.name and not user.is_administrator:
+        raise HTTPException(
+            status.HTTP_403_FORBIDDEN,
+            f"only {sweep.owner} or an administrator can {action} sweep {sweep.sweep_id}",
+        )
 
 
 async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
@@ -74,21 +84,17 @@ async def submit_sweep(
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
     task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
     parsed = await _parse_body(agent, task)
-    entry, circuits = parsed.entry, parsed.circuits
+    entry, blobs = parsed.entry, parsed.blobs
     sweeps = agent.host.state.sweeps
-    queued_count = len(entry.configurations) + sum(
-        sweep.state_counts.get("queued", 0)
-        for sweep in sweeps.active.values()
-        if sweep.owner == user.name
-    )
+    queued_count = len(entry.configurations) + sweeps.queued_counts[user.name]
     if queued_count > MAX_QUEUED_PER_USER and sweeps.get(entry.sweep_id) is None:
         raise HTTPException(
             status.HTTP_409_CONFLICT,
             f"{user.name} would have {queued_count:,} queued configurations, but the limit is "
             f"{MAX_QUEUED_PER_USER:,}",
         )
-    timeout = _APPEND_TIMEOUT_S + sum(map(len, circuits)) / _APPEND_BYTES_PER_SECOND
-    outcome = await agent.host.append(entry, circuits, timeout=timeout)
+    timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
+    outcome = await agent.host.append(entry, blobs, timeout=timeout)
     if outcome.status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
     return models.SubmitReply(sweep_id=entry.sweep_id)
@@ -97,19 +103,26 @@ async def submit_sweep(
 @router.get("", response_model=models.SweepList)
 async def list_sweeps(
     agent: AgentDependency,
+    views: ViewsDependency,
     user: str = "",
     limit: Annotated[int, Query(ge=1)] = 1000,
     active: bool = False,
+    search: str = "",
+    offset: Annotated[int, Query(ge=0)] = 0,
 ) -> Response:
-    """List the newest `limit` sweeps of `user`, or of everyone. `active` omits ended ones."""
-    sweeps = agent.host.state.sweeps
-    newest: Iterable[Sweep] = sweeps.iterate_newest(user or None)
-    if active:
-        unfinished = (sweep for sweep in sweeps.active.values() if user in ("", sweep.owner))
-        newest = sorted(unfinished, key=lambda sweep: -sweep.submitted_at)
+    """List `limit` sweeps of `user`, or of everyone, newest first, after the first `offset`.
+
+    `active` omits ended sweeps. `search` is a part of the name or the ID, in any letter case.
+    """
+    sweeps, search = agent.host.state.sweeps, search.casefold()
+    iterate_sweeps = sweeps.iterate_newest_active if active else sweeps.iterate_newest
+    first_index, skip_count = (0, offset) if search else (offset, 0)
     summaries = []
-    async for sweep in iterate_cooperatively(newest):
-        summaries.append(summarize_sweep(sweep))
+    async for sweep in iterate_cooperatively(iterate_sweeps(user or None, first_index)):
+        if search not in sweep.name.casefold() and search not in sweep.sweep_id:
+            continue
+        if (skip_count := skip_count - 1) < 0:
+            summaries.append(views.summarize_sweep(sweep))
         if len(summaries) == limit:
             break
     return JsonResponse({"sweeps": summaries})
@@ -142,17 +155,44 @@ async def get_progress(
 
 @router.post("/{sweep_id}/cancel", response_model=models.SweepSummary)
 async def cancel_sweep(
-    agent: AgentDependency, user: CurrentUser, sweep: SweepDependency
+    agent: AgentDependency, views: ViewsDependency, user: CurrentUser, sweep: SweepDependency
 ) -> Response:
-    """Cancel the unfinished configurations. Committed batches stay readable."""
-    if sweep.owner != user.name and not user.is_administrator:
-        raise HTTPException(
-            status.HTTP_403_FORBIDDEN,
-            f"only {sweep.owner} or an administrator can cancel sweep {sweep.sweep_id}",
-        )
+    """Cancel the unfinished configurations and estimates. What is committed stays readable."""
+    _require_owner(user, sweep, "cancel")
     if sweep.is_active:
         await agent.host.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}"))
-    return JsonResponse(summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
+    return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
+
+
+@router.post(
+    "/{sweep_id}/estimate",
+    response_model=models.EstimateReply,
+    openapi_extra=describe_body(EstimateOptions),
+)
+async def request_estimates(
+    request: Request,
+    agent: AgentDependency,
+    views: ViewsDependency,
+    user: CurrentUser,
+    sweep: SweepDependency,
+) -> Response:
+    """Add an estimate to each configuration whose final sampled interval exceeds `precision`."""
+    body = await read_body(request, _MAX_ESTIMATE_BODY_BYTES)
+    precision = parse_json(EstimateOptions, body or b"{}").precision
+    _require_owner(user, sweep, "estimate")
+    state, indices = agent.host.state, []
+    async for index in iterate_cooperatively(range(sweep.configuration_count)):
+        key = ConfigurationKey(sweep.sweep_id, index)
+        found, tally = state.get_status(key), state.get_packed_totals(key).tally
+        is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
+        if found and can_estimate(found) and (found.is_active or is_wide):
+            indices.append(index)
+    if indices:
+        await agent.host.append(
+            RequestEstimates(sweep.sweep_id, indices, precision, sweep.revision)
+        )
+    summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
+    return JsonResponse(summary | {"estimate_indices": indices})
 
 
 @router.get("/{sweep_id}/configurations/{index}", response_model=dict[str, object])

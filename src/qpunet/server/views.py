@@ -11,11 +11,12 @@ import msgspec
 
 from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
-from qpunet.cluster.leases import SchedulerStatus
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, Sweep
+from qpunet.ledger.model import ConfigurationKey, EstimateStatus, Sweep
+from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
+from qpunet.server.shot_rates import ShotRates
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
@@ -30,19 +31,14 @@ _MIN_POLL_S = 0.05
 _MIN_POLL_S_PER_CONFIGURATION = 1e-4
 
 
-def summarize_sweep(sweep: Sweep) -> Document:
-    """Return the fields of a `SweepSummary`."""
-    return {
-        "sweep_id": sweep.sweep_id,
-        "name": sweep.name,
-        "user": sweep.owner,
-        "submitted_at": sweep.submitted_at,
-        "state": get_sweep_state(sweep.state_counts),
-        "configuration_count": sweep.configuration_count,
-        "state_counts": sweep.state_counts,
-        "requested_shots": sweep.requested_shots,
-        "committed_shots": sweep.committed_shots,
-    }
+def _get_state(sweep: Sweep) -> str:
+    """A sweep runs until its estimates have ended too."""
+    is_estimating = sweep.is_active and not sweep.is_sampling
+    return "running" if is_estimating else get_sweep_state(sweep.state_counts)
+
+
+def _summarize_estimate(estimate: EstimateStatus) -> Document:
+    return {name: getattr(estimate, name) for name in ("state", "run_count", "target_run_count")}
 
 
 class SweepViews:
@@ -52,11 +48,31 @@ class SweepViews:
         self._host = host
         self._snapshots = SnapshotReader(host)
         self._results = ResultCache(host)
+        self._rates = ShotRates(host)
         self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
         self._scheduler_status = SchedulerStatus()
         self._scheduler_status_time = -math.inf
         self._status_task: asyncio.Task[SchedulerStatus] | None = None
         host.subscribe(self._notify_watchers)
+
+    def summarize_sweep(self, sweep: Sweep) -> Document:
+        """Return the fields of a `SweepSummary`."""
+        remaining_shots = sweep.requested_shots - sweep.committed_shots - sweep.skipped_shots
+        return {
+            "sweep_id": sweep.sweep_id,
+            "name": sweep.name,
+            "user": sweep.owner,
+            "submitted_at": sweep.submitted_at,
+            "state": _get_state(sweep),
+            "configuration_count": sweep.configuration_count,
+            "state_counts": sweep.state_counts,
+            "requested_shots": sweep.requested_shots,
+            "committed_shots": sweep.committed_shots,
+            "reused_shots": sweep.reused_shots,
+            "remaining_shots": remaining_shots if sweep.is_sampling else 0,
+            "shots_per_second": self._rates.get_rate(sweep),
+            "active_estimate_count": sweep.active_estimate_count,
+        }
 
     async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
         """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
@@ -102,7 +118,7 @@ class SweepViews:
         sweep, queue = sweeps[sweep_id], {}
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
-            queue = explain_queue(sweep, statuses, sweeps.active.values(), compiling)
+            queue = explain_queue(sweep, statuses, sweeps, compiling)
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
         return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
 
@@ -118,12 +134,14 @@ class SweepViews:
                 **explanations[index],
                 "requested_shots": status.requested_shots,
                 "committed_shots": status.committed_shots,
+                "reused_shots": status.reused_shots,
                 "errors": error_count,
+                "estimate": estimate and _summarize_estimate(estimate),
             }
-            for index, (status, error_count) in enumerate(rows)
+            for index, (status, error_count, estimate) in enumerate(rows)
         ]
         decoded_shots = self._scheduler_status.uncommitted_shots
-        return summarize_sweep(sweep) | {
+        return self.summarize_sweep(sweep) | {
             "revision": str(sweep.revision),
             "configurations": configurations,
             "uncommitted_shots": sum(
@@ -131,7 +149,7 @@ class SweepViews:
                     decoded_shots.get(status.key, 0),
                     status.requested_shots - status.committed_shots,
                 )
-                for status, _ in rows
+                for status, *_ in rows
                 if status.state == "running"
             ),
         }
@@ -157,14 +175,15 @@ class SweepViews:
         state, cache = self._host.state, self._results
         running_totals = {
             status.key: read_totals(state, status)
-            for status, _ in rows
+            for status, *_ in rows
             if status.state == "running"
         }
         results = []
-        async for index, (status, _) in iterate_cooperatively(enumerate(rows)):
+        async for index, row in iterate_cooperatively(enumerate(rows)):
+            status = row.status
             if (encoded := cache.get_result(status, is_detailed)) is None:
                 totals = running_totals.get(status.key) or read_totals(state, status)
-                encoded = cache.encode_result(status, totals, is_detailed)
+                encoded = cache.encode_result(row, totals, is_detailed)
             explanation = msgspec.json.encode(explanations[index])
             results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))
         return results

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from qpunet.cluster.control.concurrency import Notifier
 from qpunet.cluster.control.protocol import AppendResponse
-from qpunet.ledger.entries import CommitBatch, CommitPlan, Entry
+from qpunet.ledger.entries import Entry
 from qpunet.ledger.errors import UnavailableError
 
 _GROUP_BYTES = 2 << 20
@@ -24,8 +24,8 @@ class Proposal(NamedTuple):
 
     @property
     def is_urgent(self) -> bool:
-        """Whether the entry is not a plan or a batch. Those come by the hundred from all hosts."""
-        return not isinstance(self.entry, CommitBatch | CommitPlan)
+        """Whether the entry starts a record without waiting for others."""
+        return not self.entry.is_bulk
 
 
 class ProposalQueue:
@@ -61,6 +61,6 @@ class ProposalQueue:
         size = 0
         while self.proposals and size < _GROUP_BYTES:
             group.append(proposal := self.proposals.popleft())
-            size += len(proposal.entry_json)
+            size += len(proposal.entry_json) + proposal.entry.copied_bytes
             self._urgent_count -= proposal.is_urgent
         return group

@@ -1,135 +1,17 @@
 """The scheduling policy, driven by simulated hosts on a simulated clock."""
 
-import itertools
+import cProfile
 import math
 import random
 from collections import Counter
-from dataclasses import dataclass, field
 
 import pytest
 
-from qpunet.cluster.dispatcher import get_batch_limit
-from qpunet.cluster.leases import HOST_TIMEOUT_S, HostReport, Lease, Usage
-from qpunet.cluster.scheduler import Scheduler
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
-
-BATCH_SIZE = 1000
-STEP_S = 0.1
-
-
-@dataclass
-class Job:
-    user: str
-    batch_count: int
-    batch_seconds: float
-    compile_seconds: float
-    committed: Counter = field(default_factory=Counter)
-    prefix_length: int = 0
-    later_batches: set = field(default_factory=set)
-    finished_at: float | None = None
-
-
-@dataclass
-class Host:
-    name: str
-    machine: str
-    remaining_seconds: dict = field(default_factory=dict)
-    prepared: set = field(default_factory=set)
-    usage: list = field(default_factory=list)
-
-
-class Simulation:
-    """Each machine shares its cores equally between its leases, and a lease uses at most one."""
-
-    def __init__(self, machine_count=1, hosts_per_machine=2, core_count=8):
-        self.scheduler = Scheduler()
-        self.core_count = core_count
-        self.slot_count = core_count // hosts_per_machine
-        indices = itertools.product(range(machine_count), range(hosts_per_machine))
-        self.hosts = [Host(f"{machine}-{host}", str(machine)) for machine, host in indices]
-        self._generator = random.Random(0)
-        self.jobs = {}
-        self.now = 0.0
-        self.cpu_seconds = Counter()
-        self.compile_counts = Counter()
-
-    def submit(self, user, job_count, batch_count, batch_seconds, compile_seconds):
-        sweep_id = f"sweep-{len(self.jobs)}"
-        keys = [ConfigurationKey(sweep_id, index) for index in range(job_count)]
-        for key in keys:
-            self.jobs[key] = Job(user, batch_count, batch_seconds, compile_seconds)
-            self.scheduler.queue.add_configuration(key, user, batch_count * BATCH_SIZE)
-        return [self.jobs[key] for key in keys]
-
-    def run(self, seconds):
-        for _ in range(round(seconds / STEP_S)):
-            self.scheduler.expire_hosts(self.now)
-            for host in self._generator.sample(self.hosts, len(self.hosts)):
-                self.now += STEP_S / len(self.hosts)
-                self._report(host)
-            for _, hosts in itertools.groupby(self.hosts, lambda host: host.machine):
-                self._advance_machine(list(hosts))
-
-    def get_utilization(self, seconds):
-        return self.cpu_seconds.total() / seconds / self.slot_count / len(self.hosts)
-
-    def _get_cost(self, lease):
-        job = self.jobs[lease.key]
-        return len(lease.batches) * job.batch_seconds or job.compile_seconds
-
-    def _report(self, host):
-        host.prepared &= self.scheduler.queue.works.keys()
-        batch_lease_count = sum(bool(lease.batches) for lease in host.remaining_seconds)
-        report = HostReport(
-            host.name,
-            host.machine,
-            self.core_count,
-            round(self.now * 1e9),
-            batch_lease_count / self.slot_count,
-            self.slot_count - (len(host.remaining_seconds) - batch_lease_count),
-            frozenset(host.remaining_seconds),
-            dict.fromkeys(host.prepared, self.slot_count),
-            tuple(host.usage),
-        )
-        host.usage.clear()
-        for lease in self.scheduler.handle_report(report, self.now):
-            host.remaining_seconds[lease] = self._get_cost(lease)
-
-    def _advance_machine(self, hosts):
-        leases = [(host, lease) for host in hosts for lease in host.remaining_seconds]
-        for host, lease in leases:
-            seconds = STEP_S * min(1, self.core_count / len(leases))
-            self.cpu_seconds[self.jobs[lease.key].user] += seconds
-            if not lease.batches:
-                host.usage.append(Usage(lease.key, self.jobs[lease.key].user, seconds))
-            host.remaining_seconds[lease] -= seconds
-            if host.remaining_seconds[lease] < 1e-9:
-                del host.remaining_seconds[lease]
-                self._finish_lease(host, lease)
-
-    def _finish_lease(self, host, lease):
-        job, queue = self.jobs[lease.key], self.scheduler.queue
-        shot_count = len(lease.batches) * BATCH_SIZE
-        if lease.batches:
-            host.usage.append(Usage(lease.key, job.user, self._get_cost(lease), shot_count))
-        else:
-            host.usage.append(Usage(lease.key, job.user, 0, 0, job.compile_seconds))
-        job.committed.update(lease.batches)
-        if (work := queue.works.get(lease.key)) is None:
-            return
-        if not lease.batches:
-            self.compile_counts[lease.key] += 1
-            host.prepared.add(lease.key)
-            work.set_plan(BATCH_SIZE, job.batch_seconds / BATCH_SIZE / 3)
-            work.batch_limit = job.batch_count
-        job.later_batches.update(batch for batch in lease.batches if batch >= job.prefix_length)
-        while job.prefix_length in job.later_batches:
-            job.later_batches.remove(job.prefix_length)
-            job.prefix_length += 1
-        work.set_committed(job.prefix_length, job.later_batches)
-        if job.prefix_length == job.batch_count:
-            job.finished_at = self.now
-            queue.remove_configuration(lease.key)
+from qpunet.scheduler.leases import HOST_TIMEOUT_S, HostReport, Lease
+from qpunet.scheduler.ledger_feed import get_batch_limit
+from qpunet.scheduler.scheduler import Scheduler
+from tests.support.scheduling import BATCH_SIZE, Simulation
 
 
 def assert_each_batch_ran_once(jobs):
@@ -257,7 +139,7 @@ def test_a_small_job_passes_a_backlog_of_12000(user):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_every_batch_commits_while_hosts_fall_silent_and_restart(seed):
+def test_every_batch_commits_while_hosts_stop_reporting_and_restart(seed):
     generator = random.Random(seed)
     simulation = Simulation(machine_count=2)
     jobs = [job for user in "abc" for job in simulation.submit(user, 6, 20, 0.5, 1)]
@@ -278,17 +160,18 @@ def test_every_batch_commits_while_hosts_fall_silent_and_restart(seed):
 
 def create_planned_scheduler(key):
     scheduler = Scheduler()
-    work = scheduler.queue.add_configuration(key, "ada", 4 * BATCH_SIZE)
+    scheduler.queue.add_sweep(key.sweep_id, "ada", 0)
+    work = scheduler.queue.add_work(key, 4 * BATCH_SIZE)
     work.batch_size, work.batch_limit = BATCH_SIZE, 4
     return scheduler
 
 
 def test_a_new_leader_adopts_the_leases_that_a_host_reports():
     key = ConfigurationKey("sweep", 0)
-    held = frozenset({Lease(key, (0, 1))})
+    held = frozenset({Lease(key, "sample", (0, 1))})
     report = HostReport("host", "machine", 8, 1, 0.25, 0, held, {key: 4})
     leases = create_planned_scheduler(key).handle_report(report, now=0)
-    assert leases == [Lease(key, (2,)), Lease(key, (3,))]
+    assert leases == [Lease(key, "sample", (2,)), Lease(key, "sample", (3,))]
 
 
 def test_a_delayed_report_does_not_release_newer_leases():
@@ -303,9 +186,11 @@ def test_only_a_host_that_accepts_work_is_woken():
     scheduler = Scheduler()
     scheduler.handle_report(HostReport("idle", "first", 8, 1, 0, 8), now=0)
     scheduler.handle_report(HostReport("draining", "second", 8, 1, math.inf, None), now=0)
-    assert scheduler.list_hosts_to_wake(now=0) == []
-    scheduler.queue.add_configuration(ConfigurationKey("sweep", 0), "ada", 1)
-    assert scheduler.list_hosts_to_wake(now=0) == ["idle"]
+    assert not scheduler.has_work_for("idle", now=0)
+    scheduler.queue.add_sweep("sweep", "ada", 0)
+    scheduler.queue.add_work(ConfigurationKey("sweep", 0), 1)
+    assert scheduler.has_work_for("idle", now=0)
+    assert not scheduler.has_work_for("draining", now=0)
 
 
 @pytest.mark.parametrize(
@@ -319,3 +204,92 @@ def test_max_errors_limits_the_batches_ahead_of_the_prefix(
         ConfigurationKey("sweep", 0), 1000, max_errors, 0, batch_size=1, prefix_length=prefix_length
     )
     assert get_batch_limit(status, error_count) == expected_limit
+
+
+@pytest.mark.parametrize(
+    ("batch_seconds", "compile_seconds", "timeout"), [(0.3, 0.3, 5), (4, 10, 30)]
+)
+def test_the_newest_job_passes_its_own_users_backlog(batch_seconds, compile_seconds, timeout):
+    simulation = Simulation()
+    simulation.submit("other", 300, 60, batch_seconds=4, compile_seconds=10)
+    for _ in range(30):
+        simulation.submit("ada", 1, 50, batch_seconds=40, compile_seconds=1)
+        simulation.run(2)
+    [job] = simulation.submit("ada", 1, 60, batch_seconds, compile_seconds)
+    simulation.run(timeout)
+    assert job.committed
+
+
+def test_a_smaller_sweep_finishes_between_larger_older_and_newer_ones():
+    simulation = Simulation()
+    sweeps = [simulation.submit("ada", 1, count, 1, 1) for count in [10**5, 100, *[10**5] * 20]]
+    simulation.run(70)
+    assert_each_batch_ran_once(sweeps[1])
+    assert min(len(sweeps[index][0].committed) for index in (0, -1)) > 100
+
+
+def test_equal_sweeps_finish_one_after_another():
+    simulation = Simulation()
+    jobs = [job for _ in range(100) for job in simulation.submit("ada", 1, 200, 1, 2)]
+    simulation.run(100)  # Enough CPU time for 4 of them.
+    assert sum(job.finished_at is not None for job in jobs) >= 2
+    assert sum(job.has_plan for job in jobs) < 20
+
+
+def test_many_tiny_sweeps_get_their_users_whole_share():
+    simulation = Simulation(machine_count=5)
+    simulation.submit("large", 300, 60, batch_seconds=2, compile_seconds=2)
+    simulation.run(10)
+    for _ in range(2000):
+        simulation.submit("tiny", 1, 2, batch_seconds=0.5, compile_seconds=0.5)
+    simulation.run(20)
+    simulation.cpu_seconds.clear()
+    simulation.run(40)
+    assert simulation.cpu_seconds["tiny"] == pytest.approx(simulation.cpu_seconds["large"], rel=0.2)
+
+
+def test_the_schedulers_call_count_does_not_grow_with_the_backlog():
+    def count_calls(sweep_count):
+        simulation = Simulation()
+        for _ in range(sweep_count):
+            simulation.submit("ada", 1, 2, batch_seconds=0.5, compile_seconds=0.5)
+        simulation.run(1)
+        with cProfile.Profile() as profile:
+            simulation.run(10)
+        return sum(entry.callcount for entry in profile.getstats())
+
+    assert count_calls(20_000) < 1.2 * count_calls(200)
+
+
+def test_identical_configurations_never_lease_the_same_batch_to_run():
+    committed = set()
+    scheduler = Scheduler(lambda _, batch: batch in committed)
+    keys = [ConfigurationKey(user, 0) for user in ("ada", "bob")]
+    for key in keys:
+        scheduler.queue.add_sweep(key.sweep_id, key.sweep_id, 0)
+        work = scheduler.queue.add_work(key, 20 * BATCH_SIZE)
+        work.set_plan(BATCH_SIZE, 1e-3)
+        work.batch_limit = 20
+        scheduler.queue.join_reuse_group(work, "shared")
+    batches, sampled = {key: set() for key in keys}, Counter()
+    for step in range(20):
+        report = HostReport("host", "m", 8, step, 0, 0, prepared=dict.fromkeys(keys, 4))
+        for lease in scheduler.handle_report(report, now=0):
+            sampled.update(lease.indices if lease.kind == "sample" else ())
+            committed.update(lease.indices)
+            batches[lease.key].update(lease.indices)
+            scheduler.queue.works[lease.key].set_committed(0, batches[lease.key])
+    assert sampled == Counter(range(20))
+    assert list(batches.values()) == [set(range(20))] * 2
+
+
+def test_a_sweep_may_return_for_its_estimate_between_two_reports():
+    key = ConfigurationKey("sweep", 0)
+    scheduler = create_planned_scheduler(key)
+    scheduler.queue.add_sweep("other", "ada", 1)
+    scheduler.queue.add_work(ConfigurationKey("other", 0), 1)
+    assert Lease(key) in scheduler.handle_report(HostReport("host", "m", 8, 1, 0, 8), now=0)
+    scheduler.queue.remove_work(key)
+    scheduler.queue.add_sweep("sweep", "ada", 2)
+    scheduler.queue.add_work(key, 1, "estimate").sweep.user.update_indices()
+    assert Lease(key) in scheduler.handle_report(HostReport("host", "m", 8, 2, 0, 8), now=1)

@@ -1,0 +1,46 @@
+"""The digests under which the ledger shares plans, batches and runs between configurations.
+
+They include the source code's hash, so no result is reused across an upgrade that may alter it.
+"""
+
+import hashlib
+
+import msgspec
+
+from qpunet.compiler.cache import hash_source_code
+from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.ledger.state import format_row_key
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
+from qpunet.spec.estimates import ESTIMATOR_VERSION
+
+_SOURCE_DIGEST = hash_source_code()
+_KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
+
+
+def _hash_values(*values: object) -> str:
+    return hashlib.sha256(msgspec.json.encode([_SOURCE_DIGEST, *values])).hexdigest()[:32]
+
+
+def compute_input_digest(configuration_json: str) -> str | None:
+    """Return `Plan.input_digest`, or None for a decoder plugin, whose code may change unnoticed."""
+    settings = msgspec.json.decode(configuration_json, type=dict[str, msgspec.Raw])
+    if PLUGIN_PREFIX.encode() in bytes(settings.get("decoder", b"")):
+        return None
+    for key in _KEYS_WITHOUT_EFFECT_ON_PLAN:
+        settings.pop(key, None)
+    return _hash_values(settings)
+
+
+def add_reuse_keys(plan: Plan, configuration_json: str) -> Plan:
+    """Return the new `plan` of a configuration with its `input_digest` and `reuse_key`."""
+    if (input_digest := compute_input_digest(configuration_json)) is None:
+        return plan
+    reuse_key = _hash_values(
+        plan.program_digest, plan.decoder_digest, plan.stream_key, plan.batch_size
+    )
+    return msgspec.structs.replace(plan, input_digest=input_digest, reuse_key=reuse_key)
+
+
+def format_runs_key(key: ConfigurationKey, plan: Plan) -> str:
+    """Return the `EstimateStatus.runs_key` of the configuration `key`, for this estimator."""
+    return f"{plan.reuse_key or format_row_key(key)}/{ESTIMATOR_VERSION}"

@@ -1,0 +1,151 @@
+"""The transitions of estimates. None changes a configuration's state or sampled counts."""
+
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import (
+    APPLIED,
+    DUPLICATE,
+    CommitEstimateRun,
+    Outcome,
+    PublishEstimate,
+    RequestEstimates,
+)
+from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
+from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.statuses import add_blob_references, require_status, update_status
+
+
+def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: EstimateStatus) -> None:
+    """Replace a configuration's estimate, and update its sweep and its blob's reference count."""
+    previous = state.active_estimates.pop(key, None)
+    if previous:
+        state.estimate_groups[previous.runs_key].remove(key)
+        if not state.estimate_groups[previous.runs_key]:
+            del state.estimate_groups[previous.runs_key]
+    if estimate.is_active:
+        state.active_estimates[key] = estimate
+        state.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
+    else:
+        estimate = replace(estimate, decoder_digest=None, target_run_count=estimate.run_count)
+    previous_digest = previous.decoder_digest if previous else None
+    if estimate.decoder_digest != previous_digest:
+        add_blob_references(state, estimate.decoder_digest, 1)
+        add_blob_references(state, previous_digest, -1)
+    state.estimates[format_row_key(key)] = estimate
+    if change := estimate.is_active - (previous is not None):
+        sweep = state.sweeps[key.sweep_id]
+        count = sweep.active_estimate_count + change
+        state.sweeps[key.sweep_id] = replace(sweep, active_estimate_count=count)
+    if (status := require_status(state, key)).revision != state.position.index:
+        update_status(state, status)
+
+
+def retain_decoder(state: LedgerState, key: ConfigurationKey, digest: str | None) -> None:
+    """Let a configuration's estimate, if it is active, reference the blob `digest` or none."""
+    if estimate := state.active_estimates.get(key):
+        store_estimate(state, key, replace(estimate, decoder_digest=digest))
+
+
+def stop_estimate(
+    state: LedgerState, key: ConfigurationKey, final_state: str, reason: str | None
+) -> Outcome:
+    """End a configuration's estimate, if it is active. It keeps its published figures."""
+    if (estimate := state.active_estimates.get(key)) is None:
+        return DUPLICATE
+    store_estimate(state, key, replace(estimate, state=final_state, reason=reason))
+    return APPLIED
+
+
+def can_estimate(status: ConfigurationStatus) -> bool:
+    """Return whether a configuration has a valid plan, or may still get one."""
+    return status.is_active or (
+        status.state in ("completed", "cancelled") and status.batch_size > 0
+    )
+
+
+def request_estimates(state: LedgerState, entry: RequestEstimates) -> Outcome:
+    """Apply `entry`."""
+    keys = [ConfigurationKey(entry.sweep_id, index) for index in entry.configuration_indices]
+    statuses = filter(can_estimate, [require_status(state, key) for key in keys])
+    estimates = {status.key: _build_request(state, status, entry) for status in statuses}
+    if not any(estimates.values()):
+        return DUPLICATE
+    sweep = state.sweeps[entry.sweep_id]
+    state.sweeps[entry.sweep_id] = replace(sweep, estimate_request_index=state.position.index)
+    for key, estimate in estimates.items():
+        if estimate:
+            store_estimate(state, key, estimate)
+    return APPLIED
+
+
+def _build_request(
+    state: LedgerState, status: ConfigurationStatus, entry: RequestEstimates
+) -> EstimateStatus | None:
+    """Return the estimate that replaces the configuration's, or None if that one suffices."""
+    estimate = state.get_estimate(status.key)
+    new_estimate = EstimateStatus(entry.precision, is_conditional=True)
+    if estimate is None:
+        return new_estimate
+    if estimate.state in ("cancelled", "failed"):
+        if status.revision > entry.revision:
+            return None
+        # With a looser precision, the final prefix may be shorter than the published one.
+        if estimate.state == "failed" or entry.precision > estimate.precision:
+            return new_estimate
+    elif estimate.state == "refused" or entry.precision >= estimate.precision:
+        return None
+    active_state = "running" if estimate.run_count else "queued"
+    return replace(estimate, precision=entry.precision, state=active_state, reason=None)
+
+
+def commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
+    """Apply `entry`. A repeated run with a different result fails even a finished estimate."""
+    estimate, runs = state.get_estimate(entry.key), state.get_estimate_runs(entry.runs_key)
+    if estimate is None or not estimate.runs_key:  # A new request has superseded the run's.
+        return DUPLICATE
+    if estimate.runs_key != entry.runs_key:
+        raise RejectionError(
+            "the committed runs are from another version of the estimator; request it again"
+        )
+    sharing_keys = sorted(state.estimate_groups.get(entry.runs_key, set()) | {entry.key})
+    if recorded := runs.get(entry.run_index):
+        if recorded == entry.result:
+            return DUPLICATE
+        reason = f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"
+        del state.estimate_runs[entry.runs_key]
+        for key in sharing_keys:
+            precision = state.estimates[format_row_key(key)].precision
+            store_estimate(state, key, EstimateStatus(precision, "failed", reason))
+        raise RejectionError(reason)
+    state.estimate_runs[entry.runs_key] = runs | {entry.run_index: entry.result}
+    state.changed_keys.update(sharing_keys)
+    return APPLIED
+
+
+def publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
+    """Apply `entry`, unless a later judgement or another precision has superseded it."""
+    estimate = state.active_estimates.get(entry.key)
+    if (
+        not estimate
+        or estimate.precision != entry.precision
+        or estimate.run_count > entry.run_count
+    ):
+        return DUPLICATE
+    if estimate.runs_key not in ("", entry.runs_key):
+        return DUPLICATE
+    if not state.get_estimate_runs(entry.runs_key).keys() >= set(range(entry.run_count)):
+        raise RejectionError(f"run_count = {entry.run_count} exceeds the committed prefix")
+    published = replace(
+        estimate,
+        runs_key=entry.runs_key,
+        state=entry.state,
+        reason=entry.reason,
+        run_count=entry.run_count,
+        target_run_count=entry.target_run_count,
+        document_json=entry.document_json,
+    )
+    if published == estimate:
+        return DUPLICATE
+    store_estimate(state, entry.key, published)
+    return APPLIED

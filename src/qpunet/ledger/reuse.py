@@ -1,0 +1,177 @@
+"""The stored results that configurations with equal `Plan.reuse_key` share.
+
+A configuration copies what it reuses into its own rows, so it never depends on another one.
+
+    plan_sources     by input digest, a configuration that has the plan
+    reuse_sources    by reuse key, the ended configurations whose sums can be copied as a whole
+    prefix_totals    a configuration's sums without its short last batch
+    shared_batches   single batches: all short ones, and the latest `MAX_SHARED_BYTES` of the others
+    shared_pages     the keys and sizes of those others, in pages, in order of commit
+    shared_counts    the indices of the first and the last page, and the sum of the sizes
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import CommitBatch
+from qpunet.ledger.model import (
+    ConfigurationKey,
+    ConfigurationStatus,
+    Plan,
+    ReuseSources,
+    SharedBatch,
+    Totals,
+)
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
+
+# These limits are part of the state machine: changing one needs a new ledger format.
+MAX_SHARED_BYTES = 128 << 20
+_PAGE_LENGTH = 64
+_ROW_OVERHEAD_BYTES = 1 << 10
+_OUTCOME_BYTES = 16
+_MAX_PREFIX_COUNT = 32
+_MAX_BATCHES_PER_PLAN = 64
+"""Bounds the time to apply a plan. `ReuseBatches` entries bring any further batches."""
+
+
+class _Prefix(NamedTuple):
+    source: ConfigurationKey
+    totals: Totals
+
+
+def _format_batch_key(reuse_key: str, status: ConfigurationStatus, batch_index: int) -> str:
+    return f"{reuse_key}/{batch_index}/{status.get_shot_count(batch_index)}"
+
+
+def _get_sources(state: LedgerState, reuse_key: str | None) -> ReuseSources | None:
+    sources = state.reuse_sources.get(reuse_key) if reuse_key else None
+    return None if sources is None or sources.is_disputed else sources
+
+
+def register_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None:
+    """Offer the new plan of the configuration `key` to later configurations."""
+    if plan.input_digest:
+        state.plan_sources[plan.input_digest] = key
+    if plan.reuse_key and state.reuse_sources.get(plan.reuse_key) is None:
+        state.reuse_sources[plan.reuse_key] = ReuseSources()
+
+
+def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
+    """Disable all reuse under `reuse_key`."""
+    if reuse_key:
+        state.reuse_sources[reuse_key] = ReuseSources(is_disputed=True)
+
+
+def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:
+    """Offer the sums of a configuration that ends, unless its batches have a gap."""
+    length = status.committed_shots // status.batch_size
+    sources = _get_sources(state, reuse_key)
+    if reuse_key and sources and length and not status.later_batches:
+        # Only a source that stopped at `max_errors` can serve an equal `max_errors`.
+        own = {length: status.key}
+        prefixes = sources.prefixes | own if status.max_errors else own | sources.prefixes
+        longest = sorted(prefixes.items())[-_MAX_PREFIX_COUNT:]
+        state.reuse_sources[reuse_key] = ReuseSources(dict(longest))
+
+
+def share_batch(
+    state: LedgerState, status: ConfigurationStatus, reuse_key: str, entry: CommitBatch
+) -> None:
+    """Offer the new batch of `entry`, and evict the oldest batches beyond the limit."""
+    if _get_sources(state, reuse_key) is None:
+        return
+    row_key = _format_batch_key(reuse_key, status, entry.batch_index)
+    state.shared_batches[row_key] = SharedBatch(entry.result.copy_for_reuse(), entry.counters)
+    if entry.result.shot_count == status.batch_size:
+        size = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(entry.result.tally.outcome_counts)
+        _queue_eviction(state, row_key, size + (len(entry.counters.data) if entry.counters else 0))
+
+
+def _queue_eviction(state: LedgerState, row_key: str, size_bytes: int) -> None:
+    counts, pages = state.shared_counts, state.shared_pages
+    first, last, total_bytes = (counts.get(name) or 0 for name in ("first", "last", "bytes"))
+    pages[str(last)] = page = (pages.get(str(last)) or {}) | {row_key: size_bytes}
+    last += len(page) == _PAGE_LENGTH
+    total_bytes += size_bytes
+    if total_bytes > MAX_SHARED_BYTES and first < last:
+        for evicted_key, evicted_bytes in pages[str(first)].items():
+            del state.shared_batches[evicted_key]
+            total_bytes -= evicted_bytes
+        del pages[str(first)]
+        first += 1
+    counts["first"], counts["last"], counts["bytes"] = first, last, total_bytes
+
+
+def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> SharedBatch | None:
+    """Return the result of a batch of the running configuration `key`, if the ledger has it."""
+    status = state.active_statuses.get(key)
+    batch_format = state.get_batch_format(key) if status else None
+    reuse_key = batch_format.reuse_key if batch_format else None
+    if status and reuse_key and _get_sources(state, reuse_key):
+        return state.shared_batches.get(_format_batch_key(reuse_key, status, batch_index))
+    return None
+
+
+def iterate_next_batches(
+    state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
+) -> Iterator[tuple[int, SharedBatch]]:
+    """Yield the indices and results of some consecutive batches after the prefix of `status`."""
+    if reuse_key and _get_sources(state, reuse_key):
+        for index in range(status.prefix_length, status.batch_count)[:_MAX_BATCHES_PER_PLAN]:
+            batch = state.shared_batches.get(_format_batch_key(reuse_key, status, index))
+            if batch is None:
+                return
+            yield index, batch
+
+
+def _find_prefix(
+    state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
+) -> _Prefix | None:
+    """Return the longest stored prefix of which a fresh run of `status` would count every batch."""
+    sources = _get_sources(state, reuse_key) or ReuseSources()
+    for length, key in sorted(sources.prefixes.items(), reverse=True):
+        if length * status.batch_size > status.requested_shots:
+            continue
+        totals = state.prefix_totals.get(format_row_key(key)) or state.get_packed_totals(key)
+        source_limit = state.statuses[format_row_key(key)].max_errors
+        # The source had fewer errors than its own limit before its last batch.
+        if (
+            status.max_errors is None
+            or totals.tally.errors < status.max_errors
+            or (source_limit is not None and source_limit <= status.max_errors)
+        ):
+            return _Prefix(key, totals)
+    return None
+
+
+def copy_prefix(
+    state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
+) -> ConfigurationStatus:
+    """Give a configuration without batches the longest stored prefix, and return its new status."""
+    if (prefix := _find_prefix(state, status, reuse_key)) is None:
+        return status
+    totals, length = prefix.totals, prefix.totals.batch_count
+    state.totals[format_row_key(status.key)] = replace(totals, costs=dict.fromkeys(totals.costs, 0))
+    for page_index in range(-(-length // DIGEST_PAGE_SIZE)):
+        page = state.digest_pages[format_row_key(prefix.source, page_index)]
+        state.digest_pages[format_row_key(status.key, page_index)] = {
+            index: digest for index, digest in page.items() if index < length
+        }
+    shots = totals.shot_count
+    return replace(status, prefix_length=length, committed_shots=shots, reused_shots=shots)
+
+
+def can_complete(state: LedgerState, status: ConfigurationStatus, plan: Plan) -> bool:
+    """Return whether committing `plan` would complete the queued configuration of `status`."""
+    status = replace(status, batch_size=plan.batch_size)
+    prefix = _find_prefix(state, status, plan.reuse_key)
+    totals = prefix.totals if prefix else Totals()
+    status, error_count = replace(status, prefix_length=totals.batch_count), totals.tally.errors
+    for index, batch in iterate_next_batches(state, status, plan.reuse_key):
+        if status.is_complete(error_count):
+            break
+        status = replace(status, prefix_length=index + 1)
+        error_count += batch.result.tally.errors
+    return status.is_complete(error_count)

@@ -1,0 +1,228 @@
+"""The transitions of a configuration's sampling: its plan, its batches and its end."""
+
+from msgspec.structs import replace
+
+from qpunet.ledger import estimates, reuse
+from qpunet.ledger.counters import PackedCounters
+from qpunet.ledger.entries import (
+    APPLIED,
+    DUPLICATE,
+    CommitBatch,
+    CommitPlan,
+    Outcome,
+    ReuseBatches,
+    ReuseConfiguration,
+)
+from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.model import (
+    BatchFormat,
+    ConfigurationKey,
+    ConfigurationState,
+    ConfigurationStatus,
+)
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
+from qpunet.ledger.statuses import (
+    add_blob_references,
+    require_active,
+    require_status,
+    update_status,
+)
+from qpunet.spec.batches import BatchResult
+
+
+def finish_configuration(
+    state: LedgerState, key: ConfigurationKey, final_state: ConfigurationState, reason: str | None
+) -> None:
+    """End a configuration, and release its held batches and its decoder blob."""
+    status = require_status(state, key)
+    if status.max_errors is not None:
+        for batch_index in status.later_batches:
+            del state.held_results[format_row_key(key, batch_index)]
+        status = replace(status, later_batches=())
+    if status.state == "running" and (plan := state.get_plan(key)):
+        estimates.retain_decoder(state, key, plan.decoder_digest)
+        add_blob_references(state, plan.decoder_digest, -1)
+        reuse.register_prefix(state, status, plan.reuse_key)
+    if status.committed_shots:
+        state.totals[format_row_key(key)] = state.get_totals(key)
+    digest = state.get_outcome_digest(key)
+    update_status(state, replace(status, state=final_state, reason=reason, outcome_digest=digest))
+    if final_state != "completed":
+        estimates.stop_estimate(state, key, final_state, reason)
+
+
+def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
+    """Apply `entry`."""
+    status, plan = require_status(state, entry.key), entry.plan
+    if status.batch_size:
+        return DUPLICATE
+    require_active(status)
+    if plan.batch_size < 1 or plan.qpu_count < 1:
+        raise RejectionError(
+            f"batch_size = {plan.batch_size} and qpu_count = {plan.qpu_count} must be at least 1"
+        )
+    state.plans[format_row_key(entry.key)] = plan
+    add_blob_references(state, plan.decoder_digest, 1)
+    reuse.register_plan(state, entry.key, plan)
+    status = replace(status, state="running", batch_size=plan.batch_size)
+    status = reuse.copy_prefix(state, status, plan.reuse_key)
+    update_status(state, status)
+    for batch_index, batch in reuse.iterate_next_batches(state, status, plan.reuse_key):
+        if _is_complete(state, status):
+            break
+        status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+    _store_progress(state, status)
+    return APPLIED
+
+
+def reuse_configuration(state: LedgerState, entry: ReuseConfiguration) -> Outcome:
+    """Apply `entry`. The plan's decoder blob may be gone, so no batch may be left to run."""
+    status, plan = require_status(state, entry.key), state.get_plan(entry.source)
+    if status.state != "queued" or plan is None or not reuse.can_complete(state, status, plan):
+        return DUPLICATE
+    has_decoder = plan.decoder_digest in state.blob_references.rows
+    commit_plan(state, CommitPlan(entry.key, plan))
+    if not has_decoder:
+        estimates.retain_decoder(state, entry.key, None)
+    return APPLIED
+
+
+def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
+    """Apply `entry`."""
+    status = previous = require_status(state, entry.key)
+    for batch_index in entry.batch_indices:
+        if not status.is_active or _is_complete(state, status):
+            break
+        batch = reuse.find_batch(state, entry.key, batch_index)
+        if batch and not status.has_batch(batch_index):
+            status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+    if status is previous:
+        return DUPLICATE
+    _store_progress(state, status)
+    return APPLIED
+
+
+def commit_batch(state: LedgerState, entry: CommitBatch) -> Outcome:
+    """Apply `entry`. A repeated batch with different shots fails even a completed configuration."""
+    key, batch_index = entry.key, entry.batch_index
+    status = require_status(state, key)
+    batch_format = state.get_batch_format(key)
+    if batch_format is None:
+        raise RejectionError(f"configuration {format_row_key(key)} has no plan")
+    _require_complete_batch(entry, status, batch_format)
+    if status.has_batch(batch_index):
+        digest = (
+            state.get_batch_digest(key, batch_index)
+            or state.held_results[format_row_key(key, batch_index)].shot_digest
+        )
+        _require_digest(state, entry, digest, batch_format)
+        return DUPLICATE
+    require_active(status)
+    if shared := reuse.find_batch(state, key, batch_index):
+        _require_digest(state, entry, shared.result.shot_digest, batch_format)
+    elif batch_format.reuse_key:
+        reuse.share_batch(state, status, batch_format.reuse_key, entry)
+    _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
+    return APPLIED
+
+
+def _require_complete_batch(
+    entry: CommitBatch, status: ConfigurationStatus, batch_format: BatchFormat
+) -> None:
+    """Reject `entry` unless it holds every QPU's record and a tally of all of the batch's shots."""
+    batch_index, result = entry.batch_index, entry.result
+    if not 0 <= batch_index < status.batch_count:
+        raise RejectionError(f"batch_index = {batch_index} is not in [0, {status.batch_count})")
+    shot_count = status.get_shot_count(batch_index)
+    complete_record_count = sum(
+        bool(record.digest) and record.shot_count == shot_count for record in result.qpu_records
+    )
+    for name, actual, expected in [
+        ("program_digest", entry.program_digest, batch_format.program_digest),
+        ("shot_count", result.shot_count, shot_count),
+        ("tally.shot_count", result.tally.shot_count, shot_count),
+        ("QPU record count", len(result.qpu_records), batch_format.qpu_count),
+        ("complete QPU record count", complete_record_count, batch_format.qpu_count),
+    ]:
+        if actual != expected:
+            raise RejectionError(f"batch {batch_index} has {name} {actual}, expected {expected}")
+
+
+def _require_digest(
+    state: LedgerState, entry: CommitBatch, recorded_digest: str, batch_format: BatchFormat
+) -> None:
+    if recorded_digest == entry.result.shot_digest:
+        return
+    reason = (
+        f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
+        f"{recorded_digest} and {entry.result.shot_digest}"
+    )
+    if require_status(state, entry.key).state != "failed":
+        finish_configuration(state, entry.key, "failed", reason)
+    reuse.mark_disputed(state, batch_format.reuse_key)
+    raise RejectionError(reason)
+
+
+def _add_batch(
+    state: LedgerState,
+    status: ConfigurationStatus,
+    batch_index: int,
+    result: BatchResult,
+    counters: PackedCounters | None,
+) -> ConfigurationStatus:
+    """Count or hold a new batch, and return the status that the caller must store."""
+    status = replace(status, later_batches=tuple(sorted((*status.later_batches, batch_index))))
+    if status.max_errors is None:
+        status = _count_batch(state, status, batch_index, result, counters)
+    else:
+        unpacked = counters.unpack_result(result) if counters else result
+        state.held_results[format_row_key(status.key, batch_index)] = unpacked
+    return _extend_prefix(state, status)
+
+
+def _count_batch(
+    state: LedgerState,
+    status: ConfigurationStatus,
+    batch_index: int,
+    result: BatchResult,
+    counters: PackedCounters | None = None,
+) -> ConfigurationStatus:
+    row_key, totals = format_row_key(status.key), state.get_packed_totals(status.key)
+    # Maxima cannot be subtracted, so a top-up needs separate sums without the short last batch.
+    if result.shot_count < status.batch_size:
+        state.prefix_totals[row_key] = totals if status.batch_count > 1 else None
+    elif totals.shot_count % status.batch_size and (full := state.prefix_totals.get(row_key)):
+        state.prefix_totals[row_key] = full.add(result, counters)
+    state.totals[row_key] = totals.add(result, counters)
+    page_key = format_row_key(status.key, batch_index // DIGEST_PAGE_SIZE)
+    page = state.digest_pages.get(page_key) or {}
+    state.digest_pages[page_key] = page | {batch_index: result.shot_digest}
+    return replace(
+        status,
+        committed_shots=status.committed_shots + result.shot_count,
+        reused_shots=status.reused_shots + (result.shot_count if result.reused_digest else 0),
+    )
+
+
+def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
+    """Move consecutive batches into the prefix, counting held ones until `max_errors`."""
+    while status.later_batches[:1] == (status.prefix_length,) and not _is_complete(state, status):
+        if status.max_errors is not None:
+            row_key = format_row_key(status.key, status.prefix_length)
+            status = _count_batch(state, status, status.prefix_length, state.held_results[row_key])
+            del state.held_results[row_key]
+        status = replace(
+            status, prefix_length=status.prefix_length + 1, later_batches=status.later_batches[1:]
+        )
+    return status
+
+
+def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
+    is_limited = status.max_errors is not None
+    return status.is_complete(state.get_packed_totals(status.key).tally.errors if is_limited else 0)
+
+
+def _store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
+    update_status(state, status)
+    if _is_complete(state, status):
+        finish_configuration(state, status.key, "completed", None)

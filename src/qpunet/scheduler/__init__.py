@@ -1,0 +1,1 @@
+"""The scheduling policy: fair share, queues and leases."""

@@ -1,0 +1,120 @@
+"""Keeps the scheduler's queue equal to the ledger, in steps of bounded cost."""
+
+import math
+from collections import deque
+from collections.abc import Iterator
+
+import msgspec
+
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
+from qpunet.ledger.state import LedgerState
+from qpunet.scheduler.leases import SHOTS_PER_RUN
+from qpunet.scheduler.work import Work
+from qpunet.scheduler.work_queue import WorkQueue
+from qpunet.spec.estimates import MIN_RUN_COUNT
+
+_MIN_RUN_SECONDS = 0.3
+_MAX_PREFIX_GROWTH = 8
+_MAX_IMMEDIATE_KEY_COUNT = 1000
+
+
+class _PlanCosts(msgspec.Struct):
+    cpu_s_per_shot: dict[str, float | None] = {}
+
+
+def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
+    """Return how many batches are worth running, given the errors in the committed prefix."""
+    if status.max_errors is None:
+        return status.batch_count
+    limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
+    if error_count:
+        limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
+    return min(limit, status.batch_count)
+
+
+class LedgerFeed:
+    """Fills the empty `queue` from `state`, through calls of `update_next` that alternate users."""
+
+    def __init__(self, queue: WorkQueue, state: LedgerState) -> None:
+        self._queue = queue
+        self._state = state
+        self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
+
+    def handle_change(self, keys: set[ConfigurationKey]) -> None:
+        """Update the configurations `keys`. Of many, only those with a plan are updated now."""
+        ordered_keys = sorted(keys)
+        if len(keys) > _MAX_IMMEDIATE_KEY_COUNT:
+            self._backlogs.append(iter(ordered_keys))
+            works = filter(None, map(self._queue.works.get, ordered_keys))
+            ordered_keys = [work.key for work in works if work.batch_size]
+        for key in ordered_keys:
+            self.update_key(key)
+
+    def update_next(self) -> bool:
+        """Update one deferred configuration, and return False if none is left."""
+        while self._backlogs:
+            if key := next(self._backlogs[0], None):
+                self._backlogs.rotate(-1)
+                self.update_key(key)
+                return True
+            self._backlogs.popleft()
+        return False
+
+    def update_key(self, key: ConfigurationKey) -> None:
+        """Make the configuration `key` in the queue equal to that in the ledger."""
+        work, phase = self._queue.works.get(key), self._state.get_phase(key)
+        if phase == "estimate" and not self._state.active_estimates[key].target_run_count:
+            phase = None  # The leader may still skip it.
+        if phase is None:
+            if work:
+                self._queue.remove_work(key)
+            return
+        if work is None or work.kind != phase:
+            work = self._add_work(key, phase)
+        if phase == "estimate":
+            self._update_estimate(work)
+        elif (status := self._state.active_statuses[key]).batch_size:
+            self._update_sampling(work, status)
+
+    def _iterate_keys(self, owner: str) -> Iterator[ConfigurationKey]:
+        for sweep in self._state.sweeps.iterate_newest_active(owner):
+            for index in range(sweep.configuration_count):
+                yield ConfigurationKey(sweep.sweep_id, index)
+
+    def _add_work(self, key: ConfigurationKey, phase: Phase) -> Work:
+        if key.sweep_id not in self._queue.sweeps:
+            sweep = self._state.sweeps[key.sweep_id]
+            request_index = max(sweep.submission_index, sweep.estimate_request_index)
+            has_priority = phase == "estimate" or sweep.committed_shots == sweep.reused_shots
+            self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
+        status = self._state.active_statuses.get(key)
+        shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
+        work = self._queue.add_work(key, shot_count, phase)
+        if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.
+            work.sweep.user.update_indices()
+        return work
+
+    def _predict_shot_seconds(self, key: ConfigurationKey) -> float:
+        plan = self._state.get_plan(key)
+        assert plan is not None
+        costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
+        return sum(filter(None, costs.values()))
+
+    def _update_sampling(self, work: Work, status: ConfigurationStatus) -> None:
+        if not work.batch_size:
+            work.set_plan(status.batch_size, self._predict_shot_seconds(work.key))
+            if (batch_format := self._state.get_batch_format(work.key)) and batch_format.reuse_key:
+                self._queue.join_reuse_group(work, batch_format.reuse_key)
+        totals = self._state.get_packed_totals(work.key) if status.max_errors else None
+        work.batch_limit = get_batch_limit(status, totals.tally.errors if totals else 0)
+        work.set_committed(status.prefix_length, status.later_batches)
+
+    def _update_estimate(self, work: Work) -> None:
+        estimate = self._state.active_estimates[work.key]
+        if not work.batch_size:
+            shot_seconds = self._predict_shot_seconds(work.key) + _MIN_RUN_SECONDS / SHOTS_PER_RUN
+            work.set_plan(SHOTS_PER_RUN, shot_seconds)
+            self._queue.join_reuse_group(work, estimate.runs_key)
+        work.batch_limit, run_count = estimate.target_run_count, estimate.run_count
+        runs = self._state.get_estimate_runs(estimate.runs_key)
+        work.set_committed(run_count, (index for index in runs if index >= run_count))

@@ -1,0 +1,3 @@
+from tests.support.ledger_state import ledger
+
+__all__ = ["ledger"]

@@ -1,0 +1,111 @@
+"""Reused batches must leave exactly the state that a fresh run leaves."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.ledger import reuse
+from qpunet.ledger.entries import CancelSweep, ReuseBatches, ReuseConfiguration
+from qpunet.ledger.model import Totals
+from qpunet.spec.batches import LinkStatistics, combine_digests
+from tests.support.ledger_entries import BATCH_SIZE, create_batch, create_sweep, get_key
+
+
+def create_shared_batch(key, index, shot_count=BATCH_SIZE):
+    """Return a batch whose result depends only on `index` and `shot_count`."""
+    generator = random.Random(f"{index} {shot_count}")
+    batch = create_batch(shot_count, index, shot_count=shot_count, errors=generator.randrange(3))
+    statistics = LinkStatistics(
+        max_pair_age=generator.randrange(1000) * BATCH_SIZE // shot_count,
+        link_attempt_count=[generator.randrange(1000), index],
+    )
+    result = replace(batch.result, link_statistics=statistics, costs={"qpu_cpu_ns": shot_count})
+    return replace(batch, key=key, result=result)
+
+
+def compute_fresh_results(shots, max_errors):
+    totals, digests = Totals(), []
+    while totals.shot_count < shots and totals.tally.errors < (max_errors or float("inf")):
+        shot_count = min(BATCH_SIZE, shots - totals.shot_count)
+        result = create_shared_batch(None, len(digests), shot_count).result
+        totals = totals.add(result)
+        digests.append(result.shot_digest)
+    return replace(totals, costs={}), combine_digests(digests)
+
+
+def advance_configuration(ledger, key, index):
+    """Reuse or run a batch, as the scheduler would."""
+    if reuse.find_batch(ledger.state, key, index):
+        return ledger.apply(ReuseBatches(key, (index,)))
+    shot_count = ledger.state.get_status(key).get_shot_count(index)
+    return ledger.apply(create_shared_batch(key, index, shot_count).pack())
+
+
+def run_configuration(ledger, name, **options):
+    key = ledger.start_configuration(name, reuse_key="shared", **options)
+    while (status := ledger.state.get_status(key)).is_active:
+        advance_configuration(ledger, key, status.prefix_length)
+    return status
+
+
+@pytest.mark.parametrize("max_shared_bytes", [0, reuse.MAX_SHARED_BYTES])
+@pytest.mark.parametrize("seed", range(4))
+def test_interleaved_configurations_equal_fresh_runs(ledger, monkeypatch, seed, max_shared_bytes):
+    monkeypatch.setattr(reuse, "MAX_SHARED_BYTES", max_shared_bytes)
+    generator, keys = random.Random(seed), []
+    while len(keys) < 30 or ledger.state.active_statuses:
+        if len(keys) < 30 and len(ledger.state.active_statuses) < 3:
+            shots = generator.choice([37, 100, 750, 800, 7037, 9000, 27_050])
+            max_errors = generator.choice([None, None, 5, 60, 61])
+            options = {"shots": shots, "max_errors": max_errors, "reuse_key": "shared"}
+            keys.append(ledger.start_configuration(str(len(keys)), **options))
+            continue
+        status = generator.choice(list(ledger.state.active_statuses.values()))
+        index = min(status.prefix_length + generator.randrange(4), status.batch_count - 1)
+        assert advance_configuration(ledger, status.key, index).status != "rejected"
+        if generator.random() < 0.005:
+            ledger.apply(CancelSweep(status.key.sweep_id))
+            ledger.reload()
+    statuses = [ledger.state.get_status(key) for key in keys]
+    for status in statuses:
+        totals = ledger.state.get_totals(status.key)
+        assert totals.costs.get("qpu_cpu_ns", 0) == status.committed_shots - status.reused_shots
+        if status.state == "completed":
+            expected = compute_fresh_results(status.requested_shots, status.max_errors)
+            assert (replace(totals, costs={}), status.outcome_digest) == expected
+    assert sum(s.reused_shots for s in statuses) > sum(s.committed_shots for s in statuses) / 2
+
+
+def test_a_top_up_runs_only_new_batches_even_after_eviction(ledger, monkeypatch):
+    monkeypatch.setattr(reuse, "MAX_SHARED_BYTES", 0)
+    assert run_configuration(ledger, "first", shots=30_050).reused_shots == 0
+    assert run_configuration(ledger, "more", shots=60_000).reused_shots == 30_000
+    assert run_configuration(ledger, "again", shots=30_050).reused_shots == 30_050
+    ledger.reload()
+    assert len(ledger.database.read_rows("shared_batches")) < 100
+
+
+def test_a_configuration_is_reused_whole_or_not_at_all(ledger):
+    source = run_configuration(ledger, "source", shots=250, decoder=b"model")
+    for shots, expected in [(250, ("completed", 250)), (251, ("queued", 0))]:
+        ledger.apply(sweep := create_sweep(str(shots), shots=shots))
+        for _ in range(2):
+            ledger.apply(ReuseConfiguration(get_key(sweep), source.key))
+            status = ledger.state.get_status(get_key(sweep))
+            assert (status.state, status.committed_shots) == expected
+    assert ledger.state.blob_references.rows == {}
+
+
+@pytest.mark.parametrize("reuse_key", [None, "other"])
+def test_other_plans_reuse_nothing(ledger, reuse_key):
+    run_configuration(ledger, "source")
+    key = ledger.start_configuration("other", reuse_key=reuse_key)
+    ledger.apply(ReuseBatches(key, (0, 1)))
+    assert ledger.state.get_status(key).committed_shots == 0
+
+
+def test_irreproducible_batches_are_not_reused(ledger):
+    source = run_configuration(ledger, "source")
+    assert "not reproducible" in ledger.apply(create_batch(source.key, 0)).reason
+    assert run_configuration(ledger, "again").reused_shots == 0

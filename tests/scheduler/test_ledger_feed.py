@@ -1,0 +1,102 @@
+"""The scheduler on the real state machine, with hosts that finish their leases in random order."""
+
+import random
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from qpunet.cluster.estimate_publisher import build_publication
+from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, RequestEstimates, ReuseBatches
+from qpunet.ledger.reuse import find_batch
+from qpunet.scheduler import ledger_feed
+from qpunet.scheduler.leases import HostReport
+from qpunet.scheduler.scheduler import Scheduler
+from qpunet.spec.estimates import RunResult
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep
+
+
+class Cluster:
+    def __init__(self, ledger, seed):
+        self.ledger, self.state = ledger, ledger.state
+        self.generator = random.Random(seed)
+        self.hosts = {name: ([], {}) for name in "abc"}
+        self.sweeps = []
+        self.elect_leader()
+
+    def elect_leader(self):
+        self.scheduler = Scheduler(lambda *arguments: bool(find_batch(self.state, *arguments)))
+        self.feed = ledger_feed.LedgerFeed(self.scheduler.queue, self.state)
+
+    def submit_sweep(self):
+        choose = self.generator.choice
+        sweep = create_sweep(
+            str(len(self.sweeps)),
+            shots=choose([100, 1500]),
+            configuration_count=choose([1, 1, 4]),
+            estimate_precision=choose([UNSET, 1.3]),
+        )
+        self.sweeps.append(replace(sweep, owner=choose(["ada", "bob"])))
+        self.ledger.apply(self.sweeps[-1])
+
+    def change_sweep(self):
+        sweep_id = self.generator.choice(self.sweeps).sweep_id
+        request = RequestEstimates(sweep_id, [0], 1.3, self.state.position.index)
+        self.ledger.apply(self.generator.choice([CancelSweep(sweep_id), request, request]))
+
+    def run_step(self):
+        name = self.generator.choice(list(self.hosts))
+        leases, prepared = self.hosts[name]
+        if leases:
+            self._finish_lease(leases.pop(self.generator.randrange(len(leases))), prepared)
+        for key in list(self.state.active_estimates) if self.generator.random() < 0.3 else ():
+            if publication := build_publication(self.state, key):
+                self.ledger.apply(publication)
+        self.feed.handle_change(self.state.changed_keys)
+        self.state.changed_keys.clear()
+        self.feed.update_next()
+        if self.generator.random() < 0.5:
+            phases = {k: phase for k, phase in prepared.items() if phase == self.state.get_phase(k)}
+            compile_count = sum(lease.kind == "compile" for lease in leases)
+            load = (len(leases) - compile_count) / 2
+            report = replace(
+                HostReport(name, name, 2, 0, load, 2 - compile_count, frozenset(leases)),
+                prepared=dict.fromkeys(phases, 2),
+                prepared_estimates=frozenset(key for key in phases if phases[key] == "estimate"),
+            )
+            granted = self.scheduler.handle_report(report, self.state.position.index)
+            leases += [lease for lease in granted if lease not in leases]
+
+    def _finish_lease(self, lease, prepared):
+        key = lease.key
+        if lease.kind == "compile" and (phase := self.state.get_phase(key)):
+            prepared[key] = phase
+            self.ledger.apply(create_plan(key, reuse_key=self.generator.choice("tuvwxyz")))
+        if lease.kind == "reuse":
+            self.ledger.apply(ReuseBatches(key, lease.indices))
+        for index in lease.indices:
+            if lease.kind == "sample":
+                self.ledger.apply(replace(create_batch(None, index, errors=0), key=key))
+            elif lease.kind == "estimate":
+                runs_key = self.state.get_estimate(key).runs_key
+                self.ledger.apply(CommitEstimateRun(key, runs_key, index, RunResult(1e-9, 0, 0, 1)))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_all_work_ends_despite_cancellations_requests_and_elections(ledger, monkeypatch, seed):
+    monkeypatch.setattr(ledger_feed, "_MAX_IMMEDIATE_KEY_COUNT", 3)
+    cluster = Cluster(ledger, seed)
+    cluster.submit_sweep()
+    actions = [cluster.run_step, cluster.submit_sweep, cluster.change_sweep, cluster.elect_leader]
+    for action in cluster.generator.choices(actions, [200, 2 + 3 * seed, 10, 1], k=1000):
+        action()
+    for _ in range(3000):
+        cluster.run_step()
+    assert not ledger.state.sweeps.active
+    assert not ledger.state.sweeps.queued_counts
+    assert not cluster.scheduler.queue.users
+    assert (
+        ledger.state.sweeps.state_counts["completed"]
+        > 0
+        == ledger.state.sweeps.state_counts["failed"]
+    )
