@@ -114,10 +114,9 @@ def _sample_rate(
     """
     tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
     max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
-    can_estimate, start = (
-        get_decoder_name(compiled.decoder_model) == "matching",
-        time.process_time(),
-    )
+    can_estimate = get_decoder_name(compiled.decoder_model) == "matching"
+    tallier.tally(run_batch(directory, derive_batch_key(0, 0), 1)[0], 1)  # Loads the kernels.
+    start = time.process_time()
     error_count = shot_count = 0
     while True:
         batch_size = min(max(shot_count // 4, 64), max_batch_size)

@@ -241,7 +241,7 @@ class _Writer:
             rows[column][indices] = self._format_each(
                 insert_tag, rows[column][indices], abs(row_tags)
             )
-        return indices.compress(row_tags < 0)
+        return np.asarray(indices[row_tags < 0])
 
     def build_text(self) -> str:
         """Join the rows. A header that equals its predecessor is omitted, which merges lines."""
