@@ -1,5 +1,6 @@
 import pytest
 
+from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
 from tests.support.simulation import compile_text
 
@@ -22,3 +23,10 @@ def test_slow_decoder_gets_small_batches_of_the_same_streams(decoder):
 def test_matching_decoders_share_a_batch_size():
     names = ("none", "matching", "pymatching", "pymatching-correlated")
     assert len({compile_text(MEMORY, SECTIONS, {"decoder": n}).batch_size for n in names}) == 1
+
+
+def test_default_decoder_of_a_bicycle_code_gets_batches_of_under_a_second():
+    text = generate_code_memory(build_bicycle_code(), 3, 0.001)
+    summary = compile_text(text, SECTIONS, {"network": {"qpu_count": 4}}).summary
+    assert summary["decoder"] == "bp-ensemble"
+    assert 0.1 < summary["batch_size"] * summary["cpu_s_per_shot"]["decoding"] < 1

@@ -1,4 +1,5 @@
 import pytest
+import stim
 
 from qpunet.arrays import unpack_arrays
 from qpunet.circuit.generators import generate_circuit_text
@@ -43,6 +44,19 @@ def test_surface_code_with_one_noisy_layer_keeps_matching(generator, distance):
     text = generate_memory(f"surface_code:{generator}", distance, noise=0.001)
     assert is_matchable(parse_circuit(text))
     assert is_matchable(parse_circuit(text.replace("DEPOLARIZE2(0.001)", "DEPOLARIZE2(0.03)", 1)))
+
+
+def test_auto_does_not_match_y_errors_that_only_both_bases_tell_apart():
+    memory = stim.Circuit.generated(
+        "surface_code:unrotated_memory_z",
+        distance=2,
+        rounds=12,
+        before_round_data_depolarization=0.01,
+    )
+    text = str(memory).replace("DEPOLARIZE1", "Y_ERROR")
+    shots = sample_shots(text, 5000)
+    auto, matching = (tally_shots(text, name, shots).errors for name in ("auto", "matching"))
+    assert auto < matching / 4
 
 
 def test_harmless_hyperedge_keeps_matching():

@@ -8,9 +8,10 @@ _MAX_DEFAULT_BATCH_SIZE = 1 << 20
 _BATCH_WORK = 1 << 48
 
 _MAX_DECODING_S = 16.0
+_MAX_HYPERGRAPH_DECODING_S = 2.0
 """Decoders that take less for the circuit's own batch size keep it, and so see the same shots."""
 
-_SLOW_DECODING_S = 0.5
+_SLOW_DECODING_S = 0.25
 _SLOW_DECODING_S_PER_OPERATION = 5e-6
 """A slower decoder gets this much work a batch, which outweighs a batch's fixed costs."""
 
@@ -26,7 +27,9 @@ def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None)
     operation_count, batch_size = len(circuit.operations), _MAX_DEFAULT_BATCH_SIZE
     while batch_size > TILE_SHOTS and batch_size**2 * operation_count > _BATCH_WORK:
         batch_size //= 2
-    if decoder_cost is None or batch_size * decoder_cost.shot_s <= _MAX_DECODING_S:
+    if decoder_cost is None or batch_size * decoder_cost.shot_s <= (
+        _MAX_DECODING_S if decoder_cost.is_matcher else _MAX_HYPERGRAPH_DECODING_S
+    ):
         return batch_size
     limit_s = max(_SLOW_DECODING_S, _SLOW_DECODING_S_PER_OPERATION * operation_count)
     if decoder_cost.is_upper_bound:

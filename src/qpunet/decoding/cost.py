@@ -12,15 +12,15 @@ from qpunet.decoding.bundles import decode_text, get_options
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, PLUGIN_PREFIX
 
 _POWER_LAWS = {
-    "matching": (7e-8, 0, 1),
-    "pymatching": (4e-7, 0, 1),
-    "pymatching-correlated": (1e-6, 0, 1),
-    "chromobius": (2e-6, 0, 1),
-    "bp-ensemble": (2e-10, 1, 1),
-    "bposd": (2e-10, 2, 0),
-    "bplsd": (2e-8, 1, 1),
-    "relay-bp": (3e-8, 1, 1),
-    "tesseract": (3e-8, 1, 1),
+    "matching": (8e-8, 0, 1),
+    "pymatching": (8e-7, 0, 1),
+    "pymatching-correlated": (1.5e-6, 0, 1.1),
+    "chromobius": (2.2e-6, 0, 1.15),
+    "bp-ensemble": (2e-7, 0.25, 1.15),
+    "bposd": (1.2e-7, 1.06, 0.82),
+    "bplsd": (1.2e-8, 1.32, 0.44),
+    "relay-bp": (5.9e-7, 0.77, 1.24),
+    "tesseract": (6.6e-8, 0.75, 1.02),
 }
 """By decoder: seconds, and the exponents of the check matrix's entries and of a shot's defects."""
 
@@ -33,10 +33,21 @@ _MIN_PLUGIN_SHOT_S = 0.03
 
 
 class DecoderCost(NamedTuple):
-    """The CPU time of one shot. For a plug-in it is only a presumed upper bound."""
+    """The CPU time of one shot.
+
+    Attributes:
+        is_upper_bound: whether `shot_s` is only presumed, as for a plug-in.
+        is_matcher: whether the time is proportional to the number of defects.
+    """
 
     shot_s: float
     is_upper_bound: bool = False
+    is_matcher: bool = False
+
+
+def count_entries(model: ArrayBundle) -> int:
+    """Return the number of entries in a model's check matrices. A matcher has none."""
+    return sum(int(array[-1]) for key, array in model.items() if key.endswith("column_offsets"))
 
 
 def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
@@ -47,14 +58,13 @@ def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
         return DecoderCost(max(shot_s, _MIN_PLUGIN_SHOT_S), is_upper_bound=True)
     if not node_count:
         return DecoderCost(0.0)
-    entry_count = sum(int(a[-1]) for key, a in model.items() if key.endswith("column_offsets"))
     defect_count = float(model["defect_count"][0])
     shot_s, entry_exponent, defect_exponent = _POWER_LAWS[name]
-    shot_s *= entry_count**entry_exponent * max(defect_count, 1) ** defect_exponent
+    shot_s *= count_entries(model) ** entry_exponent * max(defect_count, 1) ** defect_exponent
     shot_s *= min(defect_count, 1)  # A shot without a defect is not decoded.
     options, defaults = get_options(model), DEFAULT_OPTIONS[name]
     for key in _WORK_OPTIONS:
         if isinstance(defaults.get(key), int):
             shot_s *= math.sqrt(max(options[key] / defaults[key], 1))
     # Two digits hide the last bits of the probabilities, which may differ between processors.
-    return DecoderCost(float(f"{shot_s:.2g}"))
+    return DecoderCost(float(f"{shot_s:.2g}"), is_matcher=not entry_exponent)

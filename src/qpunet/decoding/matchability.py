@@ -30,6 +30,9 @@ MAX_FAILURE_RATIO = 1.25
 _SPLIT_FAILURE_TOLERANCE = 0.01
 """The share of all faults that the matcher may mispredict although it corrects their parts."""
 
+_MAX_AMBIGUITY_RATIO = 2
+"""How much more often than whole faults their parts may be ambiguous, as under pure Y noise."""
+
 _MAX_SMALL_OPERATION_COUNT = 10_000
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
 
@@ -70,7 +73,11 @@ def is_matchable(circuit: Circuit) -> bool:
     faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
     failures = _sum_mispredicted_faults(faults, matcher, graph["node_detectors"])
     tolerance = _SPLIT_FAILURE_TOLERANCE * float(faults.probabilities.sum())
-    return failures <= MAX_FAILURE_RATIO * part_failures + tolerance
+    if failures <= tolerance:
+        return True
+    unresolved = _MAX_AMBIGUITY_RATIO * _sum_ambiguous_faults(faults)
+    resolved = max(_sum_ambiguous_faults(parts) - unresolved, 0)
+    return failures <= MAX_FAILURE_RATIO * (part_failures - resolved) + tolerance
 
 
 def _sum_mispredicted_faults(faults: ErrorModel, matcher: Matcher, node_detectors: Array) -> float:

@@ -72,8 +72,6 @@ class Estimator:
         shot_count, missing_count = 0, _KEPT_SHOT_COUNT
         while missing_count:
             shot_count += missing_count
-            is_kept, _ = self.sampler.classify_shots(
-                self.sampler.draw_shots(noise, missing_count)
-            )
+            is_kept, _ = self.sampler.classify_shots(self.sampler.draw_shots(noise, missing_count))
             missing_count -= int(is_kept.sum())
         return shot_count / _KEPT_SHOT_COUNT
