@@ -55,6 +55,10 @@ class StageCache:
         self._circuit_digest = circuit_digest
         self._entries: dict[str, dict[str, Array]] = {}
 
+    def select_circuit(self, circuit_digest: str) -> "StageCache":
+        """Return the cache of another circuit in the same directory."""
+        return StageCache(self._directory, circuit_digest)
+
     def get_arrays(
         self, key_parts: tuple[object, ...], build: Callable[[], dict[str, Array]]
     ) -> dict[str, Array]:

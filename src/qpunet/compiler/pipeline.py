@@ -23,7 +23,6 @@ from qpunet.compiler.export import export_circuit, format_circuit
 from qpunet.compiler.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.link_sites import lower_link_program
-from qpunet.compiler.planning.planner import Plan, choose_plan
 from qpunet.compiler.program_files import (
     compute_program_digest,
     hash_sampling_files,
@@ -40,6 +39,7 @@ from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import RefusalError
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
+from qpunet.planner.selection import Plan, choose_plan
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 
 

@@ -113,7 +113,9 @@ def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> Er
     return merge_fault_sites(circuit, *sites, should_decompose=True)
 
 
-def count_logical_errors(model: ErrorModel, distances: Mapping[int, int]) -> float:
+def count_logical_errors(
+    model: ErrorModel, distances: Mapping[int, int], max_source_work: int = _MAX_SOURCE_WORK
+) -> float:
     """Return the predicted mean number of mispredicted observables in a shot.
 
     Raises:
@@ -121,7 +123,7 @@ def count_logical_errors(model: ErrorModel, distances: Mapping[int, int]) -> flo
     """
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
-    graph = DetectorGraph(ends, model.pack_observables(), distances)
+    graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
     # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
     weights = compute_weight(np.minimum(model.probabilities, 1 - model.probabilities))
     return graph.count_errors(weights) + math.fsum(model.probabilities[graph.is_undetectable])

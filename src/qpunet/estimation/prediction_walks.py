@@ -73,30 +73,36 @@ def _extend_walks(
 
 
 @leaf_kernel
-def _join_walks(states: Array, weights: Array, sums: Array, walks: Array, gradient: Array) -> None:
+def _join_walks(
+    states: Array, weights: Array, source: int, sums: Array, walks: Array, gradient: Array
+) -> None:
     """Join the walks to the two ends of each edge, up to the longest total length that counts.
 
     Args:
         sums: shape (state_count, max_length): the transposed result of `_extend_walks`.
         walks: scratch of shape (max_length, 4), for the walks that may continue along one edge.
     """
+    ends = (source, np.int64(BOUNDARY))
     for edge, weight in enumerate(weights):
-        for parity in range(2):
-            first = states[edge, 0] ^ np.uint32(parity)
-            second = states[edge, 1] ^ np.uint32(parity)
-            at_first = at_second = 0.0
-            for length in range(len(walks)):
-                at_first, at_second = (
-                    sums[first, length] - weight * at_second,
-                    sums[second, length] - weight * at_first,
-                )
-                at_first, at_second = max(at_first, 0.0), max(at_second, 0.0)
-                walks[length, parity], walks[length, 2 + parity] = at_first, at_second
+        first, second, flip = states[edge, 0], states[edge, 1], np.uint32(1)
+        # No walk returns from a node at which walks end.
+        forward, backward = weight * (second >> 1 not in ends), weight * (first >> 1 not in ends)
+        first_even = first_odd = second_even = second_odd = 0.0
+        for length in range(len(walks)):
+            first_even, first_odd, second_even, second_odd = (
+                sums[first, length] - backward * second_even,
+                sums[first ^ flip, length] - backward * second_odd,
+                sums[second, length] - forward * first_even,
+                sums[second ^ flip, length] - forward * first_odd,
+            )
+            walks[length, 0], walks[length, 1] = first_even, first_odd
+            walks[length, 2], walks[length, 3] = second_even, second_odd
         even = odd = total = 0.0
         for length in range(len(walks)):
             even, odd = even + walks[length, 2], odd + walks[length, 3]
-            total += walks[-1 - length, 0] * odd + walks[-1 - length, 1] * even
-        gradient[edge] = total
+            remainder = np.uint32(len(walks) - 1 - length)
+            total += walks[remainder, 0] * odd + walks[remainder, 1] * even
+        gradient[edge] = max(total, 0.0)
 
 
 class LogicalClass(NamedTuple):
@@ -133,7 +139,7 @@ class LogicalClass(NamedTuple):
             if gradient is not None:
                 derivatives = np.zeros(len(weights))
                 walks = np.zeros((max_length, 4))
-                _join_walks(self.states, weights, sums[:-1].T.copy(), walks, derivatives)
+                _join_walks(self.states, weights, source, sums[:-1].T.copy(), walks, derivatives)
                 gradient[self.edges] += derivatives * multiplicity
         return total
 

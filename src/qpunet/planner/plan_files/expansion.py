@@ -7,13 +7,6 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.planning.interactions import (
-    NO_PIN,
-    SAME_SEGMENT,
-    UNRELATED,
-    Interactions,
-    extract_interactions,
-)
 from qpunet.compiler.routing_actions import (
     ACTION,
     CLOSE_COPY,
@@ -25,6 +18,13 @@ from qpunet.compiler.routing_actions import (
     TELEPORT,
 )
 from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.planner.interactions import (
+    NO_PIN,
+    SAME_SEGMENT,
+    UNRELATED,
+    Interactions,
+    extract_interactions,
+)
 from qpunet.planner.plan_files.occupancy import RELEASED, Occupancy
 from qpunet.planner.plan_files.schema import ACTION_KINDS, Action, GateEntry, PlanFile
 from qpunet.spec.validation import format_value

@@ -11,13 +11,13 @@ from qpunet.circuit.products import sort_products
 from qpunet.compiler.budget import check_budget
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.planning.planner import Plan
 from qpunet.compiler.protocols import MissingRouteError
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.plan_files.expansion import expand_entries
 from qpunet.planner.plan_files.schema import PlanFile, locate_plan_errors, parse_plan_file
+from qpunet.planner.selection import Plan
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.validation import format_value
 
@@ -88,6 +88,7 @@ def read_plan_file(
     assert configuration.plan.file is not None
     with locate_plan_errors(configuration.plan.file.name):
         plan = _evaluate_plan_file(parse_plan_file(text), circuit, hardware)
-    if violation := check_budget(plan.evaluation, configuration.budget):
+    pilot = plan.evaluation.pilot
+    if violation := check_budget(pilot.ebits_per_shot, pilot.mean_duration_s, configuration.budget):
         raise RefusalError(violation)
     return plan

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.products import sort_products
-from qpunet.compiler.planning.interactions import NO_PIN, extract_interactions
 from qpunet.compiler.routing_actions import (
     CLOSE_COPY,
     OPEN_COPY,
@@ -22,6 +21,7 @@ from qpunet.compiler.routing_actions import (
 )
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import QpunetError
+from qpunet.planner.interactions import NO_PIN, extract_interactions
 from qpunet.planner.plan_files.expansion import iterate_events
 from qpunet.planner.plan_files.occupancy import Occupancy
 from qpunet.planner.plan_files.schema import (

@@ -1,1 +1,0 @@
-"""Chooses the QPU of each qubit and the remote operation of each gate."""

@@ -1,0 +1,261 @@
+"""Builds, refines and pilots the candidates of one planning circuit on one network."""
+
+import dataclasses
+import itertools
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from qpunet.arrays import Array
+from qpunet.compiler.budget import check_budget
+from qpunet.compiler.cache import StageCache
+from qpunet.compiler.evaluation import Evaluation, change_options, evaluate_routing
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.routing_actions import Routing
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.planner.generators import Generator, Placer, create_solution, list_modes
+from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
+from qpunet.planner.network import Network, build_network, compute_qubit_limits
+from qpunet.planner.objective import compute_objective
+from qpunet.planner.placement.partitions import enforce_load_limits
+from qpunet.planner.placement.phases import Phases
+from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
+from qpunet.planner.refinement.levels import Solution
+from qpunet.planner.refinement.nets import Usage
+from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.refinement.refiner import anneal_level
+from qpunet.planner.routing.assignment import Assignment
+from qpunet.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.spec.configuration import Configuration
+
+
+@dataclass(frozen=True, eq=False)
+class Candidate:
+    """A solution, the `Routing.purification` that it runs with, and its origin."""
+
+    generator: Generator
+    solution: Solution
+    purification: Array
+    refinement_count: int = 0
+
+    def compute_digest(self) -> bytes:
+        """Return a hash that ignores the origin and the choices of local gates."""
+        placement, qpus, choices = self.solution
+        arrays = (placement, qpus, choices * (qpus[::2] != qpus[1::2]), self.purification)
+        return xxhash.xxh3_128_digest(b"".join(array.tobytes() for array in arrays))
+
+
+@dataclass(frozen=True, eq=False)
+class Trial:
+    """A candidate with the results of its pilot run, scaled to the length of the input circuit.
+
+    Attributes:
+        links: shape (n, 2): the QPUs of each link that it uses.
+        violation: why the trial exceeds the budget, or None.
+    """
+
+    candidate: Candidate
+    options: ScheduleOptions
+    objective: float
+    pair_count: int
+    ebits_per_shot: float
+    mean_duration_s: float
+    expected_faults: float
+    links: Array
+    violation: str | None
+
+    @property
+    def rank(self) -> tuple[float, ...]:
+        """Lower is better. Objectives that agree in four digits are equal."""
+        objective = float(f"{self.objective:.4g}")
+        return self.violation is not None, objective, self.ebits_per_shot, self.mean_duration_s
+
+
+class _Links(NamedTuple):
+    """The network under one choice of purification."""
+
+    hardware: Hardware
+    network: Network
+    routes: Array
+
+
+class CandidateBuilder:
+    """Every step that the search applies to a candidate. Each is deterministic.
+
+    Raises:
+        RefusalError: the circuit does not fit the network.
+    """
+
+    def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
+        self.problem, self.configuration = problem, configuration
+        self._options, self._hardware = (
+            configuration.plan,
+            Hardware.from_configuration(configuration),
+        )
+        self._links: dict[bytes, _Links] = {}
+        self._timing = Timing()
+        self._seeds = itertools.count()
+        network = self._get_links(np.zeros((0, 3), np.int32)).network
+        self.placer = Placer(problem, configuration, network, cache)
+
+    def start_candidate(self, generator: Generator) -> Candidate:
+        """Return the unrefined candidate of `generator`."""
+        phases = self.placer.get_phases(generator.partition)
+        placement = phases.placements[0]
+        if self._options.partition != "auto":
+            placement = self.placer.get_placement(self.placer.first_partition)
+        interactions = self.problem.sort_products(placement).interactions
+        rounds = generator.purification_rounds or 0
+        links = np.argwhere(np.triu(self._hardware.link_classes >= 0) & (rounds > 0))
+        purification = np.insert(links, 2, rounds, axis=1).astype(np.int32)
+        return Candidate(
+            generator,
+            create_solution(interactions, phases, placement, generator.mode),
+            purification,
+        )
+
+    def refine_candidate(self, candidate: Candidate, temperature: float, work: int) -> Candidate:
+        """Anneal at each level, with `work` for all together. The first time keeps the mode."""
+        options, solution, mode = self._options, candidate.solution, candidate.generator.mode
+        phases = self.placer.get_phases(candidate.generator.partition)
+        is_fixed, may_move = options.partition != "auto", options.remote_gate != "gate"
+        passes = [(is_fixed, may_move)]
+        if not is_fixed and self.problem.sort_products(solution.placement) is not self.problem:
+            passes.append((True, may_move))  # Another placement gives the products other gates.
+        limits = compute_qubit_limits(
+            self._hardware.data_qubits,
+            self.placer.load_limits,
+            solution.placement,
+            self.placer.is_spread,
+        )
+        for index, (is_fixed, may_move) in enumerate(passes):
+            problem = self.problem.sort_products(solution.placement)
+            if index:
+                if len(phases.placements) == 1:
+                    phases = Phases(phases.gate_phases, solution.placement[None])
+                solution = create_solution(problem.interactions, phases, solution.placement, mode)
+            costs = self._build_costs(problem, candidate.purification)
+            levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move)
+            levels = [level for level in levels if level.encode_solution(solution) is not None]
+            for level in levels:
+                solution = anneal_level(
+                    level,
+                    solution,
+                    costs,
+                    limits,
+                    modes=list_modes(options) if candidate.refinement_count else (mode,),
+                    temperature=temperature,
+                    work=work // (len(levels) * len(passes)),
+                    seed=next(self._seeds),
+                )
+            placement = enforce_load_limits(solution.placement, limits.initial_maximum)
+            solution = solution._replace(placement=placement)
+        count = candidate.refinement_count + 1
+        return dataclasses.replace(candidate, solution=solution, refinement_count=count)
+
+    def estimate_objective(self, candidate: Candidate) -> float:
+        """Return the objective as refinement sees it, without a pilot run."""
+        costs, usage = self._charge_candidate(candidate)
+        return costs.linearize(usage.resources)
+
+    def build_assignment(self, candidate: Candidate) -> Assignment:
+        """Return the router's input."""
+        placement, entries = (
+            candidate.solution.placement,
+            self._charge_candidate(candidate)[1].entries,
+        )
+        pins = self.problem.sort_products(placement).pin_nets.pins
+        indices = np.zeros(len(candidate.solution.qpus) + 1, np.int64)
+        indices[pins] = np.arange(len(pins))
+        qpus, sites, keeps = (
+            entries[name][indices[:-1]] for name in ("state_qpu", "gate_qpu", "keeps")
+        )
+        return Assignment(placement, qpus, sites[::2].copy(), keeps > 0)
+
+    def route_candidate(
+        self, candidate: Candidate, interactions: Interactions, assignment: Assignment
+    ) -> Routing:
+        """Route the candidate's assignment for the planning circuit or for the input.
+
+        Raises:
+            RefusalError: some gate cannot be made local.
+        """
+        options, network = self._options, self._get_links(candidate.purification).network
+        sharing = SAME_GROUP if options.packing == "none" else SAME_SEGMENT
+        policy = RoutingPolicy(
+            options.remote_gate != "state", sharing, options.objective == "ebits"
+        )
+        routing, _ = route_assignment(interactions, assignment, network, policy)
+        return dataclasses.replace(routing, purification=candidate.purification)
+
+    def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:
+        """Pilot the candidate with each of `prefetch_values`, and return the best trial.
+
+        Raises:
+            RefusalError: the network cannot run the candidate.
+        """
+        problem = self.problem.sort_products(candidate.solution.placement)
+        routing = self.route_candidate(
+            candidate, problem.interactions, self.build_assignment(candidate)
+        )
+        options = [ScheduleOptions(prefetch=value) for value in prefetch_values]
+        evaluation = evaluate_routing(problem.planning.circuit, routing, self._hardware, options[0])
+        if self._timing == Timing():
+            self._measure_timing(candidate, evaluation)
+        trials = [self._create_trial(candidate, options[0], evaluation)]
+        trials += [
+            self._create_trial(candidate, x, change_options(evaluation, x)) for x in options[1:]
+        ]
+        return min(trials, key=lambda trial: trial.rank)
+
+    def _create_trial(
+        self, candidate: Candidate, options: ScheduleOptions, evaluation: Evaluation
+    ) -> Trial:
+        problem, pilot = self.problem.sort_products(candidate.solution.placement), evaluation.pilot
+        factor = 1 + problem.planning.skipped_gate_count / len(problem.interactions.positions)
+        ebits, duration_s = pilot.ebits_per_shot * factor, pilot.mean_duration_s * factor
+        return Trial(
+            candidate,
+            options,
+            compute_objective(
+                self._options.objective, evaluation, problem.faults, problem.planning.window
+            ),
+            round(len(evaluation.request_pairs) * factor),
+            ebits,
+            duration_s,
+            sum(evaluation.expected_faults.values()) * factor,
+            evaluation.routes.links,
+            check_budget(ebits, duration_s, self.configuration.budget),
+        )
+
+    def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> None:
+        (costs, usage), pilot = self._charge_candidate(candidate), evaluation.pilot
+        local_s = min(float(pilot.busy_times.max()) * pilot.tick_s, pilot.mean_duration_s)
+        load = costs.compute_load(usage.resources)
+        factor = (pilot.mean_duration_s - local_s) / load if load else 1.0
+        self._timing = Timing(pilot.mean_duration_s, local_s, factor)
+
+    def _get_links(self, purification: Array) -> _Links:
+        if (key := purification.tobytes()) not in self._links:
+            hardware = self._hardware.with_purification(purification)
+            qubit_count = self.problem.planning.circuit.qubit_count
+            network = build_network(hardware, self._options.objective, qubit_count)
+            self._links[key] = _Links(hardware, network, tabulate_routes(hardware, network))
+        return self._links[key]
+
+    def _build_costs(self, problem: Problem, purification: Array) -> CostModel:
+        hardware, _, routes = self._get_links(purification)
+        qubit_count = problem.planning.circuit.qubit_count
+        return CostModel(
+            problem.faults, hardware, routes, self._options.objective, self._timing, qubit_count
+        )
+
+    def _charge_candidate(self, candidate: Candidate) -> tuple[CostModel, Usage]:
+        problem = self.problem.sort_products(candidate.solution.placement)
+        costs, (nets, entries, _) = (
+            self._build_costs(problem, candidate.purification),
+            problem.pin_nets,
+        )
+        return costs, costs.create_usage(entries, nets, np.concatenate(candidate.solution))

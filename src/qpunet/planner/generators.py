@@ -1,0 +1,156 @@
+"""The table of candidate generators, and the placements that they start from."""
+
+import itertools
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.cache import StageCache
+from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
+from qpunet.planner.network import Network, compute_load_limits
+from qpunet.planner.placement import partitions
+from qpunet.planner.placement.mapping import map_onto_network
+from qpunet.planner.placement.phases import Phases, find_phases
+from qpunet.planner.refinement.levels import Solution
+from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
+from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.routing.assignment import choose_copied_sides, choose_teleported_sides
+from qpunet.spec.configuration import Configuration, PlanOptions
+
+PARTITIONS = ("graph", "hypergraph", "contiguous")
+PHASES = "phases"
+"""The partition that changes between phases. It starts from the first of the others."""
+MODES = {
+    UNSHARED: ("gate", "none"),
+    SHARED_IF_NATIVE: ("gate", "auto"),
+    SHARED: ("gate", "full"),
+    TELEPORTED: ("state", "none"),
+}
+"""The values of `plan.remote_gate` and `plan.packing` that each mode stands for."""
+PURIFICATION_ROUNDS = (0, 1, 2)
+
+_WINDOW_COUNTS = (4, 16, 64)
+_CUT_OVERHEAD = 2_000
+_PHASE_WORK = 150_000
+"""The distinct gates, summed over windows, that are partitioned at `plan.effort = 1`."""
+
+
+class Generator(NamedTuple):
+    """How a candidate starts. `purification_rounds` is None unless the planner chooses them."""
+
+    purification_rounds: int | None
+    partition: str
+    mode: int
+
+
+def list_modes(options: PlanOptions) -> tuple[int, ...]:
+    """Return the modes that `options` allow. Sharing a copy never takes more ebits."""
+    is_full = options.packing == "auto" and options.objective == "ebits"
+    return tuple(
+        mode
+        for mode, (remote_gate, packing) in MODES.items()
+        if options.remote_gate in ("auto", remote_gate)
+        and (mode == TELEPORTED or ("full" if is_full else options.packing) in ("auto", packing))
+    )
+
+
+def list_generators(configuration: Configuration) -> list[Generator]:
+    """Return every combination that `configuration` allows."""
+    options, is_auto = configuration.plan, configuration.link.purification_rounds == "auto"
+    name = options.partition if isinstance(options.partition, str) else "file"
+    names = [
+        *(PARTITIONS if name == "auto" else [name]),
+        *[PHASES] * (options.remote_gate != "gate"),
+    ]
+    rows = itertools.product(PURIFICATION_ROUNDS if is_auto else [None], names, list_modes(options))
+    return [Generator(*row) for row in rows]
+
+
+def create_solution(
+    interactions: Interactions, phases: Phases, placement: Array, mode: int
+) -> Solution:
+    """Return the solution in which every remote gate has `mode`."""
+    qpus = phases.placements[np.repeat(phases.gate_phases, 2), interactions.qubits]
+    if mode == TELEPORTED:
+        sides = choose_teleported_sides(interactions, qpus)
+    else:
+        sides = choose_copied_sides(
+            interactions, qpus, SAME_GROUP if mode == UNSHARED else SAME_SEGMENT
+        )
+    return Solution(placement, qpus, sides | mode << 1)
+
+
+class Placer:
+    """Builds the placements of one configuration, through the cache that a sweep shares.
+
+    Raises:
+        RefusalError: the circuit does not fit the network.
+    """
+
+    def __init__(
+        self, problem: Problem, configuration: Configuration, network: Network, cache: StageCache
+    ) -> None:
+        self._problem, self._configuration = problem, configuration
+        self._network, self._cache = network, cache
+        qubit_count, imbalance = (
+            problem.planning.circuit.qubit_count,
+            configuration.plan.max_imbalance,
+        )
+        self.load_limits = compute_load_limits(network.data_slots, qubit_count, imbalance)
+        self.is_spread = not math.isinf(imbalance)
+        self.first_partition = list_generators(configuration)[0].partition
+        self._shape = (self.load_limits, qubit_count, self.is_spread)
+
+    def get_placement(self, partition: str) -> Array:
+        """Return the placement of a static partition.
+
+        Raises:
+            InvalidInputError: an explicit partition does not match the circuit.
+        """
+        options, interactions = self._configuration.plan, self._problem.interactions
+        if isinstance(options.partition, tuple):
+            labels = self._problem.planning.circuit.qubit_labels
+            return partitions.read_partition(options.partition, labels, self._network.data_slots)
+        if partition == "random":
+            return partitions.partition_randomly(*self._shape, self._configuration.seed)
+        if partition == "contiguous" or not len(interactions.qubits):
+            return partitions.partition_contiguously(*self._shape)
+
+        def cut_circuit() -> dict[str, Array]:
+            if partition == "graph":
+                return {"blocks": self._cut_gates(interactions.qubits)}
+            edges = partitions.build_segment_edges(interactions)
+            return {"blocks": partitions.partition_hypergraph(edges, *self._shape)}
+
+        def map_blocks() -> dict[str, Array]:
+            return {"placement": map_onto_network(blocks, interactions.qubits, *network)}
+
+        blocks = self._cache.get_arrays((partition, *self._shape), cut_circuit)["blocks"]
+        network = self._network.pair_costs, self.load_limits
+        return self._cache.get_arrays(("placement", blocks, *network), map_blocks)["placement"]
+
+    def get_phases(self, partition: str) -> Phases:
+        """Return the phases of a generator's partition. A static one has a single phase."""
+        problem = self._problem
+        placement = self.get_placement(self.first_partition if partition == PHASES else partition)
+        if partition != PHASES or problem.planning.period:
+            return Phases(np.zeros(len(problem.layers.indices), np.int32), placement[None])
+        edge_count = len(partitions.build_gate_edges(problem.interactions.qubits))
+        sizes = np.minimum(np.multiply(_WINDOW_COUNTS, edge_count), len(problem.layers.indices))
+        sizes += np.multiply(_WINDOW_COUNTS, _CUT_OVERHEAD)
+        is_affordable = np.cumsum(sizes) <= _PHASE_WORK * self._configuration.plan.effort
+        counts = list(itertools.compress(_WINDOW_COUNTS, is_affordable))
+        arguments = (problem.interactions, problem.layers, placement, self.load_limits)
+        return Phases(
+            **self._cache.get_arrays(
+                (PHASES, placement, counts, *self._shape),
+                lambda: find_phases(*arguments, self._cut_gates, counts)._asdict(),
+            )
+        )
+
+    def _cut_gates(self, pin_qubits: Array) -> Array:
+        return partitions.partition_hypergraph(
+            partitions.build_gate_edges(pin_qubits), *self._shape
+        )

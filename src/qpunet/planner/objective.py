@@ -1,0 +1,42 @@
+"""The one number by which the search compares piloted plans. Lower is better."""
+
+import math
+
+import numpy as np
+
+from qpunet.compiler.evaluation import Evaluation
+from qpunet.errors import RefusalError
+from qpunet.estimation.prediction import build_prediction_model, count_logical_errors
+from qpunet.planner.faults import FaultModel, describe_faults, find_rows
+from qpunet.planner.logical_classes import Window, propagate_window
+
+COMPOUND_FAULT_WEIGHT = 8
+"""How many faults a compound one counts as without a prediction. It saves a logical error one
+fault, and this is about the inverse of that fault's weight in a walk sum."""
+_MAX_SOURCE_WORK = 200_000
+
+
+def compute_objective(
+    objective: str, evaluation: Evaluation, faults: FaultModel, window: Window | None
+) -> float:
+    """Return the value of `plan.objective` for the evaluation of a planning circuit.
+
+    For `accuracy` and `measured` it is the predicted number of logical errors in `window`. Without
+    a prediction, it is the expected number of faults.
+    """
+    if objective == "ebits":
+        return evaluation.pilot.ebits_per_shot
+    if objective == "duration":
+        return evaluation.pilot.mean_duration_s
+    if len(faults.table) == 1:
+        return sum(evaluation.expected_faults.values())
+    circuit = evaluation.distributed.circuit
+    try:
+        model = build_prediction_model(circuit, propagate_window(circuit, window))
+        if faults.edges:
+            return count_logical_errors(model, faults.edges.distances, _MAX_SOURCE_WORK)
+    except RefusalError:
+        return math.inf  # The plan alone makes the error model too large, or no graph.
+    rows = find_rows(faults.table, describe_faults(model)["signature"])
+    weights = np.where(faults.table["is_native"][rows], 1, COMPOUND_FAULT_WEIGHT)
+    return float((model.probabilities * weights).sum())

@@ -1,0 +1,1 @@
+"""First placements of the qubits, which refinement starts from."""

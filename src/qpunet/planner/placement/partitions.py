@@ -1,0 +1,145 @@
+"""The fixed partition strategies. Each returns a placement: int32, the QPU of each qubit."""
+
+import functools
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import mtkahypar
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.decoding.set_table import SetTable
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.planner.interactions import SAME_SEGMENT, Interactions, label_runs
+from qpunet.planner.layers import mix_bits, sort_distinct
+from qpunet.planner.routing.assignment import select_sides
+
+Hyperedges = Mapping[tuple[int, ...], int]
+"""The weight of each set of qubits."""
+
+_MIN_PLAIN_GRAPH_EDGE_COUNT = 50_000
+"""From this size Mt-KaHyPar's graph structure pays: it is 2.5 times as fast on a dense graph, but
+its cuts of a surface code are about 1% larger."""
+
+
+def _compute_even_loads(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
+    """Return loads that sum to `qubit_count`: in proportion to the limits, or filling in order."""
+    ends = np.cumsum(load_limits, dtype=np.int64)
+    ends = -(-ends * qubit_count // max(ends[-1], 1)) if is_spread else ends.clip(max=qubit_count)
+    return np.diff(ends, prepend=0)
+
+
+def partition_contiguously(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
+    """Give each QPU a range of consecutive qubits."""
+    loads = _compute_even_loads(load_limits, qubit_count, is_spread)
+    return np.repeat(np.arange(len(loads), dtype=np.int32), loads)
+
+
+def partition_randomly(load_limits: Array, qubit_count: int, is_spread: bool, seed: int) -> Array:
+    """Shuffle the contiguous partition."""
+    # Raw bits are stable across NumPy versions, which `Generator.permutation` is not.
+    order = np.argsort(np.random.PCG64(seed).random_raw(qubit_count), kind="stable")
+    return partition_contiguously(load_limits, qubit_count, is_spread)[order]
+
+
+def read_partition(
+    partition: Sequence[int | None], qubit_labels: Array, data_slots: Array
+) -> Array:
+    """Return the placement that `partition`, a QPU by Stim qubit index, describes.
+
+    Raises:
+        InvalidInputError: a qubit has no QPU.
+        RefusalError: a QPU has more qubits than data slots.
+    """
+    placement = []
+    for label in qubit_labels.tolist():
+        qpu = partition[label] if label < len(partition) else None
+        if qpu is None:
+            raise InvalidInputError(f"plan.partition has no QPU for the circuit's qubit {label}")
+        placement.append(qpu)
+    for qpu, load in sorted(Counter(placement).items()):
+        if load > data_slots[qpu]:
+            raise RefusalError(
+                f"plan.partition puts {load} qubits on QPU {qpu}, "
+                f"but its network.data_qubits is {data_slots[qpu]}"
+            )
+    return np.array(placement, np.int32)
+
+
+def build_gate_edges(pin_qubits: Array) -> Hyperedges:
+    """Return the interaction graph. Its cut is the pair count without packing."""
+    operands = np.sort(pin_qubits.reshape(-1, 2), axis=1).astype(np.int64)
+    keys, weights = np.unique(operands[:, 0] << 32 | operands[:, 1], return_counts=True)
+    return {divmod(k, 1 << 32): w for k, w in zip(keys.tolist(), weights.tolist(), strict=True)}
+
+
+def build_segment_edges(interactions: Interactions) -> Hyperedges:
+    """Return one hyperedge per segment. Its connectivity is the pair count with full packing.
+
+    Each gate belongs to the longer of its two segments. A Pauli product is one hyperedge, because
+    its factors are sorted by QPU afterwards.
+    """
+    segments = label_runs(interactions, SAME_SEGMENT)
+    sides = select_sides(np.bincount(segments)[segments])
+    owners = segments[np.arange(0, len(segments), 2) + sides]
+    is_grouped = np.bincount(interactions.groups)[interactions.groups] > 1
+    owners = np.where(is_grouped, len(segments) + interactions.groups, owners).astype(np.int64)
+    keys = sort_distinct(np.repeat(owners, 2) << 32 | interactions.qubits)
+    members = SetTable.from_sizes(np.unique(keys >> 32, return_counts=True)[1], keys & 0xFFFFFFFF)
+    hashes = np.add.reduceat(mix_bits(members.elements), members.offsets[:-1])
+    # Equal sets merge, in the order of their first gates, on which Mt-KaHyPar's cut depends.
+    first_gates = np.unique(owners, return_index=True)[1]
+    order = np.argsort(first_gates)
+    _, firsts, counts = np.unique(hashes[order], return_index=True, return_counts=True)
+    return {
+        tuple(members.get_set(order[first])): count
+        for first, count in sorted(zip(firsts.tolist(), counts.tolist(), strict=True))
+    }
+
+
+@functools.cache
+def _initialize_partitioner() -> Any:
+    return mtkahypar.initialize(1, False)
+
+
+def _select_qpus(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
+    """Return the QPUs to partition over, because Mt-KaHyPar uses every block that it is given."""
+    order = np.argsort(-load_limits, kind="stable")
+    if is_spread:
+        count = min(np.count_nonzero(load_limits), qubit_count)
+    else:
+        count = int(np.searchsorted(np.cumsum(load_limits[order]), qubit_count)) + 1
+    return np.sort(order[:count]).astype(np.int32)
+
+
+def enforce_load_limits(placement: Array, load_limits: Array) -> Array:
+    """Move the qubits beyond a QPU's limit to QPUs with room. Optimizers only aim at the limits."""
+    placement = placement.copy()
+    room = load_limits - np.bincount(placement, minlength=len(load_limits))
+    for qpu in np.flatnonzero(room < 0):
+        for qubit in np.flatnonzero(placement == qpu)[room[qpu] :]:
+            placement[qubit] = np.argmax(room)
+            room[placement[qubit]] -= 1
+    return placement
+
+
+def partition_hypergraph(
+    edges: Hyperedges, load_limits: Array, qubit_count: int, is_spread: bool
+) -> Array:
+    """Minimise the connectivity of `edges` with Mt-KaHyPar's deterministic preset."""
+    qpus = _select_qpus(load_limits, qubit_count, is_spread)
+    if not edges or len(qpus) < 2:
+        return partition_contiguously(load_limits, qubit_count, is_spread)
+    partitioner = _initialize_partitioner()
+    context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
+    is_graph = len(edges) >= _MIN_PLAIN_GRAPH_EDGE_COUNT and all(len(edge) == 2 for edge in edges)
+    objective = mtkahypar.Objective.CUT if is_graph else mtkahypar.Objective.KM1
+    context.set_partitioning_parameters(len(qpus), 0.0, objective)
+    context.set_individual_target_block_weights(load_limits[qpus].tolist())
+    context.logging = False
+    create = partitioner.create_graph if is_graph else partitioner.create_hypergraph
+    hypergraph = create(
+        context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
+    )
+    return enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)

@@ -1,0 +1,203 @@
+"""The circuit that the search sees: fewer repetitions, and for `accuracy` no logical basis.
+
+The X and the Z memory of one code give the same planning circuit, and therefore the same plan.
+"""
+
+import dataclasses
+import itertools
+
+import numpy as np
+import xxhash
+
+from qpunet.arrays import Array
+from qpunet.circuit import model
+from qpunet.circuit.model import Circuit, Parities
+from qpunet.decoding.set_table import SetTable
+from qpunet.errors import RefusalError
+from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions, extract_interactions
+from qpunet.planner.layers import find_period
+from qpunet.planner.logical_classes import (
+    Window,
+    create_parities,
+    find_logical_flows,
+    find_window,
+    propagate_to_inputs,
+    propagate_window,
+)
+from qpunet.planner.routing.assignment import Assignment
+
+_MAX_PERIOD_COUNT = 8
+"""A circuit that repeats more often is planned on its last repetitions."""
+_MAX_CLASS_COUNT = 256
+"""More flows than this are checks without detectors, not logical qubits."""
+_HASH_BIT_COUNT = 40
+
+
+@dataclasses.dataclass(frozen=True)
+class PlanningCircuit:
+    """A circuit whose two-qubit gates are the last ones of the input.
+
+    Attributes:
+        period: the number of gates after which they repeat, or 0.
+        skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
+        window: where its faults count; None for everywhere.
+    """
+
+    circuit: Circuit
+    period: int
+    skipped_gate_count: int
+    window: Window | None = None
+
+    def compute_digest(self) -> str:
+        """Return a hash of everything that a plan depends on."""
+        circuit, digest = self.circuit, xxhash.xxh3_128()
+        for array in (
+            *(circuit.operations, circuit.qubit_labels, circuit.channels1, circuit.channels2),
+            *(circuit.waits[name] for name in model.WAIT.names or ()),
+            *dataclasses.astuple(circuit.detectors),
+            *dataclasses.astuple(circuit.observables),
+            circuit.correlated_probabilities,
+        ):
+            digest.update(b"%d %b" % (array.nbytes, array.tobytes()))
+        return f"{digest.hexdigest()} {self.period} {self.skipped_gate_count} {self.window}"
+
+    def extend_assignment(self, assignment: Assignment) -> Assignment:
+        """Return the input's assignment, which repeats the middle period of `assignment`."""
+        gate_count, period = len(assignment.sites), max(self.period, 1)
+        middle = gate_count // period // 2 * period
+        repeated = middle + np.arange(self.skipped_gate_count) % period
+        gates = np.insert(np.arange(gate_count), middle, repeated)
+        roots, keeps = (
+            pins.reshape(-1, 2)[gates].ravel() for pins in (assignment.roots, assignment.keeps)
+        )
+        return Assignment(assignment.placement, roots, assignment.sites[gates], keeps)
+
+
+def _remove_operations(circuit: Circuit, is_removed: Array) -> Circuit:
+    """Also remove feedback from their records, and list the used channels in ascending order."""
+    operations = circuit.operations
+    lost_records = operations["argument"][is_removed & model.WRITES_MEASUREMENT[operations["kind"]]]
+    is_feedback = operations["kind"] == model.FEEDBACK
+    is_kept = ~is_removed
+    is_kept[is_feedback] &= ~np.isin(operations["argument"][is_feedback], lost_records)
+    positions = np.append(0, np.cumsum(is_kept))
+    waits = circuit.waits[positions[circuit.waits["stop"]] > 0]
+    waits["start"], waits["stop"] = positions[waits["start"]], positions[waits["stop"]]
+    operations = operations[is_kept]
+    kinds, arguments = operations["kind"], operations["argument"]
+    members = arguments[kinds == model.CORRELATED]
+    is_member = np.isin(kinds, (model.CORRELATED, model.CORRELATED_TARGET))
+    arguments[is_member] = np.searchsorted(members, arguments[is_member])
+    is_channel = kinds == model.NOISE1
+    has_row = model.WRITES_MEASUREMENT[kinds] & (operations["b"] >= 0)
+    used_rows = np.union1d(arguments[is_channel], operations["b"][has_row])
+    channels, rows = np.unique(circuit.channels1[used_rows], axis=0, return_inverse=True)
+    for field, mask in ((arguments, is_channel), (operations["b"], has_row)):
+        field[mask] = rows[np.searchsorted(used_rows, field[mask])]
+    return dataclasses.replace(
+        circuit,
+        operations=operations,
+        channels1=channels,
+        correlated_probabilities=circuit.correlated_probabilities[members],
+        waits=waits,
+    )
+
+
+def _create_probes(qubits: Array, first_record: int) -> Array:
+    probes = np.zeros(2 * len(qubits), model.OPERATION)
+    probes["kind"], probes["a"] = model.PROBE, np.repeat(qubits, 2)
+    probes["code"] = np.tile([model.PAULI_X, model.PAULI_Z], len(qubits))
+    probes["argument"] = first_record + np.arange(len(probes))
+    return probes
+
+
+def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
+    """Remove the preparation and readout of the qubits that live throughout, and probe them.
+
+    The detectors that depend on either go too, and so do the observables.
+    """
+    operations, positions = circuit.operations, np.repeat(interactions.positions, 2)
+    kinds, qubits, indices = operations["kind"], operations["a"], np.arange(len(operations))
+    firsts, lasts = np.zeros((2, circuit.qubit_count + 1), np.int64)
+    firsts[interactions.qubits[::-1]], lasts[interactions.qubits] = positions[::-1], positions
+    continues = np.append(operations["flags"] & model.CONTINUES > 0, False)
+    is_outer = (indices < firsts[qubits]) | (indices >= lasts[qubits])
+    is_outer &= ~continues[:-1] & ~continues[1:]
+    is_data = np.arange(circuit.qubit_count + 1) < circuit.qubit_count
+    is_reset = (interactions.relations == UNRELATED) & (interactions.next_pins != NO_PIN)
+    is_data[interactions.qubits[is_reset]] = False
+    is_data[qubits[is_outer & (kinds == model.MEASURE) & (indices < positions[-1])]] = False
+    is_single = np.isin(kinds, (model.GATE1, model.MEASURE, model.RESET, model.NOISE1))
+    is_removed = is_outer & is_data[qubits] & is_single | (kinds == model.PROBE)
+    circuit = _remove_operations(circuit, is_removed)
+
+    probes = _create_probes(np.flatnonzero(is_data), circuit.record_count)
+    record_count = circuit.record_count + len(probes)
+    circuit = dataclasses.replace(
+        circuit,
+        operations=np.concatenate([circuit.operations, probes]),
+        record_count=record_count,
+        output_record_count=record_count,
+        observables=create_parities([]),
+    )
+    sets, input_sets, _ = propagate_to_inputs(circuit)
+    detectors = SetTable(circuit.detectors.offsets.astype(np.int32), circuit.detectors.records)
+    written = circuit.operations["argument"][circuit.operations["kind"] == model.MEASURE]
+    is_kept = detectors.count_marked(~np.isin(detectors.elements, written)) == 0
+    is_kept[sets.select(input_sets).elements] = False
+    offsets, records = detectors.select(np.flatnonzero(is_kept))
+    return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
+
+
+def _list_protected_flows(circuit: Circuit, window: Window) -> list[Array]:
+    """Return the logical flows that no single fault flips undetected."""
+    flows = list(itertools.islice(find_logical_flows(circuit, window), _MAX_CLASS_COUNT + 1))
+    if len(flows) > _MAX_CLASS_COUNT:
+        return []
+    circuit = dataclasses.replace(circuit, observables=create_parities(flows))
+    sensitivities = propagate_window(circuit, window)
+    pin_sets = sensitivities.operation_sets[circuit.operations["kind"] == model.GATE2]
+    faults = sensitivities.sets.select(np.flatnonzero(np.bincount(pin_sets.ravel())))
+    is_undetected = faults.count_marked(faults.elements < len(circuit.detectors)) == 0
+    exposed = faults.select(np.flatnonzero(is_undetected)).elements - len(circuit.detectors)
+    return [flow for index, flow in enumerate(flows) if index not in exposed]
+
+
+def _remove_basis(circuit: Circuit) -> tuple[Circuit, Window | None]:
+    """Return `circuit` with an observable for every logical class, and where its faults count."""
+    opened = _open_data_qubits(circuit, extract_interactions(circuit))
+    if window := find_window(opened):
+        if flows := _list_protected_flows(opened, window):
+            return dataclasses.replace(opened, observables=create_parities(flows)), window
+        return circuit, None
+    # With fewer than three rounds, random parities of the outputs still tell faults apart.
+    is_output = np.isin(opened.operations["kind"], (model.MEASURE, model.PROBE))
+    records = opened.operations["argument"][is_output]
+    hashes = np.random.PCG64(0).random_raw(len(records))
+    parities = [records[hashes >> bit & 1 == 1] for bit in range(_HASH_BIT_COUNT)]
+    detectors = create_parities(parities if len(circuit.observables) else [])
+    return dataclasses.replace(opened, detectors=detectors), None
+
+
+def build_planning_circuit(circuit: Circuit, objective: str) -> PlanningCircuit:
+    """Return the planning circuit of `circuit`, which has a two-qubit gate."""
+    interactions = extract_interactions(circuit)
+    period, skipped_count = find_period(interactions), 0
+    if period:
+        skipped_count = max(len(interactions.positions) // period - _MAX_PERIOD_COUNT, 0) * period
+    if skipped_count:
+        start = interactions.positions[skipped_count - 1] + 1
+        start += np.argmin(circuit.operations["flags"][start:] & model.CONTINUES)
+        circuit = _remove_operations(circuit, np.arange(len(circuit.operations)) < start)
+    if objective == "measured":
+        return PlanningCircuit(circuit, period, skipped_count)
+    if objective == "accuracy" and len(circuit.detectors):
+        try:
+            circuit, window = _remove_basis(circuit)
+        except RefusalError:
+            pass  # Faults that flip this many detectors are all alike.
+        else:
+            return PlanningCircuit(circuit, period, skipped_count, window)
+    nothing = create_parities([])
+    circuit = dataclasses.replace(circuit, detectors=nothing, observables=nothing)
+    return PlanningCircuit(circuit, period, skipped_count)

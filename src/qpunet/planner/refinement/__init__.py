@@ -1,0 +1,1 @@
+"""Simulated annealing of a solution on a linearisation of the objective."""

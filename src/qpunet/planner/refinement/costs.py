@@ -1,0 +1,163 @@
+"""The objective as a function of the resources of `nets`, and its linearisation.
+
+It differs from `objective` in two ways: the faults are those of the uncut circuit plus the pairs',
+and the duration follows from the QPUs' loads instead of a pilot run.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.hardware import Hardware
+from qpunet.estimation.prediction_walks import compute_weight
+from qpunet.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, FaultModel
+from qpunet.planner.network import PAIR_COST, UNREACHABLE_COST, Network
+from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT
+from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER, LINEAR
+from qpunet.planner.refinement.nets import QPU, RESOURCE, ROUTE, Usage, charge_nets
+
+_PROBABILITY_STEP = 1e-6
+_TIE_BREAK_SHARE = 1e-6
+"""The share of the objective that a pair costs by itself, so that an ideal network saves pairs."""
+
+
+class Timing(NamedTuple):
+    """What one pilot run says about the duration of other solutions.
+
+    Attributes:
+        duration_s: that run's mean duration.
+        local_s: the part of it that is not spent waiting for pairs.
+        load_factor: the remaining part, divided by that solution's `CostModel.compute_load`.
+    """
+
+    duration_s: float = 0.0
+    local_s: float = 0.0
+    load_factor: float = 1.0
+
+
+def tabulate_routes(hardware: Hardware, network: Network) -> Array:
+    """Return the `ROUTE` between each two QPUs."""
+    routes = np.zeros(network.pair_costs.shape, ROUTE)
+    routes["cost"], routes["previous"] = network.pair_costs / PAIR_COST, network.previous_qpus
+    is_usable = network.pair_costs < UNREACHABLE_COST
+    times = np.where(is_usable, hardware.pair_time, 0)
+    protocol_errors = hardware.qpu_table["protocol_error"]
+    shared = hardware.pair_errors[:, :, 2] + (protocol_errors[:, None] + protocol_errors) * 3 / 4
+    routes["flip"] = hardware.pair_errors[:, :, 0] + shared
+    routes["phase"] = hardware.pair_errors[:, :, 1] + shared
+    routes["load"] = times * (
+        1 + hardware.purification_rounds[routes["previous"], np.arange(len(routes))] / 2
+    )
+    for name, value in (("flip", 0.5), ("phase", 0.5), ("load", routes["load"].sum())):
+        routes[name][~is_usable] = value
+    return routes
+
+
+class CostModel:
+    """The objective of one circuit on one network.
+
+    Attributes:
+        walk_work: the entries that annealing evaluates in the time of one `linearize`.
+    """
+
+    def __init__(
+        self,
+        faults: FaultModel,
+        hardware: Hardware,
+        routes: Array,
+        objective: str,
+        timing: Timing,
+        qubit_count: int,
+    ) -> None:
+        self._faults, self._objective, self._timing, self.routes = faults, objective, timing, routes
+        rates = 0.5 / np.stack([hardware.qpu_table["t1"], hardware.qpu_table["t2"]])
+        self._waiting_rates = rates.min(axis=1)
+        slots = hardware.data_qubits.astype(np.int64)
+        self._qpus = qpus = np.zeros(len(slots), QPU)
+        qpus["scarcity"] = np.ldexp(1.0, -(slots * (slots.sum() - qubit_count) // slots.sum()))
+        hold_rates = rates[1] + qpus["scarcity"] * (0.5 / hardware.link.memory_t2 - rates[1])
+        qpus["hold_phase"] = hold_rates * timing.duration_s
+        qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
+
+        edges = faults.edges
+        classes = edges.graph.classes.values() if edges else ()
+        self.walk_work = sum(len(x.edges) * len(x.sources) * x.distance for x in classes) // 2
+        self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
+        self._loads = slice(self._edges.stop, -1)
+        self._resources = np.zeros(self._edges.stop + len(slots) + 1, RESOURCE)
+        scales, curves = self._resources["scale"], self._resources["curve"]
+        scales[:], curves[self._edges], curves[self._loads] = 1, EDGE_WEIGHT, EIGHTH_POWER
+        scales[self._edges] = edges.shares if edges else 0
+        scales[self._loads] = 1 / hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
+
+    def create_usage(self, entries: Array, nets: Array, values: Array) -> Usage:
+        """Return the resources that `nets` use under `values`."""
+        qpus, resources = self._qpus, self._resources.copy()
+        changed = np.zeros(len(resources) + 2, np.int32)
+        has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
+        table = self._faults.table
+        usage = Usage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
+        charge_nets(usage, nets)
+        return usage
+
+    def compute_load(self, resources: Array) -> float:
+        """Return a smooth maximum of the seconds that each QPU needs to generate its pairs."""
+        times = (resources["amount"] * resources["scale"])[self._loads]
+        return math.sqrt(math.sqrt(math.sqrt(np.square(np.square(np.square(times))).sum())))
+
+    def linearize(self, resources: Array) -> float:
+        """Return the objective, and set the prices to its derivatives in units of a mean pair."""
+        amounts, prices, load = (
+            resources["amount"],
+            resources["price"],
+            self.compute_load(resources),
+        )
+        waiting_s = self._timing.load_factor * load
+        prices[:], duration_s = 0, self._timing.local_s + waiting_s
+        value, time_price, pair_total = 0.0, 0.0, 0.0
+        if self._objective == "duration":
+            value, time_price = duration_s, 1.0
+        elif self._objective != "ebits":
+            value, time_price, pair_total = self._price_faults(resources, duration_s)
+        if load:
+            eighth_power = np.square(np.square(np.square(load)))
+            prices[self._loads] = time_price * waiting_s / (8 * eighth_power)
+        prices[-1] = _TIE_BREAK_SHARE * value or 1.0
+        tie_break = float(prices[-1] * amounts[-1])
+        if amounts[-1]:
+            prices *= amounts[-1] / (pair_total + time_price * waiting_s + tie_break)
+        return value + tie_break
+
+    def _price_faults(self, resources: Array, duration_s: float) -> tuple[float, float, float]:
+        """Return the objective, its derivative by the duration, and the pairs' share of it."""
+        amounts, prices, edges = resources["amount"], resources["price"], self._faults.edges
+        if edges is None:
+            prices[OTHER_FAULT], prices[COMPOUND_FAULT] = 1, COMPOUND_FAULT_WEIGHT
+            time_price = self._faults.waits.sum() * self._waiting_rates.sum()
+            pair_total = (prices * amounts).sum()
+            return pair_total + time_price * duration_s, time_price, pair_total
+        rates = (edges.exposures * self._waiting_rates[:, None]).sum(axis=0)
+        resources["offset"][self._edges] = offsets = edges.probabilities + rates * duration_s
+        probabilities = offsets + amounts[self._edges] * edges.shares
+        weights = compute_weight(probabilities)
+        gradient: Array = np.zeros(len(edges.graph_classes))
+        value = edges.graph.count_errors(
+            weights[edges.graph_classes] * edges.graph_scales, gradient
+        )
+        gradient = np.bincount(edges.graph_classes, gradient * edges.graph_scales)
+        slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
+        increases = weights - compute_weight(offsets)
+        # A fault without a detector is a logical error by itself.
+        exposed = edges.graph_classes[edges.graph.is_undetectable]
+        gradient[exposed], slopes[exposed] = 1 / edges.shares[exposed], 1
+        increases[exposed] = (probabilities - offsets)[exposed]
+        resources["curve"][FIRST_EDGE + exposed] = LINEAR
+        value += (gradient * probabilities)[exposed].sum()
+        pair_total = (gradient * increases).sum()
+        # A fault that is no edge counts as the two that it would split into.
+        prices[self._edges] = gradient
+        prices[OTHER_FAULT] = 2 * pair_total / (amounts[self._edges].sum() or 1)
+        value += prices[OTHER_FAULT] * amounts[OTHER_FAULT]
+        return value, (gradient * slopes * rates).sum(), pair_total

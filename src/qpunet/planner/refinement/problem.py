@@ -1,0 +1,98 @@
+"""What every solution of one planning circuit shares: its gates, their faults and the levels."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from functools import cached_property, lru_cache, partial
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit.products import sort_products
+from qpunet.planner.faults import FaultModel, build_fault_model
+from qpunet.planner.interactions import extract_interactions
+from qpunet.planner.layers import (
+    Binning,
+    bin_by_phase,
+    bin_by_window,
+    bin_periodically,
+    find_layers,
+)
+from qpunet.planner.placement.phases import Phases
+from qpunet.planner.planning_circuit import PlanningCircuit
+from qpunet.planner.refinement.levels import Level, Nets, Solution, list_nets
+
+_MAX_TABLE_SIZE = 4_000_000
+"""The most bins times qubits of a level."""
+_WINDOW_GATES_PER_QUBIT = (16, 4, 1)
+_MAX_SORTED_COUNT = 4
+
+
+class Problem:
+    """A planning circuit, with what is derived from it on first use."""
+
+    def __init__(self, planning: PlanningCircuit) -> None:
+        self.planning = planning
+        self.interactions = extract_interactions(planning.circuit)
+        self.layers = find_layers(self.interactions)
+        self._levels: dict[tuple[object, ...], Level] = {}
+        self._sort_products = lru_cache(_MAX_SORTED_COUNT)(self._build_sorted)
+        self._has_products = True
+
+    def sort_products(self, placement: Array) -> "Problem":
+        """Return the problem whose Pauli products are sorted for `placement`, or itself."""
+        return self._sort_products(placement.tobytes()) if self._has_products else self
+
+    def _build_sorted(self, placement: bytes) -> "Problem":
+        circuit = sort_products(self.planning.circuit, np.frombuffer(placement, np.int32))
+        self._has_products = circuit is not self.planning.circuit
+        return Problem(replace(self.planning, circuit=circuit)) if self._has_products else self
+
+    @cached_property
+    def faults(self) -> FaultModel:
+        return build_fault_model(self.planning, self.interactions, self.layers)
+
+    @cached_property
+    def pin_nets(self) -> Nets:
+        """The nets whose variables are the concatenated arrays of a `Solution`."""
+        qubit_count, pin_count = len(self.interactions.first_pins), len(self.interactions.qubits)
+        indices = np.arange(qubit_count + pin_count * 3 // 2, dtype=np.int32)
+        variables = Solution(*np.split(indices, [qubit_count, qubit_count + pin_count]))
+        return list_nets(self.interactions, self.faults, variables, pin_count)
+
+    def list_levels(self, phases: Phases, *, is_fixed: bool, may_move: bool) -> list[Level]:
+        """Return the levels from the coarsest. Qubits may move in groups between phases, then
+        singly between phases, and then alike in equal layers or in ever shorter windows.
+
+        Args:
+            is_fixed: whether the initial placement must stay as it is.
+        """
+        interactions, layers, gate_phases = self.interactions, self.layers, phases.gate_phases
+        qubits, gate_bins = (
+            np.arange(len(interactions.first_pins)),
+            gate_phases + is_fixed * may_move,
+        )
+        binnings: dict[object, Callable[[], Binning]] = {}
+        if gate_phases.any():
+            groups = np.unique(phases.placements, axis=1, return_inverse=True)[1]
+            binnings[groups.tobytes()] = partial(bin_by_phase, interactions, gate_bins, groups)
+        binnings["phase"] = partial(bin_by_phase, interactions, gate_bins, qubits)
+        if may_move:
+            binnings["layer"] = partial(bin_periodically, interactions, layers, gate_phases)
+        if may_move and not self.planning.skipped_gate_count:
+            cell_count = (int(layers.indices[-1]) + 1) * len(qubits)
+            unit = max(
+                cell_count // len(interactions.qubits), 1 + 2 * cell_count // _MAX_TABLE_SIZE
+            )
+            for count in _WINDOW_GATES_PER_QUBIT:
+                length = max(min(count * unit, layers.indices[-1] // 4), 1)
+                binnings[length] = partial(bin_by_window, layers, gate_phases, length, len(qubits))
+        levels = []
+        for name, build_binning in binnings.items():
+            key = (name, is_fixed, gate_bins.tobytes())
+            if key not in self._levels:
+                self._levels[key] = Level(interactions, self.faults, build_binning(), is_fixed)
+            binning = self._levels[key].binning
+            repeats = name != "layer" or np.median(binning.bin_weights[binning.gate_bins]) > 1
+            if repeats and len(binning.bin_weights) * len(qubits) <= _MAX_TABLE_SIZE:
+                levels.append(self._levels[key])
+        return levels

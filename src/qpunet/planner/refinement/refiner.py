@@ -1,0 +1,110 @@
+"""Improves a solution by annealing at one level, with prices that follow it."""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.planner.network import QubitLimits
+from qpunet.planner.refinement.annealing import (
+    OCCUPANCY,
+    SEARCH,
+    Annealer,
+    anneal_stage,
+    list_thresholds,
+)
+from qpunet.planner.refinement.costs import CostModel
+from qpunet.planner.refinement.levels import Level, Solution
+
+_MIN_STAGE_WORK = 30_000
+_MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
+_PRICE_MEMORY = 4
+"""Prices are averaged over this many stages; otherwise faults oscillate between walks."""
+_LAST_TEMPERATURE = 1 / 8
+"""As a share of the first."""
+_VIOLATION_SHARE = 1 / 3
+"""The qubits that may be beyond their limits at the first stage, per QPU and bin."""
+
+
+def _count_qubits(level: Level, values: Array, limits: QubitLimits) -> Array:
+    """Return the `OCCUPANCY` table."""
+    bin_qpus, weights = values[level.bin_variables], level.binning.bin_weights
+    occupancies = np.zeros((len(bin_qpus), len(limits.maximum)), OCCUPANCY)
+    np.add.at(occupancies["count"], (np.arange(len(bin_qpus))[:, None], bin_qpus), 1)
+    occupancies["minimum"], occupancies["maximum"] = limits.minimum, limits.maximum
+    occupancies["maximum"][0] = limits.initial_maximum
+    occupancies["weight"] = 1 + weights[:, None] * 15 // weights.max()
+    return occupancies
+
+
+def _count_violations(occupancies: Array) -> int:
+    counts = occupancies["count"]
+    return int(np.abs(counts.clip(occupancies["minimum"], occupancies["maximum"]) - counts).sum())
+
+
+def anneal_level(
+    level: Level,
+    solution: Solution,
+    costs: CostModel,
+    limits: QubitLimits,
+    *,
+    modes: tuple[int, ...],
+    temperature: float,
+    work: int,
+    seed: int,
+) -> Solution:
+    """Return the best solution at the end of any stage, or `solution` if none is better.
+
+    The temperature falls linearly, and the cost of a violation adapts so that their number
+    falls to 0 with it. Further cold stages remove the last violations.
+
+    Args:
+        modes: those that a choice may take.
+        temperature: the first one, as a share of the typical cost of moving a qubit.
+        work: in evaluated entries.
+    """
+    values = level.encode_solution(solution)
+    if values is None:
+        return solution
+    nets, entries, _ = level.nets
+    nets["mark"] = 0
+    usage = costs.create_usage(entries, nets, values)
+    occupancies = _count_qubits(level, values, limits)
+    annealer = Annealer(
+        frozen_count=level.frozen_count,
+        modes=np.array(modes, np.int32),
+        defaults=values.copy(),
+        nets=nets,
+        proposals=level.proposals,
+        bin_variables=level.bin_variables,
+        variable_bins=level.variable_bins,
+        variable_nets=level.variable_nets,
+        occupancies=occupancies,
+        changes=np.zeros((len(values), 2), np.int32),
+        changed_nets=np.zeros((len(nets), 2), np.int32),
+        search=np.array([(seed << 40, 0, 0, 0)], SEARCH),
+    )
+    best_rating = _count_violations(occupancies), costs.linearize(usage.resources)
+    best_values, prices = None, usage.resources["price"]
+    stage_count = int(
+        min(max(work // (_MIN_STAGE_WORK + costs.walk_work), _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
+    )
+    violation_cost = level.cost_scale / 8
+    for stage in range(stage_count + _MIN_STAGE_COUNT):
+        remaining = max(1 - (stage + 1) / stage_count, 0)
+        thresholds = list_thresholds() * (
+            level.cost_scale * temperature * (remaining + _LAST_TEMPERATURE)
+        )
+        anneal_stage(annealer, usage, thresholds, violation_cost, work // stage_count)
+        previous_prices, violation_count = prices.copy(), _count_violations(occupancies)
+        if (rating := (violation_count, costs.linearize(usage.resources))) < best_rating:
+            best_rating, best_values = rating, values.copy()
+        prices[:] = previous_prices + (prices - previous_prices) / _PRICE_MEMORY
+        if not remaining:
+            if not violation_count:
+                break
+            # If every neighbour of an overfull QPU is full, this passes the excess on.
+            occupancies["weight"] += occupancies["count"] > occupancies["maximum"]
+        if violation_count > occupancies.size * remaining * _VIOLATION_SHARE:
+            violation_cost *= 1.25 if remaining else 2
+        else:
+            violation_cost = max(violation_cost * 0.875, level.cost_scale / 128)
+    return solution if best_values is None else level.decode_solution(best_values)

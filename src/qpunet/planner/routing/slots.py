@@ -1,0 +1,122 @@
+"""The router's slot state, and the actions that change it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.routing_actions import (
+    ACTION,
+    CLOSE_COPY,
+    OPEN_COPY,
+    PLACE,
+    RELEASE,
+    STORE,
+    TELEPORT,
+)
+from qpunet.jit import int64_kernel
+from qpunet.planner.network import Network
+
+NO_QPU = -1
+NO_QUBIT = -1
+
+# Bits of `Slots.contents`.
+ROOT, COPY, HELD = 1, 2, 4
+
+# Indices of `Slots.counters`.
+POSITION, ACTION_COUNT = range(2)
+
+
+class Slots(NamedTuple):
+    """What every slot holds at the current position, and the actions so far.
+
+    Attributes:
+        contents: uint8, shape (qpu_count, qubit_count): 0, `ROOT` or `COPY`, plus `HELD` if that is
+            in a communication slot.
+        locations: int32 per qubit: the QPU of its root, or `NO_QPU` while it is released.
+        copy_counts: int32 per qubit.
+        free_counts: int32 per QPU: its free data slots.
+        held_counts: int32 per QPU: its occupied communication slots.
+        hosted_counts: int32 per QPU: its copies.
+        pair_counts: int32, shape (qpu_count, qpu_count): the pairs so far, by source and target.
+        actions: `ACTION`. Actions beyond its length are counted and not stored.
+        counters: int64: the current position and the number of actions.
+    """
+
+    contents: Array
+    locations: Array
+    copy_counts: Array
+    free_counts: Array
+    held_counts: Array
+    hosted_counts: Array
+    pair_counts: Array
+    actions: Array
+    counters: Array
+
+
+def create_slots(network: Network, placement: Array, action_capacity: int) -> Slots:
+    """Return the state in which each qubit is in a data slot of its QPU in `placement`."""
+    qpu_count, qubit_count = len(network.data_slots), len(placement)
+    contents = np.zeros((qpu_count, qubit_count), np.uint8)
+    contents[placement, np.arange(qubit_count)] = ROOT
+    loads = np.bincount(placement, minlength=qpu_count)
+    return Slots(
+        contents=contents,
+        locations=placement.copy(),
+        copy_counts=np.zeros(qubit_count, np.int32),
+        free_counts=(network.data_slots - loads).astype(np.int32),
+        held_counts=np.zeros(qpu_count, np.int32),
+        hosted_counts=np.zeros(qpu_count, np.int32),
+        pair_counts=np.zeros((qpu_count, qpu_count), np.int32),
+        actions=np.zeros(action_capacity, ACTION),
+        counters=np.zeros(2, np.int64),
+    )
+
+
+@int64_kernel
+def _append_action(slots: Slots, kind: int, basis: int, qubit: int, qpu: int) -> None:
+    index = slots.counters[ACTION_COUNT]
+    slots.counters[ACTION_COUNT] += 1
+    if index < len(slots.actions):
+        action = slots.actions[index]
+        action["position"] = slots.counters[POSITION]
+        action["kind"] = kind
+        action["basis"] = basis
+        action["qubit"] = qubit
+        action["qpu"] = qpu
+
+
+@int64_kernel
+def _set_content(slots: Slots, qubit: int, qpu: int, content: int) -> None:
+    """Replace what `qpu` holds of `qubit`, and keep every count and location consistent."""
+    for change in (-1, 1):
+        value = content if change > 0 else slots.contents[qpu, qubit]
+        if value & HELD:
+            slots.held_counts[qpu] += change
+        elif value:
+            slots.free_counts[qpu] -= change
+        if value & COPY:
+            slots.copy_counts[qubit] += change
+            slots.hosted_counts[qpu] += change
+        if value & ROOT:
+            slots.locations[qubit] = qpu if change > 0 else NO_QPU
+    slots.contents[qpu, qubit] = content
+
+
+@int64_kernel
+def apply_action(slots: Slots, kind: int, qubit: int, qpu: int, basis: int) -> None:
+    """Append one action, whose preconditions the caller has checked, and update `slots`."""
+    _append_action(slots, kind, basis, qubit, qpu)
+    if kind in (OPEN_COPY, TELEPORT):
+        slots.pair_counts[slots.locations[qubit], qpu] += 1
+    content = 0
+    if kind == OPEN_COPY:
+        content = COPY | HELD
+    elif kind == STORE:
+        content = slots.contents[qpu, qubit] & ~HELD
+    elif kind == PLACE:
+        content = ROOT
+    elif kind not in (CLOSE_COPY, RELEASE):
+        content = ROOT | (HELD if kind == TELEPORT else slots.contents[qpu, qubit] & HELD)
+        _set_content(slots, qubit, slots.locations[qubit], 0)
+    _set_content(slots, qubit, qpu, content)

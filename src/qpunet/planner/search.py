@@ -1,0 +1,153 @@
+"""Successive halving over the table of generators.
+
+Each rung refines the better half of the last one's candidates with an equal share of the work. Work
+is counted in evaluated entries and piloted operations, never in time.
+"""
+
+import dataclasses
+import functools
+import itertools
+import math
+
+import numpy as np
+
+from qpunet.compiler.cache import StageCache
+from qpunet.errors import RefusalError
+from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
+from qpunet.planner.generators import PURIFICATION_ROUNDS, Generator, list_generators, list_modes
+from qpunet.planner.refinement.nets import SHARED, UNSHARED
+from qpunet.planner.refinement.problem import Problem
+from qpunet.spec.configuration import Configuration
+
+_RUNG_SIZES = (8, 4, 2, 1)
+_TEMPERATURES = (0.3, 0.1)
+"""Each survivor is refined from each of these: one rearranges the cut, and one polishes it."""
+_RUNG_WORK_PER_PIN = 8_000
+_MAX_RUNG_WORK = 40_000_000
+_RUNG_OPERATION_COUNT = 500_000
+"""The operations that one rung pilots. Candidates with better estimates come first."""
+_LINK_GROUP_COUNT = 32
+
+
+class Search:
+    """The trials on one network.
+
+    Attributes:
+        refusals: why candidates could not run.
+    """
+
+    def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
+        self.builder = CandidateBuilder(problem, configuration, cache)
+        self.trials: dict[Candidate, Trial] = {}
+        self.refusals: dict[Generator, str] = {}
+        self._effort, planning = configuration.plan.effort, problem.planning
+        pin_count = 2 * planning.period or len(problem.interactions.qubits)
+        self._rung_work = int(
+            min(_RUNG_WORK_PER_PIN * (pin_count + 200), _MAX_RUNG_WORK) * self._effort
+        )
+        operation_count = len(planning.circuit.operations)
+        self._estimate_objective = functools.cache(self.builder.estimate_objective)
+        self._max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
+
+    def list_trials(self) -> list[Trial]:
+        """Return every trial, from the best."""
+        return sorted(self.trials.values(), key=lambda trial: trial.rank)
+
+    def run_trial(self, candidate: Candidate, *, is_final: bool = False) -> None:
+        """Pilot a candidate. It prefetches if the best one so far does; a final one tries both."""
+        values = [trial.options.prefetch for trial in self.list_trials()[: not is_final]]
+        try:
+            self.trials[candidate] = self.builder.run_trial(candidate, values or [False, True])
+        except RefusalError as error:
+            self.refusals.setdefault(candidate.generator, str(error))
+
+    def rank_candidates(self, candidates: list[Candidate], trial_count: int) -> list[Candidate]:
+        """Return the distinct ones that can run: by their trials, and then by their estimates.
+
+        Up to `trial_count` more are piloted.
+        """
+        distinct: dict[bytes, Candidate] = {}
+        for candidate in candidates:
+            distinct.setdefault(candidate.compute_digest(), candidate)
+        pending = [item for item in distinct.values() if item not in self.trials]
+        pending.sort(key=self._estimate_objective)
+        stop_count = len(self.trials) + min(trial_count, self._max_trial_count)
+        while pending and len(self.trials) < stop_count:
+            self.run_trial(pending.pop(0))
+        piloted = [item for item in distinct.values() if item in self.trials]
+        return sorted(piloted, key=lambda item: self.trials[item].rank) + pending
+
+    def start_candidates(self) -> list[Candidate]:
+        """Return the ranked candidates of every generator."""
+        builder = self.builder
+        candidates = [
+            builder.start_candidate(item) for item in list_generators(builder.configuration)
+        ]
+        self.run_trial(candidates[0])  # The first pilot run calibrates the estimates.
+        return self.rank_candidates(candidates, len(candidates))
+
+    def run_rungs(self, ranked: list[Candidate], sizes: tuple[int, ...]) -> list[Candidate]:
+        """Refine the best generators' candidates, and return all candidates, ranked."""
+        for size in sizes:
+            if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
+                break
+            survivors = list_best_of_generators(ranked)[:size]
+            work = self._rung_work // (len(survivors) * len(_TEMPERATURES))
+            refined = [
+                self.builder.refine_candidate(candidate, temperature, work)
+                for candidate, temperature in itertools.product(survivors, _TEMPERATURES)
+            ]
+            ranked = self.rank_candidates(list_best_of_generators(ranked) + refined, 1 + size // 2)
+        return ranked
+
+    def choose_purification(self, trial: Trial) -> Candidate:
+        """Change the rounds of one group of links at a time, wherever the estimate falls."""
+        best, estimate = trial.candidate, self.builder.estimate_objective(trial.candidate)
+        group_count = min(len(trial.links), math.ceil(_LINK_GROUP_COUNT * self._effort))
+        groups = np.array_split(trial.links, group_count) if group_count else []
+        for links, rounds in itertools.product(groups, PURIFICATION_ROUNDS):
+            rows = np.vstack(
+                [np.insert(links, 2, rounds, axis=1), best.purification], dtype=np.int32
+            )
+            rows = rows[np.unique(rows[:, 0] << 16 | rows[:, 1], return_index=True)[1]]
+            changed = dataclasses.replace(best, purification=rows[rows[:, 2] > 0])
+            if (value := self.builder.estimate_objective(changed)) < estimate:
+                best, estimate = changed, value
+        return best
+
+
+def list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
+    """Return the first candidate of each generator."""
+    best: dict[Generator, Candidate] = {}
+    return [item for item in ranked if best.setdefault(item.generator, item) is item]
+
+
+def _has_choices(configuration: Configuration) -> bool:
+    """With fixed options only the copied operand is open, and unbiased pairs make both alike."""
+    options, link = configuration.plan, configuration.link
+    biases = [link.pair_bias, *(item.pair_bias for item in link.override if item.pair_bias)]
+    is_biased = bool(link.purification_rounds) or any(x != z for x, _, z in biases)
+    is_fixed = options.partition != "auto" and list_modes(options) in ((UNSHARED,), (SHARED,))
+    return is_biased or not is_fixed
+
+
+def search_candidates(
+    problem: Problem, configurations: list[Configuration], cache: StageCache
+) -> tuple[list[Candidate], dict[Generator, str]]:
+    """Return the finalists for similar `configurations`, and the first one's refusals.
+
+    The first gets the whole search. The others rerank its candidates and repeat the last rung.
+    """
+    searches = [Search(problem, configuration, cache) for configuration in configurations]
+    ranked, finalists = searches[0].start_candidates(), []
+    sizes = _RUNG_SIZES if _has_choices(configurations[0]) else ()
+    starts = list_best_of_generators(searches[0].run_rungs(ranked, sizes[:-1]))
+    for search in searches:
+        if starts and not search.trials:
+            search.run_trial(starts[0])
+        ranked = search.run_rungs(search.rank_candidates(starts, 1), sizes[-1:])
+        if ranked and ranked[0].generator.purification_rounds is not None:
+            mixed = search.choose_purification(search.trials[ranked[0]])
+            ranked = search.rank_candidates([ranked[0], mixed], 1)
+        finalists += list_best_of_generators(ranked)[:2]
+    return list(dict.fromkeys(finalists)), searches[0].refusals

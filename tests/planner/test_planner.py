@@ -1,0 +1,136 @@
+"""The planner's choices: objectives, budgets, fault spread and reproducibility."""
+
+import itertools
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.verifier import verify_plan
+from qpunet.errors import RefusalError
+from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
+from tests.support.simulation import build_configuration, compile_text
+
+NETWORK = {"network": {"qpu_count": 4}}
+FIXED_PLANS = [
+    {"partition": partition, "remote_gate": remote_gate, "packing": packing}
+    for partition in ("graph", "hypergraph", "contiguous")
+    for remote_gate, packing in (("gate", "none"), ("gate", "full"), ("state", "none"))
+]
+
+
+def generate_memory(distance, basis="z"):
+    name = f"surface_code:rotated_memory_{basis}"
+    return generate_circuit_text(name, distance, distance, 0.001)
+
+
+def generate_phases(phase_count, qubit_count=16, group_size=4):
+    """Return phases of noncommuting gates inside groups: rows, then columns, and so on."""
+    random = np.random.default_rng(0)
+    qubits = np.arange(qubit_count).reshape(-1, group_size)
+    lines = []
+    for phase in range(phase_count):
+        for _ in range(16):
+            pairs = random.permuted(qubits.T if phase % 2 else qubits, axis=1).ravel()
+            lines += [f"{name} {' '.join(map(str, pairs))}" for name in ("CZ", "H")]
+    return "\n".join(lines)
+
+
+def get_ebits(text, *layers):
+    return compile_text(text, *layers).summary["ebits_per_shot"]
+
+
+def get_duration(compiled):
+    return compiled.summary["predicted"]["mean_duration_s"]
+
+
+@pytest.mark.parametrize("objective", ["accuracy", "ebits", "duration"])
+@pytest.mark.parametrize("topology", ["all_to_all", "line", "grid"])
+@pytest.mark.parametrize("comm_qubits", [2, 4])
+def test_random_circuits_pass_the_verifier(objective, topology, comm_qubits):
+    network = {"qpu_count": 4, "data_qubits": [3, 2, 3, 3], "comm_qubits": comm_qubits}
+    for seed, generate in enumerate([generate_random_circuit, generate_reuse_circuit]):
+        sections = {"network": network | {"topology": topology}, "plan": {"objective": objective}}
+        compiled = compile_text(generate(seed, 10, 60), sections)
+        verify_plan(compiled.plan.evaluation)
+        assert [row["outcome"] for row in compiled.summary["alternatives"]].count("selected") == 1
+
+
+def test_placement_changes_between_phases():
+    # From rows to columns, 4 of the 16 qubits can stay.
+    sections = {"network": {"qpu_count": 4, "data_qubits": 4}, "plan": {"objective": "ebits"}}
+    assert get_ebits(generate_phases(3), sections) == 2 * 12
+
+
+@pytest.mark.parametrize(
+    "text", [generate_memory(5), generate_reuse_circuit(1, 16, 300)], ids=["memory", "reuse"]
+)
+def test_auto_is_no_worse_than_any_fixed_strategy(text):
+    ebits, duration = ({"plan": {"objective": name}} for name in ("ebits", "duration"))
+    assert get_ebits(text, NETWORK, ebits) <= min(
+        get_ebits(text, NETWORK, ebits, {"plan": plan}) for plan in FIXED_PLANS
+    )
+    assert get_duration(compile_text(text, NETWORK, duration)) <= min(
+        get_duration(compile_text(text, NETWORK, duration, {"plan": plan})) for plan in FIXED_PLANS
+    )
+
+
+@pytest.mark.parametrize("basis", "xz")
+def test_accuracy_keeps_the_distance_that_full_packing_loses(basis):
+    def get_distance(**plan):
+        compiled = compile_text(generate_memory(7, basis), NETWORK, {"plan": plan})
+        return len(stim.Circuit(compiled.export()).shortest_graphlike_error())
+
+    assert get_distance() == 7
+    assert get_distance(partition="hypergraph", remote_gate="gate", packing="full") < 7
+
+
+def test_budget_is_met_by_another_objective_or_refused_with_the_best_value():
+    text = generate_memory(5)
+    fewest = get_ebits(text, NETWORK, {"plan": {"objective": "ebits"}})
+    assert get_ebits(text, NETWORK) > fewest
+    assert get_ebits(text, NETWORK, {"budget": {"max_ebits": fewest}}) == fewest
+    with pytest.raises(RefusalError, match=f"max_ebits = {fewest - 1:g}.* {fewest:g} ebits"):
+        compile_text(text, NETWORK, {"budget": {"max_ebits": fewest - 1}})
+
+
+def test_duration_budget_is_met_by_the_fastest_plan():
+    text = generate_memory(5)
+    fastest = get_duration(compile_text(text, NETWORK, {"plan": {"objective": "duration"}}))
+    assert (
+        get_duration(compile_text(text, NETWORK, {"budget": {"max_duration": fastest}})) <= fastest
+    )
+    with pytest.raises(RefusalError, match="max_duration"):
+        compile_text(text, NETWORK, {"budget": {"max_duration": fastest / 2}})
+
+
+def test_disconnected_network_is_refused():
+    with pytest.raises(RefusalError, match="no route"):
+        compile_text(generate_memory(3), {"network": {"qpu_count": 3, "topology": [[0, 1]]}})
+
+
+def test_plan_does_not_depend_on_the_cache_or_on_other_configurations(tmp_path):
+    text = generate_memory(5)
+    variants = [
+        {"plan": plan, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}}
+        for plan, fidelity, t2 in itertools.product(
+            [{}, {"partition": "graph"}, {"objective": "duration"}], [0.95, 0.99], [1, "inf"]
+        )
+    ]
+    for variant in variants:
+        configuration = build_configuration(text, NETWORK, variant)
+        other = build_configuration(text, NETWORK, variant, {"shots": 7, "decoder": "none"})
+        expected = compile_configuration(configuration, text).recipe
+        assert compile_configuration(other, text, tmp_path).recipe == expected
+
+
+def test_sweep_over_fidelity_adds_only_its_trials_to_the_cache(tmp_path):
+    text = generate_memory(5)
+    entry_counts = []
+    for fidelity in (0.95, 0.99):
+        configuration = build_configuration(text, NETWORK, {"link": {"fidelity": fidelity}})
+        compile_configuration(configuration, text, tmp_path)
+        entry_counts.append(sum(not path.suffix for path in tmp_path.iterdir()))
+    assert entry_counts[0] + 1 == entry_counts[1] > 2
