@@ -196,6 +196,11 @@ class Client:
         path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
         return SampleBatch.from_response(self.request("GET", path, params={"kind": kind}))
 
+    def export_plan(self, sweep_id: str, index: int = 0) -> str:
+        """Return the plan file of a configuration that the cluster has planned."""
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/plan-file"
+        return self.request("GET", path).text
+
     def get_cluster_status(self) -> Document:
         """Return the cluster's processes, hosts and users' shares."""
         return self._get_document("/v1/cluster")

@@ -13,6 +13,8 @@ from qpunet.cluster.worker_tasks import (
     Compilation,
     CompileTask,
     ExtraFile,
+    PlanExport,
+    PlanExportTask,
     Samples,
     SampleTask,
 )
@@ -118,6 +120,13 @@ class ProgramBuilder:
                 str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
             )
             return await self._workers.run(task, Samples, CpuAccount(is_urgent=False))
+
+    async def export_plan(self, key: ConfigurationKey, plan: Plan) -> PlanExport:
+        """Return the plan file of a committed plan, whatever its engine version."""
+        spec = self._host.state.get_spec(key)
+        circuit = await self._host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
+        task = PlanExportTask(spec.configuration_json, circuit, plan.recipe)
+        return await self._workers.run(task, PlanExport, CpuAccount(is_urgent=False))
 
     async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
         with self._cache.create_directory() as directory:

@@ -20,6 +20,8 @@ from qpunet.cluster.worker_tasks import (
     EstimateTask,
     Manifest,
     ParseTask,
+    PlanExport,
+    PlanExportTask,
     Result,
     Samples,
     SampleTask,
@@ -51,6 +53,10 @@ def run_task(task: Task) -> Result:
     if isinstance(task, EstimateTask):
         estimator = Estimator(Path(task.program_directory))
         return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
+    if isinstance(task, PlanExportTask):
+        configuration = Configuration.model_validate_json(task.configuration_json)
+        compiled = compile_configuration(configuration, task.circuit, recipe=task.recipe)
+        return PlanExport(memoryview(compiled.export_plan().encode()))
     return _compile(task) if isinstance(task, CompileTask) else _replay(task)
 
 

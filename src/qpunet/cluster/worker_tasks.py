@@ -69,6 +69,20 @@ class EstimateRun(msgspec.Struct, frozen=True, tag=True):
     result: RunResult
 
 
+class PlanExportTask(msgspec.Struct, frozen=True, tag=True):
+    """Writes a committed plan's `recipe` as a plan file."""
+
+    configuration_json: str
+    circuit: bytes | None
+    recipe: bytes
+
+
+class PlanExport(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `PlanExportTask`."""
+
+    content: memoryview
+
+
 class ParseTask(msgspec.Struct, frozen=True, tag=True):
     """Validates the JSON `body` that the user `owner` has submitted."""
 
@@ -109,8 +123,8 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = CompileTask | SampleTask | ParseTask | EstimateTask
-Result = Compilation | Samples | ParsedSubmission | EstimateRun
+Task = CompileTask | SampleTask | ParseTask | EstimateTask | PlanExportTask
+Result = Compilation | Samples | ParsedSubmission | EstimateRun | PlanExport
 
 
 class Reply(msgspec.Struct, frozen=True):

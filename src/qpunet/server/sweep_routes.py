@@ -201,6 +201,21 @@ async def get_result(views: ViewsDependency, configuration: _Configuration) -> R
     return JsonResponse(await views.build_result(configuration.key))
 
 
+@router.get("/{sweep_id}/configurations/{index}/plan-file", response_model=dict[str, object])
+async def export_plan(
+    request: Request, agent: AgentDependency, configuration: _Configuration
+) -> Response:
+    """Return the committed plan as a file that `plan.file` can name."""
+    key = configuration.key
+    if (plan := agent.host.state.get_plan(key)) is None:
+        raise HTTPException(
+            status.HTTP_404_NOT_FOUND, f"configuration {key.configuration_index} has no plan"
+        )
+    async with request.app.state.replay_slots:
+        export = await agent.programs.export_plan(key, plan)
+    return Response(export.content, media_type="application/json")
+
+
 @router.get("/{sweep_id}/configurations/{index}/batches", response_model=models.BatchList)
 async def list_batches(agent: AgentDependency, configuration: _Configuration) -> Response:
     """List the committed batches with their shot digests."""
