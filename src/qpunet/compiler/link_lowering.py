@@ -198,7 +198,7 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constan
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
 
-    protocol_time = int(min(to_ticks(get_protocol_time(hardware), tick), MAX_TICKS))
+    protocol_time = min(int(to_ticks(get_protocol_time(hardware), tick)), MAX_TICKS)
     hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
     claims, claim_requests = build_claims(routes, pools, hold_times, protocol_time)
     claim_order = np.argsort(np.append(request_steps[claim_requests], release_steps), kind="stable")

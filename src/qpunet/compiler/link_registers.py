@@ -44,7 +44,7 @@ def reuse_registers(timeline: Timeline) -> Timeline:
     reads = [
         (timeline.inputs["address"], indices.repeat(np.diff(steps["input_stop"], prepend=0))),
         (requests["trigger_address"], request_steps),
-        (timeline.finish_times["address"], np.int32(len(steps))),
+        (timeline.finish_times["address"], np.array(len(steps), np.int32)),
     ]
     register_count = parameters["register_file_size"] // LANE_COUNT
     fixed_count = parameters["zero_address"] // LANE_COUNT + 1

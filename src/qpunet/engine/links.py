@@ -15,7 +15,7 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
-from qpunet.engine.timeline import create_workspace, simulate_shots
+from qpunet.engine.timeline import Workspace, create_workspace, simulate_shots
 from qpunet.engine.timeline_format import (
     LANE_COUNT,
     Timeline,
@@ -169,6 +169,9 @@ class LinkRun:
     Args:
         first_shot: a multiple of `TILE_SHOTS`.
     """
+
+    _workspace: Workspace
+    _next_shot: int
 
     def __init__(
         self, program: LinkProgram, batch_key: int, first_shot: int, shot_count: int

@@ -78,7 +78,7 @@ def _list_schedule(
 ) -> RequestOrder:
     tasks, (successor_rows, successor_offsets) = graph.tasks, successors
     times, order = np.zeros(len(tasks)), np.empty(len(pair_times), np.int64)
-    missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int32)
+    missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
     queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
     finished_count = request_count = 0
     for task in range(len(tasks)):
@@ -89,7 +89,7 @@ def _list_schedule(
     while finished_count or queue:
         if finished_count:
             finished_count -= 1
-            task = np.int64(finished[finished_count])
+            task = finished[finished_count]
             if tasks[task].pair >= 0:
                 heapq.heappush(queue, (times[task] - urgencies[task], task, 0))
                 continue
