@@ -68,8 +68,8 @@ def test_packed_and_sparse_waiting_errors_follow_the_same_closed_form(t1, is_pac
         {"network": {"qpu_count": 2}, "qpu": {"t1": t1, "t2": t1, "reset_time": 0, **times}},
         {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
     )
-    steps = lower_link_program(compiled.plan.evaluation)[0]["steps"]
-    assert steps["is_packed"].any() == is_packed
+    segments = lower_link_program(compiled.plan.evaluation)[0]["segments"]
+    assert segments["is_packed"].any() == is_packed
     retention = np.exp(-1e-3 / t1)
     mean_retention = 0.05 * retention / (1 - 0.95 * retention)
     flips = simulate_batch(compiled, 400_000).get_samples("measurements")[:, 0]

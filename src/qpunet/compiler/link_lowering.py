@@ -14,7 +14,7 @@ from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats
 from qpunet.engine.links import Constants
-from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
+from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, PLAIN_DEPTH, PLAIN_SIZE, Timeline
 from qpunet.jit import kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
 
@@ -61,6 +61,7 @@ class TimingProblem:
         times = np.zeros(len(self.routes.qpus), np.int64)
         times[offsets[:-1]], times[offsets[1:] - 1] = tasks["durations"].T
         times = np.maximum(times, get_protocol_time(self.hardware))
+        times += -times % self.schedule.resolution
         times[offsets[1:][tasks["release_task"] >= 0] - 1] = -1
         return times
 
@@ -75,8 +76,7 @@ def _run_serially(
     for clock in range(1, len(times)):
         row, time = schedule.clocks[clock], 0.0
         for source in schedule.inputs[schedule.clocks[clock - 1].input_stop : row.input_stop]:
-            base = times[source.clock] if source.clock >= 0 else qpu_times[-1 - source.clock]
-            time = max(time, base + source.offset)
+            time = max(time, times[source.clock] + source.offset)
         if row.request >= 0:
             route = qpus[offsets[row.request] : offsets[row.request + 1]]
             for qpu in route:
@@ -95,14 +95,17 @@ def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus
 
 
 def choose_tick(problem: TimingProblem) -> int:
-    """Return the smallest power of ten, in picoseconds, at which no shot overflows its clock.
+    """Return the schedule's resolution, or the next power of ten at which no clock overflows.
 
     The bound is strict without swapping and purification. With them, the pilot checks it.
     """
     slowest = np.zeros(len(problem.routes.pair_times))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
-    bound, tick = float(_compute_finish_times(problem, slowest, True).max()), 1
+    bound, tick = (
+        float(_compute_finish_times(problem, slowest, True).max()),
+        problem.schedule.resolution,
+    )
     while bound > tick * MAX_TICKS:
         tick *= 10
     return tick
@@ -125,7 +128,7 @@ def _find_triggers(schedule: Schedule, leads: Array, protocol_time: int) -> Arra
     for clock in range(1, len(clocks)):
         request, origin = clocks[clock].request, origins[clock]
         for source in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
-            if source.clock >= 0 and times[source.clock] + source.offset >= times[clock]:
+            if times[source.clock] + source.offset >= times[clock]:
                 times[clock] = times[source.clock] + source.offset
                 origin.clock = origins[source.clock].clock
                 origin.offset = origins[source.clock].offset + source.offset
@@ -142,6 +145,25 @@ def _find_triggers(schedule: Schedule, leads: Array, protocol_time: int) -> Arra
         origin.clock, origin.offset = clock, 0
         times[clock] = max(times[clock], schedule.rough_times[request])
     return triggers
+
+
+@kernel
+def _flag_inputs(inputs: Array, schedule: Schedule) -> Array:
+    """Return the lowered `inputs` in the order and with the flags of `INPUT`."""
+    flagged, count = np.empty_like(inputs), 0
+    for clock in schedule.clocks[1:]:
+        start = count
+        for has_state in (True, False):
+            for index in range(start, clock.input_stop):
+                if schedule.inputs[index].has_state == has_state:
+                    flagged[count] = inputs[index]
+                    flagged[count].address |= 0 if has_state else formats.IS_UNMEASURED
+                    count += 1
+            if count > start:
+                flagged[count - 1].address |= (
+                    formats.ENDS_MEASURED if has_state else formats.ENDS_STEP
+                )
+    return flagged
 
 
 def _build_decay_classes(hardware: Hardware, tick_s: float) -> Array:
@@ -180,9 +202,8 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constan
     pools, zero_address = allocate_pools(problem.pools.sizes * has_pool, hardware.link.borrow_depth)
 
     def lower_times(times: Array) -> Array:
-        inputs, clocks = np.empty(len(times), formats.INPUT), times["clock"]
-        offers = pools["address"][0, np.maximum(-1 - clocks, 0)]
-        inputs["address"] = np.where(clocks < 0, offers, zero_address + clocks * LANE_COUNT)
+        inputs = np.zeros(len(times), formats.INPUT)
+        inputs["address"] = zero_address + times["clock"] * LANE_COUNT
         inputs["offset"] = to_ticks(times["offset"], tick)
         return inputs
 
@@ -223,11 +244,28 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constan
         )
 
     clock_count = len(schedule.clocks) + 2 * len(requests) * problem.prefetch
-    sizes = (zero_address, zero_address + clock_count * LANE_COUNT, len(routes.links))
+    inputs = _flag_inputs(lower_times(schedule.inputs), schedule)
+    is_plain = (
+        (claims["size"] == PLAIN_SIZE)
+        & (claims["depth"] == PLAIN_DEPTH)
+        & (claims["hold_time"] >= 0)
+    )
+    is_plain = routes.is_direct & (np.bincount(claim_requests, is_plain, len(requests)) == 2)
+    is_plain &= (requests["claim_count"] == 2) & (not problem.prefetch)
+    steps["kind"][request_steps[is_plain]] = formats.PLAIN_REQUEST
+    offsets = (inputs["offset"], requests["trigger_offset"], hold_times)
+    max_offset = max(int(array.max(initial=0)) for array in offsets)
+    longest_s = (routes.pair_times * np.where(routes.is_direct, 1, 0.5)).max(initial=0)
+    max_advance = (
+        2 * max_offset + int(to_ticks(longest_s * _MAX_EXPONENTIAL * PICOSECONDS, tick)) + 1
+    )
+    register_file_size = zero_address + clock_count * LANE_COUNT
+    sizes = (zero_address, register_file_size, len(routes.links), max_offset, max_advance)
     timeline = Timeline(
         np.array([(hardware.min_pair_fidelity, protocol_time, *sizes)], formats.PARAMETERS),
         steps,
-        lower_times(schedule.inputs),
+        np.zeros(-(-len(steps) // formats.SEGMENT_STEPS), formats.SEGMENT),
+        inputs,
         requests,
         np.append(claims, pools[0, release_qpus])[claim_order],
         hops,

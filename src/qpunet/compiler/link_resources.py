@@ -155,7 +155,7 @@ def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> tuple[Array
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends]
     route_hops["purification_rounds"] = routes.hop_rounds[repeated]
     route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]
-    hops["attempts_per_tick"] = 1 / np.maximum(hops["attempt_ticks"], 1e-20)
+    hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     row_counts = np.where(routes.is_direct, 0, routes.hop_counts)
     first_links = routes.hop_links[routes.offsets[:-1] - np.arange(len(row_counts))]
     route_starts = link_count + np.cumsum(row_counts) - row_counts

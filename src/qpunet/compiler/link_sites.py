@@ -6,14 +6,14 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.link_lowering import to_ticks
 from qpunet.compiler.link_registers import reuse_registers
+from qpunet.compiler.pilot import Pilot
 from qpunet.engine.sorting import sort_by_key
-from qpunet.engine.timeline_format import IDLE_SITE, LANE_COUNT, PAIR_CLASS, Timeline
+from qpunet.engine.timeline_format import IDLE_SITE, LANE_COUNT, PAIR_CLASS, SEGMENT_STEPS, Timeline
 from qpunet.jit import kernel
 
-_MIN_PACKED_PROBABILITY = 0.04
-"""From this mean error probability on, a draw per shot costs less than a draw per error."""
+_MIN_PACKED_CANDIDATES = 0.25
+"""From this many candidates per site and shot on, a draw for each site and shot costs less."""
 _MAX_REPEAT_COUNT = 8
 
 
@@ -33,26 +33,44 @@ class LinkSites(NamedTuple):
 
 
 @kernel
-def _describe_envelopes(timeline: Timeline, sites: Array, site_offsets: Array) -> None:
-    """Fill in the `repeat_count` of `sites`, and each step's `site_stop`, margin and error rate."""
-    input_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int64)
-    input_start = row_count = 0
+def _find_input_offsets(timeline: Timeline, sites: Array, site_offsets: Array) -> Array:
+    """Return the offset with which each site's step reads the site's start."""
+    register_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int32)
+    offsets, input_start = np.empty(len(sites), np.int32), 0
     for index, step in enumerate(timeline.steps):
         for source in timeline.inputs[input_start : step.input_stop]:
-            input_offsets[source.address // LANE_COUNT] = source.offset
-        members, lowest, highest = sites[site_offsets[index] : site_offsets[index + 1]], np.inf, 0.0
-        for site in members:
-            rate = np.float64(timeline.decay_classes[site.decay_class].error_rate)
-            lowest, highest = min(lowest, rate), max(highest, rate)
-            margin = site.offset + input_offsets[site.start_address // LANE_COUNT]
-            step.margin = max(step.margin, margin)
-        row_rate, first_row = max(lowest, highest / _MAX_REPEAT_COUNT, 1e-30), row_count
-        for site in members:
-            rate = timeline.decay_classes[site.decay_class].error_rate
-            site.repeat_count = 1 if step.is_packed else np.ceil(rate / row_rate)
-            row_count += site.repeat_count
-        step.error_rate = row_rate * (row_count - first_row) if len(members) else 0
-        step.site_stop, input_start = row_count, step.input_stop
+            register_offsets[source.address // LANE_COUNT] = source.offset
+        for site in range(site_offsets[index], site_offsets[index + 1]):
+            offsets[site] = register_offsets[sites[site].start_address // LANE_COUNT]
+        input_start = step.input_stop
+    return offsets
+
+
+def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
+    """Return the `SEGMENT` rows for `sites`, which ascend by step, and fill in `repeat_count`."""
+    timeline, indices = pilot.timeline, site_steps // SEGMENT_STEPS
+    segments, count = timeline.segments.copy(), len(timeline.segments)
+    site_offsets = np.searchsorted(site_steps, np.arange(len(timeline.steps) + 1))
+    rates = timeline.decay_classes["error_rate"].astype(float)[sites["decay_class"]]
+    margins, highest, lowest = (
+        np.zeros(count),
+        np.zeros(count),
+        np.full(count, rates.max(initial=0)),
+    )
+    np.maximum.at(
+        margins, indices, sites["offset"] + _find_input_offsets(timeline, sites, site_offsets)
+    )
+    np.maximum.at(highest, indices, rates)
+    np.minimum.at(lowest, indices, rates)
+    row_rates = np.maximum(lowest, highest / _MAX_REPEAT_COUNT).clip(1e-30)
+    # The pilot may have seen no wait where one more attempt is possible.
+    lengths = pilot.envelopes + margins + timeline.hops["attempt_ticks"].max(initial=0)
+    is_packed = row_rates * lengths >= _MIN_PACKED_CANDIDATES
+    sites["repeat_count"] = np.where(is_packed[indices], 1, np.ceil(rates / row_rates[indices]))
+    row_counts = np.bincount(indices, sites["repeat_count"], count)
+    segments["site_stop"], segments["is_packed"] = np.cumsum(row_counts), is_packed
+    segments["margin"], segments["error_rate"] = margins, row_rates * row_counts
+    return segments
 
 
 def _number_sites(
@@ -76,15 +94,27 @@ def _number_sites(
 def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSites]:
     """Return the arrays of `link.bin`, and the sites for the QPU programs."""
     pilot, waiting, noisy = evaluation.pilot, evaluation.waiting, evaluation.noisy
-    steps, requests = pilot.timeline.steps.copy(), pilot.timeline.requests.copy()
-    rows = np.flatnonzero(waiting.groups["stop"][waiting.sites["group"]])
-    group_indices = waiting.sites["group"][rows]
-    groups = waiting.groups.take(group_indices)
-    probabilities = (2 * pilot.idle_means[:, 0] + pilot.idle_means[:, 1])[group_indices]
-    is_ageing, site_steps = groups["decay_class"] == PAIR_CLASS, groups["stop"] - 1
-    is_likely = probabilities >= _MIN_PACKED_PROBABILITY
-    steps["is_packed"][site_steps[is_likely & ~is_ageing]] = 1
-    is_packed = np.where(is_ageing, is_likely, steps["is_packed"][site_steps] > 0)
+    timeline, requests = pilot.timeline, pilot.timeline.requests.copy()
+    stops = waiting.groups["stop"][waiting.sites["group"]]
+    order, offsets = sort_by_key(stops, len(timeline.steps) + 1)
+    rows = order[offsets[1] :]
+    groups = waiting.groups.take(waiting.sites["group"][rows])
+    is_ageing = groups["decay_class"] == PAIR_CLASS
+    aged_requests = evaluation.schedule.clocks["request"][groups["stop"][is_ageing]]
+    rows, groups = np.append(rows[~is_ageing], rows[is_ageing]), groups.compress(~is_ageing)
+
+    sites, zero_address = np.zeros(len(groups), IDLE_SITE), timeline.parameters[0]["zero_address"]
+    for end in ("start", "stop"):
+        sites[f"{end}_address"] = zero_address + groups[end] * LANE_COUNT
+    sites["offset"], sites["decay_class"] = groups["offset"] / pilot.tick, groups["decay_class"]
+    segments = _build_segments(pilot, sites, groups["stop"] - 1)
+    pair_ticks = evaluation.routes.pair_times[aged_requests] / pilot.tick_s
+    has_packed_age = (
+        pair_ticks * timeline.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
+    )
+    is_packed = np.append(
+        segments["is_packed"][(groups["stop"] - 1) // SEGMENT_STEPS] > 0, has_packed_age
+    )
 
     is_repeated = ~evaluation.routes.is_direct
     pair_positions = noisy.pair_positions[evaluation.request_pairs[is_repeated]]
@@ -93,23 +123,20 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         np.append(noisy.site_positions[rows], pair_positions),
         np.append(is_packed, np.ones(len(pair_positions), bool)),
     )
-    numbers, requests["site"][is_repeated] = np.split(numbers, [len(rows)])
-    aged_requests = evaluation.schedule.clocks["request"][groups["stop"][is_ageing]]
-    requests["site"][aged_requests] = np.where(is_packed, numbers, -2 - numbers)[is_ageing]
-
-    sites = np.zeros(len(rows), IDLE_SITE)
-    zero_address = pilot.timeline.parameters[0]["zero_address"]
-    sites["start_address"] = zero_address + groups["start"] * LANE_COUNT
-    sites["offset"] = to_ticks(groups["offset"], pilot.tick)
-    sites["site"], sites["decay_class"] = numbers, groups["decay_class"]
-    order, offsets = sort_by_key(site_steps[~is_ageing], len(steps))
-    sites = sites[~is_ageing].take(order)
-    timeline = pilot.timeline._replace(steps=steps, requests=requests)
-    _describe_envelopes(timeline, sites, offsets)
-    timeline = reuse_registers(timeline._replace(idle_sites=sites.repeat(sites["repeat_count"])))
+    sites["site"], aged, requests["site"][is_repeated] = np.split(numbers, [len(sites), len(rows)])
+    requests["site"][aged_requests] = np.where(has_packed_age, aged, -2 - aged)
+    sites = sites.repeat(sites["repeat_count"])
+    timeline = reuse_registers(
+        timeline._replace(segments=segments, requests=requests, idle_sites=sites)
+    )
 
     # Integers keep the program's digest independent of the order of summation.
-    event_count = np.rint(probabilities[~is_packed] * 1e9).astype(np.int64).sum() / 1e9
+    event_count = (
+        np.rint(pilot.idle_means[waiting.sites["group"][rows[~is_packed]]] * [2e9, 1e9])
+        .astype(np.int64)
+        .sum()
+        / 1e9
+    )
     arrays = timeline._asdict() | pilot.constants._asdict()
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
     return arrays | {"expected_event_count": np.array(event_count)}, link_sites

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.link_lowering import TimingProblem, choose_tick, lower_timeline, to_ticks
+from qpunet.compiler.link_lowering import TimingProblem, choose_tick, lower_timeline
 from qpunet.compiler.schedule.tasks import PICOSECONDS
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
@@ -35,6 +35,7 @@ class Pilot:
         idle_means: shape (group_count, 2): the probabilities of X (equal to Y) and of Z of each
             group of waiting sites.
         pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption.
+        envelopes: the mean envelope of each segment, in ticks.
         trace: the times of some shots; see `Totals`.
         traced_clocks: int32, shape (clock_count, traced lanes): the clocks of the same shots.
     """
@@ -47,6 +48,7 @@ class Pilot:
     statistics: LinkStatistics
     idle_means: Array
     pair_errors: Array
+    envelopes: Array
     trace: Array
     traced_clocks: Array
 
@@ -95,7 +97,7 @@ def _add_idle_probabilities(
 ) -> None:
     for index, group in enumerate(groups):
         start, stop = load(clocks, group.start * LANE_COUNT), load(clocks, group.stop * LANE_COUNT)
-        elapsed = convert(max(stop + offsets[index] - start, 0), np.float32)
+        elapsed = max(convert(stop - start, np.float32) + offsets[index], 0)
         decay = decay_classes[group.decay_class]
         x, z = compute_error_probabilities(elapsed, decay.relaxation, decay.dephasing)
         sums[index, 0] += sum_lanes(x)
@@ -119,7 +121,7 @@ def _run_at_tick(problem: TimingProblem, groups: Array, tick: int) -> Pilot | No
     )
     shot_count -= shot_count % LANE_COUNT
     idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
-    offsets = to_ticks(groups["offset"], tick)
+    offsets = groups["offset"] / tick
     for key in range(shot_count // LANE_COUNT):
         sampler.run(key)
         longest = totals.scalars[columns.MAX_DURATION]
@@ -138,6 +140,7 @@ def _run_at_tick(problem: TimingProblem, groups: Array, tick: int) -> Pilot | No
         summarize_totals(timeline, totals, constants, shot_count),
         idle_sums / shot_count,
         pair_sums / shot_count,
+        totals.envelopes / shot_count,
         totals.trace,
         sampler.clocks[:, : totals.trace.shape[2]].copy(),
     )

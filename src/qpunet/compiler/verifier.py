@@ -170,8 +170,8 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     problem = "wait cycle: clock {} waits for itself or a later one"
     _reject_any(schedule.inputs["clock"] >= readers, problem, readers)
     # `gaps` is the least time between the two clocks of each key.
-    inputs, diagonal = schedule.inputs[schedule.inputs["clock"] >= 0], np.arange(clock_count)
-    keys = readers[schedule.inputs["clock"] >= 0] * clock_count + inputs["clock"]
+    inputs, diagonal = schedule.inputs, np.arange(clock_count)
+    keys = readers * clock_count + inputs["clock"]
     keys = np.append(keys, diagonal * (clock_count + 1))
     gaps = np.append(inputs["offset"], diagonal * 0)
     order = np.lexsort((gaps, keys))

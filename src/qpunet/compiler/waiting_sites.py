@@ -16,7 +16,12 @@ from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.schedule.clocks import Schedule
-from qpunet.compiler.schedule.tasks import TaskGraph, compute_durations, get_second_qubit
+from qpunet.compiler.schedule.tasks import (
+    TaskGraph,
+    compute_durations,
+    get_second_qubit,
+    is_overwritten,
+)
 from qpunet.engine.streams import derive_key
 from qpunet.engine.timeline_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
 from qpunet.jit import inline_kernel, kernel
@@ -96,7 +101,7 @@ def _find_sites(
             if operation.kind == model.PAIR:
                 start, length = herald_clocks[operation.argument] if side else -1, 0
                 position, decay_class = index + 1, PAIR_CLASS
-            elif operation.kind == model.RESET or (operation.kind == model.TRANSFER and side == 1):
+            elif is_overwritten(operation, side):
                 continue
             if start < 0 or not can_decohere[decay_class] or (start == clock and length <= 0):
                 continue

@@ -23,7 +23,10 @@ class ClockSampler:
     """
 
     def __init__(self, timeline: Timeline, max_draw_count: int = 1 << 62) -> None:
-        self._timeline, self._workspace = timeline, create_workspace(timeline, 0, max_draw_count)
+        self._timeline, self._workspace = (
+            timeline,
+            create_workspace(timeline, np.int32, 0, max_draw_count),
+        )
         traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
         self.totals = create_totals(timeline, traced_lane_count)
         zero_address = timeline.parameters[0]["zero_address"]
@@ -34,12 +37,11 @@ class ClockSampler:
         """Simulate the shots of the 63-bit `key`.
 
         Args:
-            first_draws: shape (request_count, LANE_COUNT): unit exponential samples below 23, which
-                set the attempts of each request's first elementary pair.
+            first_draws: shape (request_count, depth, LANE_COUNT): unit exponential samples, each
+                below 23, for the attempts of each request's first `depth` elementary pairs. A
+                direct request reads only the first.
         """
         workspace = self._workspace
         if first_draws is not None:
-            workspace = workspace._replace(
-                first_draws=np.ascontiguousarray(first_draws, np.float32)
-            )
+            workspace = workspace._replace(first_draws=first_draws.astype(np.float32).ravel())
         simulate_shots(self._timeline, workspace, (key, 0, LANE_COUNT), self.totals)

@@ -7,11 +7,22 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.model import PAULI_X, PAULI_Z
 from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import Vector, convert, count_trailing_zeros, load, pack_mask, store
+from qpunet.engine.simd import (
+    Vector,
+    allocate_aligned,
+    convert,
+    count_trailing_zeros,
+    load,
+    pack_mask,
+    store,
+)
 from qpunet.engine.streams import (
+    IDLE_STREAMS,
     TILE_BITS,
+    TILE_SHOTS,
     TILE_WORDS,
     compute_decay,
+    derive_key,
     draw_words,
     to_exponential,
     to_uniform,
@@ -29,12 +40,12 @@ PROCESS_STATE = np.dtype(
 class ErrorSampler(NamedTuple):
     """The random state and the output of waiting errors.
 
-    One Poisson process per shot serves the sparse sites of every step in turn.
+    One Poisson process per shot serves the sparse sites of every segment in turn.
 
     Attributes:
         state: one `PROCESS_STATE` row.
         budgets: float32, by lane: the expected number of candidates that remain until the next.
-        exposures: float32, by lane: the expected number of candidates in the current step.
+        exposures: float32, by lane: the expected number of candidates in the current segment.
         gaps: float32, `LANE_COUNT` exponential samples, which the lanes use up in order.
         choices: int32, two rows of 31 random bits for each gap, for the site and for the Pauli.
         events: int64, the sparse output: `site << 16 | pauli << TILE_BITS | shot in tile`. Events
@@ -49,6 +60,20 @@ class ErrorSampler(NamedTuple):
     choices: Array
     events: Array
     masks: Array
+
+
+def create_error_sampler(event_capacity: int) -> ErrorSampler:
+    """Allocate a sampler without packed sites."""
+    budgets, exposures, gaps = allocate_aligned(3 * LANE_COUNT, np.float32).reshape(3, -1)
+    return ErrorSampler(
+        np.zeros(1, PROCESS_STATE),
+        budgets,
+        exposures,
+        gaps,
+        allocate_aligned(2 * LANE_COUNT, np.int32),
+        np.empty(event_capacity + 1, np.int64),
+        np.empty((0, 2, TILE_WORDS), np.uint64),
+    )
 
 
 @inline_kernel
@@ -76,15 +101,15 @@ def draw_packed_errors(
 
 @leaf_kernel
 def sample_packed_sites(
-    sampler: ErrorSampler, registers: Array, address: int, sites: Array, decay_classes: Array
+    sampler: ErrorSampler, registers: Array, sites: Array, decay_classes: Array
 ) -> None:
-    """Draw in every lane the error of each site that ends at the clock at `address`."""
+    """Draw in every lane the error of each site."""
     keep_code_compact()
     for site in sites:
-        elapsed = load(registers, address) + site.offset - load(registers, site.start_address)
+        elapsed = load(registers, site.stop_address) - load(registers, site.start_address)
         decay = decay_classes[site.decay_class]
         x, z = compute_error_probabilities(
-            convert(max(elapsed, 0), np.float32), decay.relaxation, decay.dephasing
+            max(convert(elapsed, np.float32) + site.offset, 0), decay.relaxation, decay.dephasing
         )
         draw_packed_errors(sampler, site.site, (x, z, x))
 
@@ -99,32 +124,31 @@ def _draw_gaps(gaps: Array, choices: Array, key: Any, draw_count: int) -> None:
 
 
 @inline_kernel
-def start_processes(sampler: ErrorSampler) -> None:
-    """Draw the first budget of every lane from the state's `sparse_key`."""
-    _draw_gaps(sampler.budgets, sampler.choices, sampler.state[0].sparse_key, 0)
-    sampler.state[0].draw_count = LANE_COUNT
+def start_processes(sampler: ErrorSampler, batch_key: int, first_shot: int) -> None:
+    """Start the streams of a lane group, and draw the first budget of every lane."""
+    state = sampler.state[0]
+    state.sparse_key = derive_key(batch_key, IDLE_STREAMS + first_shot)
+    state.packed_key = derive_key(batch_key, IDLE_STREAMS + first_shot + 1)
+    state.shot_in_tile, state.draw_count = first_shot % TILE_SHOTS, LANE_COUNT
+    _draw_gaps(sampler.budgets, sampler.choices, state.sparse_key, 0)
 
 
-@inline_kernel
+@leaf_kernel
 def sample_sparse_sites(
     sampler: ErrorSampler,
     registers: Array,
-    address: int,
     sites: Array,
     decay_classes: Array,
-    exposure: Vector,
 ) -> None:
-    """Spend `exposure` expected candidates of each lane's budget, and draw one at each zero.
+    """Spend the sampler's `exposures` from its budgets, and draw a candidate at each zero.
 
     X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
     the exact waiting channel.
     """
-    budget = load(sampler.budgets, 0) - exposure
+    keep_code_compact()
+    budget = load(sampler.budgets, 0) - load(sampler.exposures, 0)
     store(sampler.budgets, 0, budget)
     exhausted = pack_mask(budget < 0)
-    if not exhausted:
-        return
-    store(sampler.exposures, 0, exposure)
     state = sampler.state[0]
     draw_count, event_count = state.draw_count, state.event_count
     while exhausted:
@@ -134,9 +158,9 @@ def sample_sparse_sites(
         draw_count += 1
         site = sites[np.uint64(sampler.choices[position] * len(sites) >> 31)]
         decay = decay_classes[np.uint64(site.decay_class)]
-        ticks = registers[np.uint64(address + lane)] + site.offset
+        ticks = registers[np.uint64(site.stop_address + lane)]
         ticks -= registers[np.uint64(site.start_address + lane)]
-        wait = np.float32(ticks * len(sites)) * np.float32(2.0**31)
+        wait = (np.float32(ticks) + site.offset) * np.float32(len(sites) * 2.0**31)
         drawn = np.float32(sampler.choices[LANE_COUNT + position] * site.repeat_count)
         drawn *= sampler.exposures[lane]
         flip_limit = wait * decay.relaxation * np.float32(0.25)

@@ -14,6 +14,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
+from qpunet.engine.clock_window import can_use_window
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
 from qpunet.engine.timeline import Workspace, create_workspace, simulate_shots
 from qpunet.engine.timeline_format import (
@@ -28,6 +29,8 @@ from qpunet.spec.batches import LinkStatistics
 
 GROUPS_PER_TILE = TILE_SHOTS // LANE_COUNT
 _NO_DRAW_LIMIT = 1 << 62
+_WINDOW_FAILURE_COST = 3
+"""A run that has to start again with int32 registers loses what this many others gain."""
 
 
 class LinkOutput(NamedTuple):
@@ -78,13 +81,14 @@ def _sort_events(events: Array, site_count: int) -> tuple[Array, Array]:
     """Return where each site's events start, and the low 16 bits of `events` by site."""
     offsets = np.zeros(site_count + 2, np.int32)
     for event in events:
-        offsets[(event >> 16) + 2] += 1
+        offsets[np.uint64((event >> 16) + 2)] += 1
     for index in range(2, len(offsets)):
         offsets[index] += offsets[index - 1]
     ordered = np.empty(len(events), np.uint16)
     for event in events:
-        ordered[offsets[(event >> 16) + 1]] = event
-        offsets[(event >> 16) + 1] += 1
+        row = np.uint64((event >> 16) + 1)
+        ordered[np.uint64(offsets[row])] = event
+        offsets[row] += 1
     return offsets[:-1], ordered
 
 
@@ -145,6 +149,7 @@ class LinkProgram:
 
     Attributes:
         event_capacity: the sparse events of one tile for which a run allocates memory.
+        window_credit: positive while int16 registers are worth a try; see `engine.clock_window`.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
@@ -153,6 +158,7 @@ class LinkProgram:
         self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
+        self.window_credit = int(can_use_window(self.timeline.parameters[0]))
 
     def simulate(self, batch_key: int, first_shot: int, shot_count: int) -> LinkOutput:
         """Simulate `shot_count` shots from `first_shot`, a multiple of `TILE_SHOTS`."""
@@ -178,6 +184,7 @@ class LinkRun:
     ) -> None:
         self.first_shot, self.shot_count = first_shot, shot_count
         self._program, self._batch_key = program, batch_key
+        self._uses_window = program.window_credit > 0
         self._restart()
 
     @property
@@ -205,9 +212,13 @@ class LinkRun:
             if self._totals.scalars[columns.ABANDONED]:
                 raise QpunetError("a swapped or purified pair took longer than the clock's range")
             is_tile_end = self._next_shot % TILE_SHOTS == 0 or self.is_finished
-            if is_tile_end and not self._store_tile():
+            if is_out_of_window := self._totals.scalars[columns.OUT_OF_WINDOW]:
+                self._uses_window = False
+                self._program.window_credit -= _WINDOW_FAILURE_COST
+            if is_out_of_window or (is_tile_end and not self._store_tile()):
                 self._restart()
                 break
+            self._program.window_credit += self._uses_window and self.is_finished
         return -((first_shot - stop) // LANE_COUNT)
 
     def serialize_events(self, qpu: int) -> Array:
@@ -221,7 +232,12 @@ class LinkRun:
     def _restart(self) -> None:
         program = self._program
         self._totals = create_totals(program.timeline)
-        self._workspace = create_workspace(program.timeline, program.event_capacity, _NO_DRAW_LIMIT)
+        self._workspace = create_workspace(
+            program.timeline,
+            np.int16 if self._uses_window else np.int32,
+            program.event_capacity,
+            _NO_DRAW_LIMIT,
+        )
         self._tiles: list[TileErrors] = []
         self._next_shot = self.first_shot
 
@@ -250,10 +266,14 @@ def load_kernels() -> None:
     """Compile every kernel of `LinkProgram`, or load it from the cache."""
     parameters = np.zeros(1, columns.PARAMETERS)
     parameters["register_file_size"] = LANE_COUNT
-    dtypes = (columns.STEP, columns.INPUT, columns.REQUEST, columns.CLAIM, columns.HOP)
-    rows = [parameters, *(np.zeros(0, dtype) for dtype in (*dtypes, columns.IDLE_SITE))]
+    dtypes = (columns.STEP, columns.SEGMENT, columns.INPUT, columns.REQUEST, columns.CLAIM)
+    rows = [
+        parameters,
+        *(np.zeros(0, dtype) for dtype in (*dtypes, columns.HOP, columns.IDLE_SITE)),
+    ]
     rows += [np.zeros(2, columns.DECAY_CLASS), np.zeros(0, np.int32), np.zeros(1, columns.INPUT)]
     timeline = Timeline(*rows)
-    workspace = create_workspace(timeline, 0, _NO_DRAW_LIMIT)
-    simulate_shots(timeline, workspace, (0, 0, 1), create_totals(timeline))
+    for register_type in (np.int16, np.int32):
+        workspace = create_workspace(timeline, register_type, 0, _NO_DRAW_LIMIT)
+        simulate_shots(timeline, workspace, (0, 0, 1), create_totals(timeline))
     _sort_events(workspace.sampler.events[:0], 0)

@@ -9,12 +9,16 @@ latest times at which they start. Both lists ascend in each lane. From `ends[dep
 unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i], ends[i + 1]).
 """
 
-import numpy as np
+from typing import Any
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.simd import Vector, broadcast, load, select, store
-from qpunet.engine.timeline_format import LANE_COUNT, NEVER
+from qpunet.engine.clock_window import get_never
+from qpunet.engine.simd import Vector, load, select, store
+from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.jit import inline_int64_kernel, inline_kernel
+
+Claims = Any
+"""An array or a tuple of rows with the fields of `CLAIM`."""
 
 
 @inline_int64_kernel
@@ -28,7 +32,7 @@ def _load_start(registers: Array, pool: Row, index: int) -> Vector:
 
 
 @inline_kernel
-def wait_for_own_slots(registers: Array, claims: Array, time: Vector) -> Vector:
+def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the first time from `time` on at which every claim has an unreserved slot."""
     for claim in claims:
         time = max(time, _load_end(registers, claim, claim.depth + claim.rank))
@@ -36,7 +40,7 @@ def wait_for_own_slots(registers: Array, claims: Array, time: Vector) -> Vector:
 
 
 @inline_kernel
-def wait_for_idle_slots(registers: Array, claims: Array, time: Vector) -> Vector:
+def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Wait from `time` for an idle slot of each claim in turn. A slot to keep is not borrowed."""
     for claim in claims:
         time = max(time, _load_end(registers, claim, claim.depth if claim.hold_time < 0 else 0))
@@ -48,9 +52,9 @@ def wait_for_idle_slots(registers: Array, claims: Array, time: Vector) -> Vector
 
 
 @inline_kernel
-def find_interruption(registers: Array, claims: Array, time: Vector) -> Vector:
+def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the start of the first interval without an idle slot that ends after `time`."""
-    interruption = broadcast(np.int32(NEVER))
+    interruption = get_never(registers)
     for claim in claims:
         for index in range(claim.depth):
             start = _load_start(registers, claim, index)
@@ -71,10 +75,10 @@ def _replace_earliest(registers: Array, address: int, count: int, time: Vector) 
 
 
 @inline_kernel
-def record_claims(registers: Array, claims: Array, start: Vector, consume: Vector) -> None:
+def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vector) -> None:
     """Add a request that takes its slots at `start` and whose pair is consumed at `consume`."""
     for claim in claims:
-        end = consume + claim.hold_time if claim.hold_time >= 0 else broadcast(np.int32(NEVER))
+        end = consume + claim.hold_time if claim.hold_time >= 0 else get_never(registers)
         end_count = claim.size + claim.depth
         _replace_earliest(registers, claim.address, end_count, end)
         if claim.depth:
@@ -83,7 +87,7 @@ def record_claims(registers: Array, claims: Array, start: Vector, consume: Vecto
 
 @inline_kernel
 def release_slot(registers: Array, pool: Row, time: Vector) -> None:
-    """Replace the pool's last end, which is `NEVER`, by `time`."""
+    """Replace the pool's last end, which is `get_never`, by `time`."""
     if pool.depth:  # The pool has forgotten which slots were idle before its first end.
         time = max(time, _load_end(registers, pool, 0))
     for index in range(pool.size + pool.depth):

@@ -17,6 +17,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.engine.heralding import count_attempts, to_ticks
 from qpunet.engine.hints import keep_code_compact
+from qpunet.engine.link_totals import mask_lanes
 from qpunet.engine.pair_states import Eigenvalues, age_pair, purify_pairs, swap_pairs
 from qpunet.engine.simd import (
     Vector,
@@ -37,7 +38,6 @@ from qpunet.engine.timeline_format import (
     EXPIRED,
     LANE_COUNT,
     MAX_TICKS,
-    NEVER,
     PAIR_CLASS,
     SLOT_TIME,
     Timeline,
@@ -64,23 +64,30 @@ class Route(NamedTuple):
     Attributes:
         state: one `_STATE` row, with the decay rates of a pair and the request's random stream.
         slots: one slot per hop, followed by one per purification level.
-        first_draw: float32, by lane: the exponential sample of the first elementary pair.
+        first_draws: float32, rows of `LANE_COUNT` exponential samples for each lane's first
+            elementary pairs.
+        pair_counts: int32, by lane: its elementary pairs so far, if `first_draws` has several rows.
     """
 
     state: Array
     slots: Array
-    first_draw: Array
+    first_draws: Array
+    pair_counts: Array
     hops: Array
 
 
-def allocate_route_arrays(timeline: Timeline, max_draw_count: int) -> tuple[Array, Array]:
-    """Return `Route.state` and `Route.slots`. A request stops after `max_draw_count` draws."""
+def create_route(timeline: Timeline, max_draw_count: int) -> Route:
+    """Return a route without hops. A request stops after `max_draw_count` draws."""
     slot_count = len(timeline.finish_times) + timeline.hops["purification_rounds"].max(initial=0)
     slots = allocate_aligned(slot_count * _SLOT_SIZE * LANE_COUNT, np.float32)
     slots[:] = 0
     parameters, decay = timeline.parameters[0], timeline.decay_classes[PAIR_CLASS].item()
     row = (*decay, parameters["min_pair_fidelity"], 0, parameters["protocol_time"], 0)
-    return np.array([(*row, max_draw_count)], _STATE), slots
+    state, counts = (
+        np.array([(*row, max_draw_count)], _STATE),
+        allocate_aligned(LANE_COUNT, np.int32),
+    )
+    return Route(state, slots, slots[:0], counts, timeline.hops[:0])
 
 
 @inline_kernel
@@ -143,23 +150,31 @@ def _add_count(route: Route, hop: int, column: int, mask: Vector, amount: Vector
 
 
 @inline_kernel
-def flush_counts(route: Route, is_counted: Vector, slot_time: int, link_totals: Array) -> None:
-    """Add the hops' counters of the lanes `is_counted` to `link_totals`, and clear them."""
+def flush_counts(route: Route, shot_count: int, slot_time: int, link_totals: Array) -> None:
+    """Add the hops' counters of `shot_count` lanes to `link_totals`, and clear them."""
     for hop in range(len(route.hops)):
         totals = link_totals[route.hops[hop].link]
         totals[SLOT_TIME] += slot_time
         for column in range(SLOT_TIME):
-            totals[column] += int(sum_lanes(select(is_counted, _load_field(route, hop, column), 0)))
+            totals[column] += int(
+                sum_lanes(mask_lanes(_load_field(route, hop, column), shot_count))
+            )
             store(route.slots, (hop * _SLOT_SIZE + column) * LANE_COUNT, 0.0)
 
 
 @inline_int64_kernel
 def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     """Return when attempts from `start` succeed, or `start` outside `mask`."""
-    if route.state[0].draw_count:
-        sample = to_coarse_exponential(_draw_bits(route))
+    if route.state[0].draw_count == 0:
+        sample, route.state[0].draw_count = load(route.first_draws, 0), 1
+        store(route.pair_counts, 0, 1)
     else:
-        sample, route.state[0].draw_count = load(route.first_draw, 0), 1
+        sample = to_coarse_exponential(_draw_bits(route))
+        if len(route.first_draws) > LANE_COUNT:
+            counts = load(route.pair_counts, 0)
+            for row in range(1, len(route.first_draws) // LANE_COUNT):
+                sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
+            store(route.pair_counts, 0, select(mask, counts + 1, counts))
     attempts = count_attempts(route.hops[hop], sample)
     _add_count(route, hop, ATTEMPTS, mask, attempts)
     return select(mask, start + to_ticks(route.hops[hop], attempts), start)
@@ -223,7 +238,7 @@ def _find_next_events(route: Route) -> tuple[tuple[Vector, Vector, Vector], tupl
     """Return the earliest swap as (time, left hop, right hop), and the oldest (time, hop)."""
     previous_time, following = _load_integer(route, 0, _TIME), _load_integer(route, 0, _STOP)
     previous = left = right = oldest = _repeat(0)
-    swap_time, oldest_time = _repeat(NEVER), previous_time
+    swap_time, oldest_time = _repeat(2 * MAX_TICKS - 1), previous_time
     for hop in range(1, len(route.hops)):
         starts_segment, time = following == hop, _load_integer(route, hop, _TIME)
         is_earlier = starts_segment & (max(previous_time, time) < swap_time)

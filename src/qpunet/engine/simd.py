@@ -142,6 +142,7 @@ _register_binary([operator.truediv], _emit_arithmetic("div"))
 _register_binary([operator.and_, operator.iand], _emit_arithmetic("and_"))
 _register_binary([operator.or_, operator.ior], _emit_arithmetic("or_"))
 _register_binary([operator.xor, operator.ixor], _emit_arithmetic("xor"))
+_register_binary([operator.lshift], _emit_arithmetic("shl"))
 _register_binary([operator.rshift], _emit_right_shift)
 _register_binary([operator.lt], _emit_comparison("<"), is_comparison=True)
 _register_binary([operator.le], _emit_comparison("<="), is_comparison=True)
@@ -161,7 +162,7 @@ def _get_pointer(context: Any, builder: Any, array_type: Any, values: Any, point
     return builder.bitcast(builder.gep(data, [values[1]]), pointee.as_pointer())
 
 
-def _create_constructors(lane_count: int) -> tuple[Any, Any, Any]:
+def create_constructors(lane_count: int) -> tuple[Any, Any, Any]:
     """Return the intrinsics that make vectors of one width."""
 
     def load(_context: Any, array: Any, offset: Any) -> Any:
@@ -213,6 +214,18 @@ def _define_prefetch(_context: Any, array: Any, offset: Any) -> Any:
     return types.none(array, types.intp), emit
 
 
+def _define_get_rows(_context: Any, array: Any, start: Any, count: Any) -> Any:
+    """Return `array[start : start + count]` in a leaf kernel, without clamping the bounds."""
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        view = context.make_array(array)(context, builder, values[0])
+        view.data, view.nitems = builder.gep(view.data, [values[1]]), values[2]
+        view.shape = cgutils.pack_array(builder, [values[2]])
+        return view._getvalue()
+
+    return array(array, types.intp, types.intp), emit
+
+
 def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
     """Return one lane as a scalar."""
     return value.element(
@@ -223,6 +236,8 @@ def _define_get_lane(_context: Any, value: Any, lane: Any) -> Any:
 def _define_convert(_context: Any, value: Any, element: Any) -> Any:
     """Convert each lane to another NumPy type. A float becomes an integer by truncation."""
     vector = VectorType(element.dtype, value.lane_count)
+    if vector == value:
+        return vector(value, element), lambda _context, _builder, _signature, values: values[0]
     is_wider = element.dtype.bitwidth > value.element.bitwidth
     instruction = {
         (False, False): "sext" if is_wider else "trunc",
@@ -315,12 +330,13 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
     )
 
 
-load, broadcast, get_lane_indices = _create_constructors(VECTOR_LANES)
-load_short, broadcast_short, get_short_lane_indices = _create_constructors(SHORT_LANES)
-_, _, get_half_lane_indices = _create_constructors(VECTOR_LANES // 2)
+load, broadcast, get_lane_indices = create_constructors(VECTOR_LANES)
+load_short, broadcast_short, get_short_lane_indices = create_constructors(SHORT_LANES)
+_, _, get_half_lane_indices = create_constructors(VECTOR_LANES // 2)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
 prefetch = intrinsic(_define_prefetch)
+get_rows = intrinsic(_define_get_rows)
 get_lane = intrinsic(_define_get_lane)
 convert = intrinsic(_define_convert)
 floor = intrinsic(_define_floor)

@@ -11,16 +11,21 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
+from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.simd import (
+    SHORT_LANES,
     VECTOR_LANES,
     Vector,
     broadcast_short,
     convert,
     get_half_lane_indices,
     get_lane,
+    load,
+    load_short,
     multiply_add,
     reinterpret,
     select,
+    store,
 )
 from qpunet.jit import inline_kernel, leaf_kernel
 
@@ -48,6 +53,15 @@ _LOG_SERIES = (
     0.1491063842,
     -0.1435275573,
     0.0880807445,
+)
+# The same for -log(1 + x) / x with six terms.
+_COARSE_LOG_SERIES = (
+    -1.000014372,
+    0.499844055,
+    -0.332242328,
+    0.254872979,
+    -0.223252654,
+    0.142301935,
 )
 
 
@@ -120,16 +134,33 @@ def to_exponential(bits: Vector) -> Vector:
 
 @inline_kernel
 def to_coarse_exponential(bits: Vector) -> Vector:
-    """Like `to_exponential` for int32 `bits` at half the cost, in steps of 2^-24 near 0."""
-    value = convert(bits & 0x7FFFFFFF | 1, np.float32)
+    """Like `to_exponential` for int32 `bits` at half the cost, with an absolute error of 2e-6."""
+    value, terms = convert(bits & 0x7FFFFFFF | 1, np.float32), _COARSE_LOG_SERIES
     shifted = reinterpret(value, np.int32) - (_SQRT_HALF_BITS + (31 << 23))
     x = reinterpret((shifted & 0x7FFFFF) + _SQRT_HALF_BITS, np.float32) - 1
-    series = multiply_add(x, -_LOG_SERIES[8], -_LOG_SERIES[7])
-    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[6]), x, -_LOG_SERIES[5])
-    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[4]), x, -_LOG_SERIES[3])
-    series = multiply_add(multiply_add(series, x, -_LOG_SERIES[2]), x, -_LOG_SERIES[1])
-    series = multiply_add(series, x, -_LOG_SERIES[0])
+    series = multiply_add(multiply_add(x, terms[5], terms[4]), x, terms[3])
+    series = multiply_add(multiply_add(multiply_add(series, x, terms[2]), x, terms[1]), x, terms[0])
     return multiply_add(series, x, convert(shifted >> 23, np.float32) * -_LOG_2)
+
+
+@leaf_kernel
+def fill_exponentials(samples: Array, key: Any, index: int) -> None:
+    """Fill float32 `samples` from `SHORT_LANES` xoshiro128+ streams, which need no multiplication.
+
+    Vector number `index` of the stream with `key` seeds them.
+    """
+    keep_code_compact()
+    store(samples, 0, reinterpret(draw_words(key, index), np.float32))
+    a = reinterpret(load_short(samples, 0), np.uint32)
+    b = reinterpret(load_short(samples, SHORT_LANES), np.uint32)
+    c = reinterpret(load_short(samples, 2 * SHORT_LANES), np.uint32)
+    d = reinterpret(load_short(samples, 3 * SHORT_LANES), np.uint32)
+    for offset in range(0, len(samples), SHORT_LANES):
+        store(samples, offset, reinterpret(a + d >> 1, np.float32))
+        c, d = c ^ a, d ^ b
+        a, b, c, d = a ^ d, b ^ c, c ^ b << 9, d << 11 | d >> 21
+    for offset in range(0, len(samples), VECTOR_LANES):
+        store(samples, offset, to_coarse_exponential(reinterpret(load(samples, offset), np.int32)))
 
 
 @inline_kernel

@@ -5,306 +5,348 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine import heralding
+from qpunet.engine import clock_window, stored_pairs
 from qpunet.engine import timeline_format as columns
+from qpunet.engine.clock_window import get_never, is_behind_window
 from qpunet.engine.decoherence import (
-    PROCESS_STATE,
     ErrorSampler,
-    draw_packed_errors,
+    create_error_sampler,
     sample_packed_sites,
     sample_sparse_sites,
     start_processes,
 )
-from qpunet.engine.heralding import add_to_row, get_link_row
-from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
-from qpunet.engine.pair_states import compute_pauli_probabilities
-from qpunet.engine.pools import record_claims, release_slot, wait_for_own_slots
-from qpunet.engine.repeaters import (
-    Route,
-    allocate_route_arrays,
-    deliver_pair,
-    flush_counts,
-    is_abandoned,
+from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
+from qpunet.engine.link_totals import (
+    ATTEMPT_SUM,
+    add_to_row,
+    flush_sums,
+    get_link_row,
+    sum_ticks,
+    update_maximum,
 )
+from qpunet.engine.pools import record_claims, release_slot, wait_for_own_slots
+from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.simd import (
     Vector,
     allocate_aligned,
     broadcast,
     convert,
-    get_lane_indices,
+    get_rows,
     load,
-    max_lanes,
     pack_mask,
-    select,
+    prefetch,
     store,
-    sum_lanes,
 )
-from qpunet.engine.streams import (
-    IDLE_STREAMS,
-    PAIR_STREAMS,
-    TILE_SHOTS,
-    TILE_WORDS,
-    derive_key,
-    draw_words,
-    to_coarse_exponential,
-)
-from qpunet.engine.timeline_format import LANE_COUNT, PAIR_CLASS, START, Timeline, Totals
-from qpunet.jit import inline_int64_kernel, inline_kernel, leaf_kernel
-from qpunet.spec.batches import INFIDELITY_SCALE
+from qpunet.engine.stored_pairs import START, PairScratch
+from qpunet.engine.streams import PAIR_STREAMS, derive_key, fill_exponentials
+from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, SEGMENT_STEPS, Timeline, Totals
+from qpunet.jit import inline_kernel, leaf_kernel
+
+_DRAW_BLOCK = 16
+"""The requests whose first draws are made together."""
+
+
+class _Claim(NamedTuple):
+    address: int
+    size: int
+    hold_time: int
+    rank: int
+    depth: int
 
 
 class Workspace(NamedTuple):
     """Scratch space.
 
     Attributes:
-        sums: the float32 rows of `heralding`.
-        first_draws: float32, shape (request_count or 0, LANE_COUNT): exponential samples that
-            replace the stream's for the first elementary pair of each request.
-        draw: float32, the current request's row of such samples.
-        ageing_site: one `IDLE_SITE` row, for the current request's pair.
-        route_state, route_slots: the arrays of `Route`.
+        bases: see `clock_window`.
+        draws: float32, the first exponential samples of `_DRAW_BLOCK` requests.
+        first_draws: float32, empty or the same number of rows for each request, which replace the
+            stream's exponential samples for its first elementary pairs.
+        route: a `Route` without hops.
     """
 
     registers: Array
-    sums: Array
-    sampler: ErrorSampler
+    bases: Array
+    draws: Array
     first_draws: Array
-    draw: Array
-    ageing_site: Array
-    route_state: Array
-    route_slots: Array
+    sampler: ErrorSampler
+    pairs: PairScratch
+    route: Route
 
 
-def create_workspace(timeline: Timeline, event_capacity: int, max_draw_count: int) -> Workspace:
+def create_workspace(
+    timeline: Timeline, register_type: type, event_capacity: int, max_draw_count: int
+) -> Workspace:
     """Allocate scratch space without packed sites.
 
     A swapped or purified request stops after `max_draw_count` draws.
     """
-    parameters = timeline.parameters[0]
-    sum_row_count = heralding.count_sum_rows(parameters["link_count"])
-    budgets, exposures, gaps, draw = allocate_aligned(4 * LANE_COUNT, np.float32).reshape(4, -1)
     return Workspace(
-        allocate_aligned(parameters["register_file_size"], np.int32),
-        allocate_aligned(sum_row_count * LANE_COUNT, np.float32),
-        ErrorSampler(
-            np.zeros(1, PROCESS_STATE),
-            budgets,
-            exposures,
-            gaps,
-            allocate_aligned(2 * LANE_COUNT, np.int32),
-            np.empty(event_capacity + 1, np.int64),
-            np.empty((0, 2, TILE_WORDS), np.uint64),
-        ),
-        np.empty((0, LANE_COUNT), np.float32),
-        draw,
-        np.array([(0, 0, 0, PAIR_CLASS, 1)], columns.IDLE_SITE),
-        *allocate_route_arrays(timeline, max_draw_count),
+        allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
+        allocate_aligned(LANE_COUNT, np.int32),
+        allocate_aligned(_DRAW_BLOCK * LANE_COUNT, np.float32),
+        np.empty(0, np.float32),
+        create_error_sampler(event_capacity),
+        stored_pairs.create_pair_scratch(timeline),
+        create_route(timeline, max_draw_count),
     )
 
 
 @inline_kernel
-def _update_maximum(totals: Totals, column: int, value: float) -> None:
-    totals.scalars[column] = max(totals.scalars[column], int(value))
-
-
-@inline_int64_kernel
-def _mask_lanes(values: Vector, shot_count: int) -> Vector:
-    """Return `values` with zeros in the lanes from `shot_count` on."""
-    return select(get_lane_indices(np.int32) < shot_count, values, 0)
-
-
-@inline_int64_kernel
-def _sum_ticks(ticks: Vector, shot_count: int) -> int:
-    return int(sum_lanes(convert(_mask_lanes(ticks, shot_count), np.int64)))
+def _prepare_draws(workspace: Workspace, request_count: int, stream: tuple[Any, int]) -> None:
+    """Fill `draws` for the block of requests that starts with `stream` = (key, request)."""
+    (key, index), first_draws = stream, workspace.first_draws
+    count = min(request_count - index, _DRAW_BLOCK)
+    if len(first_draws) == 0:
+        fill_exponentials(workspace.draws[: count * LANE_COUNT], key, index)
+    else:
+        stride = len(first_draws) // request_count
+        for row in range(count):
+            store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
 
 
 @inline_kernel
-def _sample_ageing(timeline: Timeline, workspace: Workspace, request: Row) -> None:
-    registers, sites, classes = workspace.registers, workspace.ageing_site, timeline.decay_classes
-    sampler, address = workspace.sampler, request.ready_address
-    sites[0].start_address = request.herald_address
-    sites[0].site = max(request.site, -2 - request.site)
-    if request.site >= 0:
-        sample_packed_sites(sampler, registers, address, sites, classes)
-    elif request.site < -1:
-        age = max(load(registers, address) - load(registers, request.herald_address), 0)
-        exposure = convert(age, np.float32) * classes[PAIR_CLASS].error_rate
-        sample_sparse_sites(sampler, registers, address, sites, classes, exposure)
+def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
+    """Return how long the attempts of direct request `index` take, and count them."""
+    attempts = count_attempts(hop, load(workspace.draws, (index & _DRAW_BLOCK - 1) * LANE_COUNT))
+    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+    return convert(to_ticks(hop, attempts), workspace.registers.dtype)
 
 
 @inline_kernel
-def _serve_direct_request(
-    timeline: Timeline, workspace: Workspace, request: Row, claims: Array, key: Any, address: int
-) -> Vector:
-    """Deliver a one-hop pair without purification, and return its first number of attempts."""
-    registers, hop = workspace.registers, timeline.hops[np.uint64(request.hop_start)]
-    attempts = heralding.count_attempts(hop, load(workspace.draw, 0))
-    add_to_row(workspace.sums, get_link_row(hop.link, heralding.ATTEMPT_SUM), attempts)
-    protocol_time = timeline.parameters[0].protocol_time
-    start, herald = heralding.herald_pairs(registers, request, claims, hop, attempts, protocol_time)
-    consume = max(herald, load(registers, request.ready_address))
-    is_early = pack_mask(herald < consume) != 0
-    store(registers, request.herald_address, herald)
-    store(registers, address, consume)
-    if is_early:
-        decay = timeline.decay_classes[PAIR_CLASS]
-        heralding.age_pairs(registers, request, hop, decay, key, workspace.sums)
-        _sample_ageing(timeline, workspace, request)
-        consume = max(load(registers, address), load(registers, request.herald_address))
-        store(registers, address, consume)
-    record_claims(registers, claims, start, consume)
-    return herald - heralding.to_ticks(hop, attempts)
+def _unroll_claim(claim: Row) -> _Claim:
+    return _Claim(
+        claim.address, columns.PLAIN_SIZE, max(claim.hold_time, 0), 0, columns.PLAIN_DEPTH
+    )
 
 
-@leaf_kernel
-def _serve_repeated_request(
-    route: Route,
-    registers: Array,
-    rows: tuple[Row, Array, int],
-    sampler: ErrorSampler,
+@inline_kernel
+def _serve_plain_request(
+    timeline: Timeline, workspace: Workspace, claims: Array, index: int, ready: Vector
+) -> tuple[Vector, Vector, Vector]:
+    """Return the times of `Totals.trace`."""
+    hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
+    duration, unrolled = (
+        _draw_duration(workspace, hop, index),
+        (_unroll_claim(claims[0]), _unroll_claim(claims[1])),
+    )
+    ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
+    start, herald = herald_pairs(workspace.registers, unrolled, (ready, ready, duration), ticks)
+    record_claims(workspace.registers, unrolled, start, herald)
+    return herald - duration, herald, herald
+
+
+@inline_kernel
+def _herald_direct_pair(
+    timeline: Timeline,
+    workspace: Workspace,
+    claims: Array,
+    stream: tuple[Any, int],
+    trigger: Vector,
+) -> tuple[Vector, Vector, Vector]:
+    """Return when the request takes its slots, its traced start, and its heralding time."""
+    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
+    request = timeline.requests[np.uint64(index)]
+    hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
+    duration, ticks = (
+        _draw_duration(workspace, hop, index),
+        (timeline.parameters[0].protocol_time, hop.attempt_time),
+    )
+    start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
+    if not pack_mask(herald < ready):
+        return start, herald - duration, herald
+    store(times, READY, convert(ready, np.int32))
+    store(times, HERALD, convert(herald, np.int32))
+    stored_pairs.store_direct_pair(
+        workspace.pairs,
+        workspace.sampler,
+        timeline.decay_classes,
+        (request, hop),
+        derive_key(key, -1 - index),
+    )
+    return start, herald - duration, convert(load(times, HERALD), registers.dtype)
+
+
+@inline_kernel
+def _herald_repeated_pair(
+    timeline: Timeline,
+    workspace: Workspace,
+    stream: tuple[Any, int],
+    start: Vector,
     totals: Totals,
     shot_count: int,
-) -> bool:
-    """Deliver a swapped or purified pair. Returns False if a lane is abandoned.
-
-    `rows` is the request, its claims and the address of its clock.
-    """
-    keep_code_compact()
-    request, claims, address = rows
-    ready = load(registers, request.ready_address)
-    trigger = load(registers, request.trigger_address) + request.trigger_offset
-    start = wait_for_own_slots(registers, claims, trigger)
-    herald, pair = deliver_pair(route, start, ready)
-    consume = max(herald, ready)
-    if pack_mask(is_abandoned(route, consume)):
-        _update_maximum(totals, columns.MAX_DURATION, max_lanes(consume))
-        return False
-    store(registers, START, start)
-    store(registers, request.herald_address, herald)
-    store(registers, address, consume)
-    record_claims(registers, claims, start, consume)
-    is_counted = get_lane_indices(np.int32) < shot_count
-    flush_counts(route, is_counted, _sum_ticks(consume - start, shot_count), totals.links)
-    if pack_mask(herald < consume):
-        totals.scalars[columns.AGE] += _sum_ticks(consume - herald, shot_count)
-        _update_maximum(totals, columns.MAX_AGE, max_lanes(select(is_counted, consume - herald, 0)))
-    infidelity = 1 - (1 + pair[0] + pair[1] + pair[2]) / 4
-    infidelity = select(is_counted, infidelity * INFIDELITY_SCALE, 0)
-    totals.scalars[columns.INFIDELITY] += int(sum_lanes(infidelity))
-    _update_maximum(totals, columns.MAX_INFIDELITY, max_lanes(infidelity))
-    x, z, y = compute_pauli_probabilities(pair)
-    if len(sampler.masks):
-        draw_packed_errors(sampler, request.site, (x, z, y))
-    if len(totals.pair_errors):
-        store(totals.pair_errors, 3 * request.site * LANE_COUNT, max(x, 0))
-        store(totals.pair_errors, (3 * request.site + 1) * LANE_COUNT, max(z, 0))
-        store(totals.pair_errors, (3 * request.site + 2) * LANE_COUNT, max(y, 0))
-    return True
+) -> Vector:
+    """Return the heralding time, or `get_never` after a failure that `totals` names."""
+    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
+    request = timeline.requests[np.uint64(index)]
+    store(times, START, convert(start, np.int32))
+    store(times, READY, convert(load(registers, request.ready_address), np.int32))
+    draws = get_rows(workspace.draws, (index & _DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
+    if len(workspace.first_draws):
+        stride = len(workspace.first_draws) // len(timeline.requests)
+        draws = get_rows(workspace.first_draws, index * stride, stride)
+    state, slots, _, pair_counts, _ = workspace.route
+    route = Route(
+        state, slots, draws, pair_counts, timeline.hops[request.hop_start : request.hop_stop]
+    )
+    state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
+    if not stored_pairs.deliver_repeated_pair(
+        route, times, request.site, workspace.sampler, totals, shot_count
+    ):
+        totals.scalars[columns.ABANDONED] = index + 1
+    elif pack_mask(
+        load(times, HERALD) >= np.iinfo(registers.dtype).max - timeline.parameters[0].max_offset
+    ):
+        totals.scalars[columns.OUT_OF_WINDOW] = 1
+    else:
+        return convert(load(times, HERALD), registers.dtype)
+    return get_never(registers)
 
 
 @inline_kernel
-def _trace_request(row: Array, registers: Array, request: Row, address: int) -> None:
-    for lane in range(row.shape[1]):
-        row[columns.TRACE_START, lane] = registers[START + lane]
-        row[columns.TRACE_HERALD, lane] = registers[request.herald_address + lane]
-        row[columns.TRACE_CONSUME, lane] = registers[address + lane]
+def _serve_request(
+    timeline: Timeline,
+    workspace: Workspace,
+    claims: Array,
+    stream: tuple[Any, int],
+    totals: Totals,
+    shot_count: int,
+) -> tuple[Vector, Vector, Vector]:
+    """Serve the request of `stream` = (key, request), and return the times of `Totals.trace`."""
+    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    trigger = load(registers, request.trigger_address) + request.trigger_offset
+    if request.hop_start < timeline.parameters[0].link_count:
+        start, traced_start, herald = _herald_direct_pair(
+            timeline, workspace, claims, stream, trigger
+        )
+    else:
+        start = traced_start = wait_for_own_slots(registers, claims, trigger)
+        herald = _herald_repeated_pair(timeline, workspace, stream, start, totals, shot_count)
+    consume = max(herald, load(registers, request.ready_address))
+    store(registers, request.herald_address, herald)
+    record_claims(registers, claims, start, consume)
+    return traced_start, herald, consume
 
 
-@inline_int64_kernel
-def _load_sums(sums: Array, row: int, shot_count: int) -> Vector:
-    return _mask_lanes(load(sums, row * LANE_COUNT), shot_count)
+@inline_kernel
+def _read_inputs(registers: Array, inputs: Array, index: int) -> tuple[Vector, Vector, int]:
+    """Return a step's latest input, its earliest measured one, and the next step's first index."""
+    row = inputs[np.uint64(index)]
+    flags = row.address
+    latest = earliest = load(registers, flags & -LANE_COUNT) + row.offset
+    while not flags & (columns.ENDS_MEASURED | columns.IS_UNMEASURED):
+        index += 1
+        row = inputs[np.uint64(index)]
+        flags = row.address
+        time = load(registers, flags & -LANE_COUNT) + row.offset
+        latest, earliest = max(latest, time), min(earliest, time)
+    if not flags & columns.ENDS_STEP:
+        is_measured = not flags & columns.IS_UNMEASURED
+        while not row.address & columns.ENDS_STEP:
+            index += 1
+            row = inputs[np.uint64(index)]
+            latest = max(latest, load(registers, row.address & -LANE_COUNT) + row.offset)
+        earliest = earliest if is_measured else latest
+    return latest, earliest, index + 1
 
 
-@leaf_kernel
-def _add_totals(
-    timeline: Timeline, registers: Array, sums: Array, shot_count: int, totals: Totals
+@inline_kernel
+def _sample_segment(
+    timeline: Timeline, workspace: Workspace, segment: Row, site_start: int, envelope: Vector
 ) -> None:
-    """Add the durations and the lane sums of the first `shot_count` lanes to `totals`."""
-    keep_code_compact()
-    duration = broadcast(np.int32(0))
-    for qpu, finish in enumerate(timeline.finish_times):
-        time = _mask_lanes(load(registers, finish.address) + finish.offset, shot_count)
-        totals.finish_times[qpu] += _sum_ticks(time, shot_count)
-        duration = max(duration, time)
-    totals.scalars[columns.DURATION] += _sum_ticks(duration, shot_count)
-    _update_maximum(totals, columns.MAX_DURATION, max_lanes(duration))
-    max_cutoff = 0
-    for link, row in enumerate(totals.links):
-        hop, first_row = timeline.hops[link], get_link_row(link, 0)
-        attempts = int(sum_lanes(_load_sums(sums, first_row + heralding.ATTEMPT_SUM, shot_count)))
-        expired = int(sum_lanes(_load_sums(sums, first_row + heralding.EXPIRED_SUM, shot_count)))
-        age = int(sum_lanes(_load_sums(sums, first_row + heralding.AGE_SUM, shot_count)))
-        row[columns.ATTEMPTS] += attempts
-        row[columns.EXPIRED] += expired
-        row[columns.SLOT_TIME] += int(attempts * hop.attempt_ticks) + expired * hop.cutoff + age
-        totals.scalars[columns.AGE] += age
-        max_cutoff = max(max_cutoff, hop.cutoff)
-    ageing = sum_lanes(_load_sums(sums, heralding.AGEING_SUM, shot_count))
-    totals.scalars[columns.INFIDELITY] += int(ageing * INFIDELITY_SCALE + 0.5)
-    # Conversion to float32 can round an age up.
-    max_age = min(max_lanes(_load_sums(sums, heralding.AGE_MAXIMUM, shot_count)), max_cutoff)
-    _update_maximum(totals, columns.MAX_AGE, max_age)
-    infidelity = max_lanes(_load_sums(sums, heralding.INFIDELITY_MAXIMUM, shot_count))
-    _update_maximum(totals, columns.MAX_INFIDELITY, infidelity * INFIDELITY_SCALE)
+    registers, sampler, sites = (
+        workspace.registers,
+        workspace.sampler,
+        timeline.idle_sites[site_start : segment.site_stop],
+    )
+    if segment.is_packed:
+        sample_packed_sites(sampler, registers, sites, timeline.decay_classes)
+    else:
+        store(
+            sampler.exposures,
+            0,
+            (convert(envelope, np.float32) + segment.margin) * segment.error_rate,
+        )
+        sample_sparse_sites(sampler, registers, sites, timeline.decay_classes)
 
 
 @inline_kernel
 def _run_steps(
-    timeline: Timeline, workspace: Workspace, pair_key: Any, shot_count: int, totals: Totals
-) -> None:
-    registers, sampler = workspace.registers, workspace.sampler
-    input_start = site_start = claim_start = request_index = release_index = 0
-    for step in timeline.steps:
-        first = timeline.inputs[np.uint64(input_start)]
-        time = earliest = load(registers, first.address) + first.offset
-        for index in range(input_start + 1, step.input_stop):
-            row = timeline.inputs[np.uint64(index)]
-            input_time = load(registers, row.address) + row.offset
-            time, earliest = max(time, input_time), min(earliest, input_time)
-        if step.kind == columns.JOIN:
-            store(registers, step.address, time)
-        elif step.kind == columns.RELEASE:
-            store(registers, step.address, time)
-            release_slot(registers, timeline.claims[claim_start], time)
-            hold_time = _mask_lanes(time - earliest, shot_count)
-            totals.hold_times[timeline.release_qpus[release_index]] += _sum_ticks(
-                hold_time, LANE_COUNT
-            )
-            _update_maximum(totals, columns.MAX_HOLD, max_lanes(hold_time))
-            claim_start, release_index = claim_start + 1, release_index + 1
-        else:
-            request = timeline.requests[np.uint64(request_index)]
-            claims = timeline.claims[claim_start : claim_start + request.claim_count]
-            store(registers, request.ready_address, time)
-            if len(workspace.first_draws):
-                store(workspace.draw, 0, load(workspace.first_draws, request_index * LANE_COUNT))
-            else:
-                store(workspace.draw, 0, to_coarse_exponential(draw_words(pair_key, request_index)))
-            key = derive_key(pair_key, -1 - request_index)
-            if step.kind == columns.DIRECT_REQUEST:
-                start = _serve_direct_request(
-                    timeline, workspace, request, claims, key, step.address
+    timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: Totals
+) -> bool:
+    """Run every step, or return False after a failure that `totals` names."""
+    registers, parameters, scalars = workspace.registers, timeline.parameters[0], totals.scalars
+    window_end, traced_count = (
+        clock_window.get_window_end(registers, parameters),
+        totals.trace.shape[2],
+    )
+    input_index = site_start = claim_start = request_index = release_index = 0
+    for segment_index, segment in enumerate(timeline.segments):
+        earliest_read, prefetched_site = get_never(registers), site_start
+        envelope, first_step = earliest_read * 0, segment_index * SEGMENT_STEPS
+        for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
+            step = timeline.steps[np.uint64(step_index)]
+            prefetch(timeline.idle_sites, prefetched_site)
+            prefetched_site += 3
+            time, earliest, input_index = _read_inputs(registers, timeline.inputs, input_index)
+            if step.kind >= columns.PLAIN_REQUEST:
+                request, stream = timeline.requests[np.uint64(request_index)], (key, request_index)
+                claims = get_rows(timeline.claims, claim_start, request.claim_count)
+                if request_index & _DRAW_BLOCK - 1 == 0:
+                    _prepare_draws(workspace, len(timeline.requests), stream)
+                if step.kind == columns.PLAIN_REQUEST:
+                    times = _serve_plain_request(timeline, workspace, claims, request_index, time)
+                else:
+                    store(registers, request.ready_address, time)
+                    earliest_read = min(earliest_read, load(registers, request.trigger_address))
+                    times = _serve_request(timeline, workspace, claims, stream, totals, shot_count)
+                if traced_count:  # Each row overwrites the surplus lanes of the one before.
+                    for column, traced in enumerate(times):
+                        row = request_index * columns.TRACE_COLUMN_COUNT + column
+                        store(totals.trace, row * traced_count, convert(traced, np.int32))
+                time, claim_start, request_index = (
+                    times[2],
+                    claim_start + len(claims),
+                    request_index + 1,
                 )
-                store(registers, START, start)
-            else:
-                hops = timeline.hops[request.hop_start : request.hop_stop]
-                route = Route(workspace.route_state, workspace.route_slots, workspace.draw, hops)
-                route.state[0].key, route.state[0].draw_count = key, 0
-                rows = (request, claims, step.address)
-                if not _serve_repeated_request(route, registers, rows, sampler, totals, shot_count):
-                    totals.scalars[columns.ABANDONED] = request_index + 1
-                    return
-            if totals.trace.shape[2]:
-                _trace_request(totals.trace[request_index], registers, request, step.address)
-            time = load(registers, step.address)
-            claim_start, request_index = claim_start + request.claim_count, request_index + 1
-        sites, classes = timeline.idle_sites[site_start : step.site_stop], timeline.decay_classes
-        if step.is_packed:
-            sample_packed_sites(sampler, registers, step.address, sites, classes)
-        else:
-            exposure = convert(time - earliest + step.margin, np.float32) * step.error_rate
-            sample_sparse_sites(sampler, registers, step.address, sites, classes, exposure)
-        input_start, site_start = step.input_stop, step.site_stop
+            elif step.kind == columns.RELEASE:
+                release_slot(registers, timeline.claims[claim_start], time)
+                qpu = timeline.release_qpus[release_index]
+                totals.hold_times[qpu] += sum_ticks(time - earliest, shot_count)
+                update_maximum(scalars, columns.MAX_HOLD, time - earliest, shot_count)
+                claim_start, release_index = claim_start + 1, release_index + 1
+            store(registers, step.address, time)
+            envelope, earliest_read = max(envelope, time - earliest), min(earliest_read, earliest)
+            if pack_mask(time > window_end):
+                if scalars[columns.ABANDONED] or scalars[columns.OUT_OF_WINDOW]:
+                    return False
+                earliest_read = max(earliest_read - clock_window.find_shift(time, window_end), 0)
+                clock_window.move_window(registers, workspace.bases, step.address, window_end)
+        if is_behind_window(workspace.bases, earliest_read, parameters.max_offset):
+            scalars[columns.OUT_OF_WINDOW] = 1
+            return False
+        if traced_count:
+            totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
+        _sample_segment(timeline, workspace, segment, site_start, envelope)
+        site_start = segment.site_stop
+    return True
+
+
+@inline_kernel
+def _add_durations(
+    timeline: Timeline, workspace: Workspace, shot_count: int, totals: Totals
+) -> None:
+    duration = broadcast(np.int32(0))
+    for qpu, finish in enumerate(timeline.finish_times):
+        time = broadcast(finish.offset)
+        if finish.address != timeline.parameters[0].zero_address:
+            clock = load(workspace.registers, finish.address)
+            totals.scalars[columns.OUT_OF_WINDOW] |= is_behind_window(workspace.bases, clock, 0)
+            time += convert(clock, np.int32) + load(workspace.bases, 0)
+        totals.finish_times[qpu] += sum_ticks(time, shot_count)
+        duration = max(duration, time)
+    totals.scalars[columns.DURATION] += sum_ticks(duration, shot_count)
+    update_maximum(totals.scalars, columns.MAX_DURATION, duration, shot_count)
 
 
 @leaf_kernel
@@ -314,23 +356,17 @@ def simulate_shots(
     """Simulate `shots` = (batch key, first shot, shot count), which start a lane group.
 
     Errors go to the workspace's sampler, so the shots lie in one tile. An abandoned request sets
-    `ABANDONED` to its index plus 1.
+    `ABANDONED` to its index plus 1. The results are also invalid if `OUT_OF_WINDOW` is set.
     """
-    keep_loops_rolled()
     batch_key, first_shot, total_shot_count = shots
-    registers, sums, state = workspace.registers, workspace.sums, workspace.sampler.state[0]
     for shot in range(first_shot, first_shot + total_shot_count, LANE_COUNT):
         for address in range(0, timeline.parameters[0].zero_address + 1, LANE_COUNT):
-            store(registers, address, 0)
-        for address in range(0, len(sums), LANE_COUNT):
-            store(sums, address, 0.0)
-        state.sparse_key = derive_key(batch_key, IDLE_STREAMS + shot)
-        state.packed_key = derive_key(batch_key, IDLE_STREAMS + shot + 1)
-        state.shot_in_tile = shot % TILE_SHOTS
-        start_processes(workspace.sampler)
+            store(workspace.registers, address, 0)
+        store(workspace.bases, 0, 0)
+        start_processes(workspace.sampler, batch_key, shot)
         shot_count = min(first_shot + total_shot_count - shot, LANE_COUNT)
-        pair_key = derive_key(batch_key, PAIR_STREAMS + shot)
-        _run_steps(timeline, workspace, pair_key, shot_count, totals)
-        if totals.scalars[columns.ABANDONED]:
+        key = derive_key(batch_key, PAIR_STREAMS + shot)
+        if not _run_steps(timeline, workspace, key, shot_count, totals):
             return
-        _add_totals(timeline, registers, sums, shot_count, totals)
+        _add_durations(timeline, workspace, shot_count, totals)
+        flush_sums(workspace.pairs.sums, timeline.hops, shot_count, totals.scalars, totals.links)

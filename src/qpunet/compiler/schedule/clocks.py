@@ -23,9 +23,13 @@ CLOCK = np.dtype([("input_stop", "i4"), ("request", "i4"), ("released_task", "i4
 """A clock's inputs start at the previous clock's stop. `request` is the one that it consumes, and
 `released_task` the remote task whose kept slot it frees. Either is -1 if there is none."""
 TIME = np.dtype([("clock", "i8"), ("offset", "i8")])
-"""A clock plus picoseconds. As an input, clock -1 - q is the earliest time at which QPU q can offer
-a slot to any later request."""
+"""A clock plus picoseconds."""
+INPUT = np.dtype([*TIME.descr, ("has_state", "?")], align=True)
+"""A time that a clock waits for, and whether a qubit's state waits from the one to the other."""
 
+_MEASUREMENT_SLACK = 4
+"""How long a block may delay a measurement, in mean times that a ready request waits for slots. It
+halves the steps of a busy network for 2% more errors; see journal/link-timeline.md."""
 _PENDING = -1
 _STATE = np.dtype(
     [(name, "i8") for name in ("clock_count", "input_count", "tolerance", "protocol_time")]
@@ -52,7 +56,8 @@ class Schedule(NamedTuple):
         request_tasks: int64, the remote tasks in reservation order.
         rough_times: by request, its consumption in picoseconds if every pair took its mean time.
         clocks: `CLOCK` rows, from clock 0.
-        inputs: `TIME` rows.
+        inputs: `INPUT` rows.
+        resolution: the picoseconds of which every input's offset is a multiple.
     """
 
     task_times: Array
@@ -60,6 +65,7 @@ class Schedule(NamedTuple):
     rough_times: Array
     clocks: Array
     inputs: Array
+    resolution: int
 
 
 class _Builder(NamedTuple):
@@ -68,7 +74,6 @@ class _Builder(NamedTuple):
     Attributes:
         last_reads, previous_reads: the inputs that read each clock, as linked lists, latest first.
         shifts: by dependency, the least time from its first task's clock to its second task's.
-        has_offers: by QPU, whether blocks that reset a qubit wait until it can offer a slot.
     """
 
     state: Array
@@ -80,22 +85,20 @@ class _Builder(NamedTuple):
     shifts: Array
     block: Array
     stack: Array
-    has_offers: Array
 
 
 @int64_kernel
-def _add_input(builder: _Builder, clock: int, offset: int) -> None:
+def _add_input(builder: _Builder, clock: int, offset: int, has_state: bool) -> None:
     """Make the next clock wait for a time."""
     state, inputs = builder.state[0], builder.schedule.inputs
     first_input = builder.schedule.clocks[state.clock_count - 1].input_stop
-    if clock >= 0:
-        index = builder.last_reads[clock]
-        if index >= first_input:
-            inputs[index].offset = max(inputs[index].offset, offset)
-            return
-        builder.previous_reads[state.input_count] = index
-        builder.last_reads[clock] = state.input_count
+    index, offset = builder.last_reads[clock], offset + -offset % builder.schedule.resolution
+    if index >= first_input:
+        inputs[index].offset = max(inputs[index].offset, offset)
+        return
+    builder.previous_reads[state.input_count], builder.last_reads[clock] = index, state.input_count
     inputs[state.input_count].clock, inputs[state.input_count].offset = clock, offset
+    inputs[state.input_count].has_state = has_state
     state.input_count += 1
 
 
@@ -109,16 +112,12 @@ def _add_clock(builder: _Builder, request: int, released_task: int) -> int:
 
 
 @int64_kernel
-def _find_shift(builder: _Builder, earlier: int, later: int) -> int:
-    """Return the offset with which clock `later` waits for `earlier`, or -1 if it is no input."""
-    if earlier == later:
-        return 0
-    clocks, index = builder.schedule.clocks, builder.last_reads[earlier]
+def _find_input(builder: _Builder, earlier: int, later: int) -> int:
+    """Return the input through which clock `later` waits for `earlier`, or -1."""
+    clocks, index = builder.schedule.clocks, int(builder.last_reads[earlier])
     while index >= clocks[later].input_stop:
         index = builder.previous_reads[index]
-    return (
-        int(builder.schedule.inputs[index].offset) if index >= clocks[later - 1].input_stop else -1
-    )
+    return index if index >= clocks[later - 1].input_stop else -1
 
 
 @int64_kernel
@@ -156,7 +155,7 @@ def _find_covering_clock(builder: _Builder, block: Array) -> int:
     for task in block:
         for row in builder.graph.dependencies[_get_rows(builder.graph, task)]:
             clock = times[row.before].clock
-            if clock != _PENDING and _find_shift(builder, clock, latest) < 0:
+            if _PENDING != clock != latest and _find_input(builder, clock, latest) < 0:
                 return -1
     return latest
 
@@ -176,7 +175,7 @@ def _add_block_inputs(builder: _Builder, block: Array) -> None:
             if before.clock != _PENDING and row.offset != ORDER_ONLY:
                 # Every clock stays known `protocol_time` ahead, which borrowers rely on.
                 end = before.offset + row.offset
-                _add_input(builder, before.clock, max(end - start, min(end, protocol_time)))
+                _add_input(builder, before.clock, max(end - start, min(end, protocol_time)), False)
 
 
 @int64_kernel
@@ -187,62 +186,60 @@ def _start_block(builder: _Builder, block: Array, clock: int) -> None:
         start = 0
         for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
             row = graph.dependencies[index]
-            if row.offset != ORDER_ONLY:
-                builder.shifts[index] = _find_shift(builder, times[row.before].clock, clock)
-                start = max(start, times[row.before].offset + row.offset - builder.shifts[index])
+            if row.offset == ORDER_ONLY:
+                continue
+            before, builder.shifts[index] = times[row.before], 0
+            if before.clock != clock:
+                source = builder.schedule.inputs[_find_input(builder, before.clock, clock)]
+                builder.shifts[index] = source.offset
+                source.has_state |= row.has_state
+            start = max(start, before.offset + row.offset - builder.shifts[index])
         times[task].clock, times[task].offset = clock, start
 
 
 @int64_kernel
-def _place_task(builder: _Builder, task: int, is_for_request: bool) -> None:
+def _place_task(builder: _Builder, task: int) -> None:
     """Give a time to `task` and its ancestors, if they are pending."""
     if builder.schedule.task_times[task].clock != _PENDING:
         return
-    tasks, block = builder.graph.tasks, builder.block[: _collect_block(builder, task)]
-    qpu, awaits_offer = tasks[task].qpus[0], False
-    if is_for_request and builder.has_offers[qpu]:
-        for member in block:
-            awaits_offer |= tasks[member].is_reset
-    clock = -1 if awaits_offer else _find_covering_clock(builder, block)
+    block = builder.block[: _collect_block(builder, task)]
+    clock = _find_covering_clock(builder, block)
     if clock < 0:
         _add_block_inputs(builder, block)
-        if awaits_offer:
-            _add_input(builder, -1 - qpu, 0)
         clock = _add_clock(builder, -1, -1)
     _start_block(builder, block, clock)
 
 
 @int64_kernel
 def _visit_local_task(builder: _Builder, task: int, rough_time: float) -> None:
-    row, own, tolerance = (
-        builder.graph.tasks[task],
-        builder.progress[task],
-        builder.state[0].tolerance,
-    )
+    row, own, times = builder.graph.tasks[task], builder.progress[task], builder.schedule.task_times
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
+        if times[dependency.before].clock != _PENDING:
+            continue
         before = builder.progress[dependency.before]
-        if row.is_exact or max(before.depth, rough_time - before.deadline) > tolerance:
-            _place_task(builder, dependency.before, False)
-        elif builder.schedule.task_times[dependency.before].clock == _PENDING:
-            own.depth, own.deadline = (
-                max(own.depth, before.depth),
-                min(own.deadline, before.deadline),
-            )
+        delay = max(before.depth, rough_time - before.deadline)
+        if row.is_exact or delay > builder.state[0].tolerance:
+            _place_task(builder, dependency.before)
+        else:
+            own.depth = max(own.depth, before.depth)
+            own.deadline = min(own.deadline, before.deadline)
     own.depth += row.durations[0]
-    if row.is_exact or row.is_urgent:
-        _place_task(builder, task, False)
+    # A qubit whose reset is still pending does not decohere yet.
+    is_exposed = row.reset_task < 0 or times[row.reset_task].clock != _PENDING
+    if row.is_exact or (row.is_urgent and is_exposed):
+        _place_task(builder, task)
 
 
 @int64_kernel
 def _visit_remote_task(builder: _Builder, task: int, request: int) -> None:
     has_input = False
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
-        _place_task(builder, dependency.before, True)
+        _place_task(builder, dependency.before)
         has_input |= dependency.offset != ORDER_ONLY
     builder.block[0] = task
     _add_block_inputs(builder, builder.block[:1])
     if not has_input:
-        _add_input(builder, 0, 0)
+        _add_input(builder, 0, 0, False)
     _start_block(builder, builder.block[:1], _add_clock(builder, request, -1))
 
 
@@ -275,27 +272,34 @@ def _assign_clocks(builder: _Builder, order: Array, rough_times: Array) -> None:
                 progress[task].next_release, releaser.first_release = releaser.first_release, task
         owner = progress[task].first_release
         while owner >= 0:
-            _add_input(builder, times[owner].clock, 0)
+            _add_input(builder, times[owner].clock, 0, True)
             # Both ends of the stay are inputs, even if they have the same clock.
             builder.last_reads[times[owner].clock] = builder.previous_reads[
                 builder.state[0].input_count - 1
             ]
-            _add_input(builder, times[task].clock, times[task].offset + tasks[owner].release_offset)
+            _add_input(
+                builder, times[task].clock, times[task].offset + tasks[owner].release_offset, True
+            )
             _add_clock(builder, -1, owner)
             owner = progress[owner].next_release
 
 
 @kernel
-def _rank_tasks(graph: TaskGraph, order: RequestOrder, pair_times: Array, progress: Array) -> Array:
+def _rank_tasks(
+    graph: TaskGraph,
+    order: RequestOrder,
+    pair_times: Array,
+    measurement_slack: float,
+    progress: Array,
+) -> Array:
     """Fill in the deadlines, and return keys that sort each task before the first request that
     needs it. A task that frees a slot counts as needed by the next request.
     """
     tasks, request_count = graph.tasks, len(order.request_tasks)
     keys, earliest_keys = np.empty(len(tasks), np.int32), np.zeros(len(tasks), np.int32)
     for task, row in enumerate(tasks):
-        is_fixed = row.is_urgent or row.is_exact
-        keys[task] = 2 * request_count
-        progress[task].deadline = order.rough_times[task] if is_fixed else np.inf
+        slack = 0.0 if row.is_exact else measurement_slack if row.is_urgent else np.inf
+        keys[task], progress[task].deadline = 2 * request_count, order.rough_times[task] + slack
     for request, task in enumerate(order.request_tasks):
         keys[task], earliest_keys[task] = 2 * request + 1, 2 * request + 2
         progress[task].deadline = order.rough_times[task] - pair_times[tasks[task].pair]
@@ -316,15 +320,14 @@ def assign_clocks(
     graph: TaskGraph,
     order: RequestOrder,
     pair_times: Array,
-    has_offers: Array,
-    times: tuple[int, int],
+    times: tuple[int, int, int],
 ) -> Schedule:
     """Return the schedule of `graph`.
 
     Args:
         pair_times: the rough picoseconds that each pair takes.
-        has_offers: bool, by QPU: whether requests there can borrow slots.
-        times: the picoseconds by which a block may delay a task, and the protocol time.
+        times: in picoseconds, how long a block may delay a task, the protocol time and the
+            schedule's resolution.
     """
     task_count, request_count = len(graph.tasks), len(order.request_tasks)
     input_capacity = len(graph.dependencies) + task_count + 2 * request_count
@@ -333,11 +336,12 @@ def assign_clocks(
         order.request_tasks,
         order.rough_times[order.request_tasks],
         np.empty(task_count + request_count + 1, CLOCK),
-        np.empty(input_capacity, TIME),
+        np.empty(input_capacity, INPUT),
+        times[2],
     )
     schedule.task_times["clock"], schedule.clocks[0] = _PENDING, (0, -1, -1)
     builder = _Builder(
-        np.array([(1, 0, *times)], _STATE),
+        np.array([(1, 0, *times[:2])], _STATE),
         graph,
         schedule,
         np.zeros(task_count, _PROGRESS),
@@ -346,10 +350,10 @@ def assign_clocks(
         np.empty(len(graph.dependencies), np.int64),
         np.empty(task_count, np.int32),
         np.empty(task_count, np.int32),
-        has_offers,
     )
     builder.progress["first_release"] = -1
-    keys = _rank_tasks(graph, order, pair_times, builder.progress)
+    slack = _MEASUREMENT_SLACK * order.mean_queueing_time
+    keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
     _assign_clocks(builder, sort_by_key(keys, 2 * request_count + 1)[0], order.rough_times)
     latest_starts = np.full(task_count, np.iinfo(np.int64).max)
     _postpone_tasks(graph, schedule.task_times, builder.shifts, latest_starts)

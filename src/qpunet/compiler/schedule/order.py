@@ -16,7 +16,7 @@ from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.sorting import sort_by_key
 from qpunet.jit import int64_kernel, kernel
 
-_URGENCY_WEIGHT = 1.0
+_URGENCY_WEIGHT = 2.0
 """How much a request's depth in the circuit counts against its start time; see
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
@@ -26,11 +26,12 @@ _MAX_DEFERRAL_COUNT = 16
 class RequestOrder(NamedTuple):
     """The remote tasks in reservation order, and the rough start of every task in picoseconds.
 
-    A remote task starts when its pair is consumed.
+    A remote task starts when its pair is consumed. Its queueing time is its wait for slots.
     """
 
     request_tasks: Array
     rough_times: Array
+    mean_queueing_time: float
 
 
 class _Slots(NamedTuple):
@@ -80,7 +81,7 @@ def _list_schedule(
     times, order = np.zeros(len(tasks)), np.empty(len(pair_times), np.int64)
     missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
     queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
-    finished_count = request_count = 0
+    finished_count, request_count, queueing_time = 0, 0, 0.0
     for task in range(len(tasks)):
         missing_counts[task] = graph.dependency_offsets[task + 1] - graph.dependency_offsets[task]
         if missing_counts[task] == 0:
@@ -100,6 +101,7 @@ def _list_schedule(
             if start - urgencies[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
                 heapq.heappush(queue, (start - urgencies[task], task, deferral_count + 1))
                 continue
+            queueing_time += start - times[task]
             times[task], order[request_count] = start + pair_times[pair], task
             request_count += 1
             _visit_slots(slots, pair, times[task] + tasks[task].durations[0])
@@ -111,7 +113,7 @@ def _list_schedule(
             if missing_counts[row.after] == 0:
                 finished[finished_count] = row.after
                 finished_count += 1
-    return RequestOrder(order, times)
+    return RequestOrder(order, times, queueing_time / max(request_count, 1))
 
 
 def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrder:

@@ -1,10 +1,12 @@
 """Runs the stages of scheduling."""
 
+import math
+
 import numpy as np
 
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_resources import order_routes
+from qpunet.compiler.link_resources import Routes, order_routes
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.schedule.clocks import Schedule, assign_clocks
 from qpunet.compiler.schedule.order import order_requests
@@ -20,6 +22,24 @@ from qpunet.compiler.schedule.tasks import (
 
 _BLOCK_TOLERANCE = 1 / 8
 """The share of the shortest mean pair time by which a block may delay a local task."""
+_MAX_RELATIVE_RESOLUTION = 1 / 50
+
+
+def _choose_resolution(routes: Routes, hardware: Hardware) -> int:
+    """Return the picoseconds to which a clock's inputs are rounded up, so that clocks fit 16 bits.
+
+    It is the largest power of ten that divides the times of the links and the protocol, and that is
+    small against the standard deviation of every pair's time.
+    """
+    links = hardware.link_table[np.unique(routes.hop_classes)]
+    attempt_times, probabilities = links["attempt_time"] * PICOSECONDS, links["success_probability"]
+    deviations = attempt_times * np.sqrt(1 - probabilities) / probabilities
+    limit = deviations.min() * _MAX_RELATIVE_RESOLUTION if len(links) else 0
+    times = [get_protocol_time(hardware), hardware.link.cutoff * PICOSECONDS, *attempt_times]
+    divisor, resolution = math.gcd(*(round(time) for time in times if time < math.inf)), 1
+    while 10 * resolution <= limit and divisor % (10 * resolution) == 0:
+        resolution *= 10
+    return resolution
 
 
 def schedule_circuit(
@@ -38,7 +58,6 @@ def schedule_circuit(
     # A reset and a change of basis always wait until their qubit is needed.
     tolerance = int(times[model.RESET_TIME] + times[model.ONE_QUBIT_GATE_TIME])
     tolerance = max(tolerance, int(pair_times.min(initial=2.0**62) * _BLOCK_TOLERANCE))
-    has_offers = pools.is_contended[0] & (hardware.link.borrow_depth > 0)
     order = order_requests(graph, routes, pools)
-    limits = (tolerance, get_protocol_time(hardware))
-    return graph, pools, assign_clocks(graph, order, pair_times, has_offers, limits)
+    limits = (tolerance, get_protocol_time(hardware), _choose_resolution(routes, hardware))
+    return graph, pools, assign_clocks(graph, order, pair_times, limits)

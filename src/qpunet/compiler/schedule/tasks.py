@@ -28,9 +28,10 @@ TASK = np.dtype(
         ("durations", "i8", 2),
         ("qpus", "i4", 2),
         ("pair", "i4"),
+        ("reset_task", "i4"),
         ("release_task", "i4"),
         ("release_offset", "i8"),
-        *((name, "?") for name in ("is_urgent", "is_exact", "is_reset", "is_two_qubit")),
+        *((name, "?") for name in ("is_urgent", "is_exact", "is_two_qubit")),
     ],
     align=True,
 )
@@ -38,17 +39,21 @@ TASK = np.dtype(
 QPU. If the destination's communication qubit stays occupied after the task, `release_task` frees it
 `release_offset` after its own start; otherwise `release_task` is -1. An urgent task ends a qubit's
 exposure to decoherence, so it is never postponed. An exact task is a barrier or uses a kept
-communication qubit, so its predecessors are not postponed for it either."""
+communication qubit, so its predecessors are not postponed for it either. `reset_task` is the latest
+reset of the task's first operand, or -1."""
 
-DEPENDENCY = np.dtype([("before", "i4"), ("after", "i4"), ("offset", "i8")])
-"""Task `after` starts at least `offset` after task `before` starts."""
+DEPENDENCY = np.dtype(
+    [("before", "i4"), ("after", "i4"), ("offset", "i8"), ("has_state", "?")], align=True
+)
+"""Task `after` starts at least `offset` after task `before` starts. `has_state` says that a qubit's
+state waits from one to the other."""
 ORDER_ONLY = -1
 """The `offset` of a dependency that only orders the link program."""
 _WHOLE_TASK = -2
 
 _QUBIT = np.dtype(
     [
-        *((name, "i4") for name in ("last_task", "pair_task", "barrier")),
+        *((name, "i4") for name in ("last_task", "pair_task", "barrier", "reset_task")),
         ("awaits_gate", "?"),
         ("last_offset", "i8"),
     ],
@@ -119,6 +124,14 @@ def get_second_qubit(operation: Row) -> int:
 
 
 @inline_kernel
+def is_overwritten(operation: Row, operand: int) -> bool:
+    """Return whether a timed operation discards the state of its operand 0 or 1."""
+    return bool(
+        operation.kind == model.RESET or (operation.kind == model.TRANSFER and operand == 1)
+    )
+
+
+@inline_kernel
 def _is_timed(operation: Row) -> bool:
     if operation.kind == model.GATE1:
         return not (operation.flags & model.PROTOCOL and operation.duration == model.INSTANT)
@@ -131,7 +144,7 @@ def add_dependency(dependencies: Array, count: int, before: int, after: int, off
     if not 0 <= before < after:
         return count
     row = dependencies[count]
-    row.before, row.after, row.offset = before, after, offset
+    row.before, row.after, row.offset, row.has_state = before, after, offset, False
     return count + 1
 
 
@@ -267,14 +280,18 @@ def _group_operations(builder: _Builder, operations: Array, durations: Array, wa
         row.durations[side] += durations[index]
         row.is_urgent |= operation.kind == model.MEASURE
         row.is_exact |= max(first.pair_task, second.pair_task) >= 0
-        row.is_reset |= operation.kind == model.RESET
+        if operation.kind == model.RESET:
+            first.reset_task = task
+        row.reset_task = first.reset_task
         row.is_two_qubit |= operation.kind == model.GATE2
         graph.operation_tasks[index], graph.operation_offsets[index] = task, row.durations[side]
         awaits_gate = (operation.kind == model.PAIR and operation.code == CAT_PAIR) or (
             operation.kind == model.TRANSFER and first.awaits_gate
         )
-        for qubit in (first, second):
+        for operand, qubit in enumerate((first, second)):
+            dependency = graph.dependencies[builder.counts[0].dependencies]
             _wait_for_qubit(builder, qubit, task)
+            dependency.has_state = not is_overwritten(operation, operand)
             qubit.last_task, qubit.last_offset, qubit.awaits_gate = task, row.durations[side], False
         second.awaits_gate = awaits_gate
     _add_waits(builder, waits, wait_index, len(operations))
@@ -318,8 +335,8 @@ def find_tasks(distributed: DistributedCircuit, hardware: Hardware) -> TaskGraph
     task_capacity = len(operations) * (2 if hardware.qpu.tick_barrier == "qpu" else 1)
     task_capacity += len(waits) + qpu_count
     qubits = np.zeros(distributed.circuit.qubit_count, _QUBIT)
-    qubits["last_task"] = qubits["pair_task"] = qubits["barrier"] = -1
-    dependency_capacity = 2 * (len(operations) + len(waits)) + len(qubits)
+    qubits["last_task"] = qubits["pair_task"] = qubits["barrier"] = qubits["reset_task"] = -1
+    dependency_capacity = 2 * (len(operations) + len(waits)) + len(qubits) + 1
     dependency_capacity += 0 if hardware.qpu.tick_barrier == "none" else 2 * task_capacity
     graph = TaskGraph(
         np.zeros(task_capacity, TASK),

@@ -1,0 +1,57 @@
+"""Keeps clocks in int16 registers, which halves the cost of every operation on them.
+
+The registers hold ticks since a base that each lane moves forward as its shot advances. A clock
+that falls behind the base becomes 0. If a step then reads it, the shots run again with int32
+registers, whose base stays 0. The results are the same in either width.
+"""
+
+import numpy as np
+
+from qpunet.arrays import Array, Row
+from qpunet.engine.hints import keep_code_compact
+from qpunet.engine.simd import Vector, broadcast, convert, load, pack_mask, select, store
+from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.jit import inline_kernel, leaf_kernel
+
+_MAX_ADVANCE = 12288
+_MIN_SHIFT = 8192
+
+
+def can_use_window(parameters: Row) -> bool:
+    """Return whether a step of the program advances by a small part of the int16 range."""
+    return bool(parameters["max_advance"] <= _MAX_ADVANCE)
+
+
+@inline_kernel
+def get_never(registers: Array) -> Vector:
+    """Return the time at which an occupied slot is free, until its release is known."""
+    return broadcast(registers.dtype.type(np.iinfo(registers.dtype).max))
+
+
+@inline_kernel
+def get_window_end(registers: Array, parameters: Row) -> int:
+    """Return the latest clock from which the next step cannot overflow."""
+    return int(np.iinfo(registers.dtype).max - 1 - min(parameters.max_advance, _MAX_ADVANCE))
+
+
+@inline_kernel
+def find_shift(time: Vector, end: int) -> Vector:
+    """Return how far the bases must move to put `time` well before the window's `end`."""
+    return max(time - (end - _MIN_SHIFT), 0)
+
+
+@leaf_kernel
+def move_window(registers: Array, bases: Array, address: int, end: int) -> None:
+    """Raise the int32 `bases` by `find_shift` of the clock at `address`, and lower every time."""
+    keep_code_compact()
+    shift, never = find_shift(load(registers, address), end), get_never(registers)
+    store(bases, 0, load(bases, 0) + convert(shift, np.int32))
+    for row in range(0, len(registers), LANE_COUNT):
+        time = load(registers, row)
+        store(registers, row, select(time == never, never, max(time - shift, 0)))
+
+
+@inline_kernel
+def is_behind_window(bases: Array, time: Vector, max_offset: int) -> bool:
+    """Return whether `time`, a clock plus at most `max_offset`, may have lost its value."""
+    return bool(pack_mask((load(bases, 0) > 0) & (time <= max_offset)))
