@@ -196,7 +196,7 @@ class Link(FrozenModel):
         Discriminator(_classify_automatic),
     ] = 0
     max_parallel_attempts: Annotated[int, Field(ge=1, le=MAX_QPU_SIZE), NOT_BOOLEAN] | None = None
-    borrow_depth: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 3
+    borrow_depth: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 2
     override: Annotated[tuple[LinkOverride, ...], _FAIL_FAST] = ()
 
     @model_validator(mode="after")
