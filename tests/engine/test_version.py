@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {2: ("5d62b6f4ac411efb0879f209e2072b1d", "89986ccc808e3afa47cc443bc9f5751d")}
+DIGESTS_BY_VERSION = {2: ("05f0b1fcfc19ead67f05cac706395968", "e14d8d6a82c994fdf6c160bce07cf05e")}
 
 
 def test_change_of_bits_raises_the_engine_version():

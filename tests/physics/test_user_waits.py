@@ -28,7 +28,7 @@ def get_flips(batch):
     [
         "H 0\nI[delay=5s] 0\nH 0\nM 0",
         "RX 0\nREPEAT 5 {\nI[delay=500ms] 0 0\n}\nMX 0",
-        "RX 0\nI[barrier] 0 1\nI[delay=5s] 1\nI[barrier] 0 1\nMX 0",
+        "H 0\nI[delay=5s] 1\nI[barrier] 0 1\nH 0\nM 0",
     ],
 )
 @pytest.mark.parametrize("partition", [[0, 0], [0, 1]])
@@ -62,7 +62,7 @@ def test_tick_barrier_makes_a_spectator_wait(tick_barrier, spectator_qpu, is_wai
 
 
 def test_barrier_makes_a_qubit_wait_for_the_random_time_of_other_qpus():
-    text = "RX 2\nI[barrier] 0 2\nCX 0 1 0 1\nI[barrier] 1 2 2\nMX 2"
+    text = "RX 2\nCX 0 1 0 1\nI[barrier] 1 2 2\nMX 2"
     batch = simulate_cut(text, [0, 1, 2], network={"comm_qubits": 1}, qpu={"t2": 0.1})
     assert_rate(get_flips(batch), (1 - compute_mean_decay(0.05, 0.1) ** 2) / 2)
 

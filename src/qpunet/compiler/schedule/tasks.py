@@ -38,9 +38,9 @@ TASK = np.dtype(
 """A task. A remote one lists its source, then its destination; a local one has `pair` = -1 and one
 QPU. If the destination's communication qubit stays occupied after the task, `release_task` frees it
 `release_offset` after its own start; otherwise `release_task` is -1. An urgent task ends a qubit's
-exposure to decoherence, so it is never postponed. An exact task is a barrier or uses a kept
-communication qubit, so its predecessors are not postponed for it either. `reset_task` is the latest
-reset of the task's first operand, or -1."""
+exposure to decoherence or precedes a barrier, so it is not postponed. An exact task is a barrier or
+uses a kept communication qubit, so its predecessors do not join its block. `reset_task` is the
+latest reset of the task's first operand, or -1."""
 
 DEPENDENCY = np.dtype(
     [("before", "i4"), ("after", "i4"), ("offset", "i8"), ("has_state", "?")], align=True
@@ -186,6 +186,12 @@ def _add_barrier(builder: _Builder, qpu: int) -> int:
     return task
 
 
+@inline_kernel
+def _make_last_task_urgent(tasks: Array, qubit: Row) -> None:
+    if qubit.last_task >= 0:
+        tasks[qubit.last_task].is_urgent = True
+
+
 @leaf_kernel
 def _add_tick(builder: _Builder) -> None:
     """End each group's tasks since the previous `TICK` with a barrier."""
@@ -196,6 +202,7 @@ def _add_tick(builder: _Builder) -> None:
             if qpu >= 0 and builder.tick_groups[qpu] >= 0:
                 if _get_tick_barrier(builder, qpu) < stop:
                     builder.tick_barriers[builder.tick_groups[qpu]] = _add_barrier(builder, qpu)
+                builder.graph.tasks[task].is_urgent = True
                 _wait_for(builder, task, _get_tick_barrier(builder, qpu), _WHOLE_TASK)
     counts.tasks_before_tick = counts.tasks
 
@@ -214,6 +221,7 @@ def _add_waits(builder: _Builder, waits: Array, start: int, position: int) -> in
             for wait in waits[start:stop]:
                 _wait_for_qubit(builder, builder.qubits[wait.qubit], task)
                 builder.qubits[wait.qubit].barrier = task
+                _make_last_task_urgent(builder.graph.tasks, builder.qubits[wait.qubit])
         start = stop
     return start
 
@@ -221,8 +229,7 @@ def _add_waits(builder: _Builder, waits: Array, start: int, position: int) -> in
 @leaf_kernel
 def _end_occupation(tasks: Array, qubit: Row) -> None:
     """Note the last task of a qubit's state, and the task that frees a kept communication qubit."""
-    if qubit.last_task >= 0:
-        tasks[qubit.last_task].is_urgent = True
+    _make_last_task_urgent(tasks, qubit)
     if qubit.pair_task >= 0 and qubit.last_task != qubit.pair_task:
         owner = tasks[qubit.pair_task]
         owner.release_task, owner.release_offset = qubit.last_task, qubit.last_offset
