@@ -92,3 +92,15 @@ needs hours. Smaller batches for slow decoders would change the shots with the d
 the shots that running batches have decoded, and the progress route shows their sum apart from the
 committed shots. Meanwhile another user's small sweep took 0.4 to 0.6 s, as on an idle cluster, and no
 node was marked as slow.
+The default batch size later came to follow the decoder after all: see [decoder-cost.md](decoder-cost.md).
+
+## Ambiguity that only the split creates
+
+On 240 random small circuits, `auto` had over 2.4 times the errors of `bposd` on four with pure Y noise
+(78 against 2, 33 against 0). Their Y errors have distinct syndromes, but their X parts do not, and the test
+on whole faults excused every failure that the parts shared. It now discounts the ambiguity of the parts
+beyond twice that of the whole faults. Without the factor 2, an unrotated distance-2 memory under
+depolarizing noise left matching too. Two of the 240 remain, with heralds on a code of distance 2:
+correlated matching has 3 and 6 times the errors of `bposd` there.
+
+Wherever this entry says that `auto` falls back to `bposd`, it now uses [`bp-ensemble`](hypergraph-decoding.md).

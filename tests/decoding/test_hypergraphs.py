@@ -107,6 +107,13 @@ def test_options_reach_the_decoder(name, weak_options, strong_options):
     assert 1.2 * strong < weak
 
 
+def test_bplsd_takes_an_order_above_the_size_of_its_clusters():
+    text = codes.generate_code_memory(codes.build_color_code(3), 1, 0.02)
+    shots = sample_shots(text, 1000)
+    errors = tally_shots(text, "bplsd", shots, max_iter=1, lsd_order=15).errors
+    assert 0 < errors < shots.observables.sum()
+
+
 def test_chromobius_equals_the_library():
     shots = sample_shots(COLOR, 2000)
     decoder = chromobius.compile_decoder_for_dem(stim.Circuit(COLOR).detector_error_model())

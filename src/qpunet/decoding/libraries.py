@@ -106,8 +106,8 @@ def load_bplsd(model: ArrayBundle, _observable_count: int) -> Predict:
     from ldpc.bplsd_decoder import BpLsdDecoder
 
     options = _get_library_options(model)
-    options["lsd_order"] = _limit_order(model, options["lsd_order"])
-    return _load_ldpc(BpLsdDecoder, model, options)
+    # ldpc's combination sweep writes out of bounds in a cluster that is smaller than the order.
+    return _load_ldpc(BpLsdDecoder, model, options | {"lsd_method": "lsd_e"})
 
 
 def load_relay_bp(model: ArrayBundle, _observable_count: int) -> Predict:

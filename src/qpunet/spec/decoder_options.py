@@ -37,7 +37,7 @@ DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
         "stop_nconv": "auto",
     },
     "bposd": _BP_DEFAULTS | {"detectors": "all", "osd_method": "auto", "osd_order": 7},
-    "bplsd": _BP_DEFAULTS | {"lsd_method": "lsd_cs", "lsd_order": 0},
+    "bplsd": _BP_DEFAULTS | {"lsd_order": 0},
     "relay-bp": _RELAY_DEFAULTS | {"pre_iter": 80, "num_sets": 60, "set_max_iter": 60},
     "tesseract": {
         "detectors": "auto",
@@ -70,9 +70,7 @@ _Detectors = Literal["auto", "all", "connected"]
 _BpMethod = Literal["minimum_sum", "product_sum"]
 _Schedule = Literal["serial", "parallel"]
 _OsdMethod = Literal["auto", "osd_0", "osd_e", "osd_cs"]
-_LsdMethod = Literal["lsd_e", "lsd_cs"]
 _Count = Annotated[int, Field(ge=1, le=100_000), NOT_BOOLEAN]
-_Order = Annotated[int, Field(ge=0, le=100), NOT_BOOLEAN]
 _MemoryStrength = Annotated[float, Field(gt=-1, lt=1), NOT_BOOLEAN]
 _Flag = Annotated[bool, Field(strict=True)]
 
@@ -86,9 +84,8 @@ class DecoderOptions(FrozenModel):
     schedule: Annotated[_Schedule, _match_literal(_Schedule)] | None = None
     max_iter: _Count | None = None
     osd_method: Annotated[_OsdMethod, _match_literal(_OsdMethod)] | None = None
-    osd_order: _Order | None = None
-    lsd_method: Annotated[_LsdMethod, _match_literal(_LsdMethod)] | None = None
-    lsd_order: _Order | None = None
+    osd_order: Annotated[int, Field(ge=0, le=100), NOT_BOOLEAN] | None = None
+    lsd_order: Annotated[int, Field(ge=0, le=_MAX_EXHAUSTIVE_ORDER), NOT_BOOLEAN] | None = None
     gamma0: _MemoryStrength | None = None
     gamma_dist_interval: (
         Annotated[tuple[_MemoryStrength, _MemoryStrength], AfterValidator(_check_interval)] | None
@@ -117,14 +114,11 @@ class DecoderOptions(FrozenModel):
                     f'decoder_options.{key} = {value!r} is no option of decoder "{decoder_name}", '
                     f"which takes {', '.join(known_keys) or 'none'}"
                 )
-        values = self.resolve_values(decoder_name)
-        for prefix in ("osd", "lsd"):
-            order = values.get(f"{prefix}_order", 0)
-            if order > _MAX_EXHAUSTIVE_ORDER and values[f"{prefix}_method"] != f"{prefix}_cs":
-                raise ValueError(
-                    f"decoder_options.{prefix}_order = {order} exceeds {_MAX_EXHAUSTIVE_ORDER}, "
-                    f'which requires {prefix}_method = "{prefix}_cs"'
-                )
+        if (self.osd_order or 0) > _MAX_EXHAUSTIVE_ORDER and self.osd_method != "osd_cs":
+            raise ValueError(
+                f"decoder_options.osd_order = {self.osd_order} exceeds {_MAX_EXHAUSTIVE_ORDER}, "
+                'which requires osd_method = "osd_cs"'
+            )
 
     def resolve_values(self, decoder_name: str) -> dict[str, Any]:
         """Return the value of every option of `decoder_name`."""
