@@ -220,6 +220,18 @@ def test_the_newest_job_passes_its_own_users_backlog(batch_seconds, compile_seco
     assert job.committed
 
 
+def test_a_small_job_passes_its_own_users_continuing_submissions():
+    simulation = Simulation()
+    simulation.submit("other", 300, 60, batch_seconds=4, compile_seconds=10)
+    for step in range(350):
+        if step == 300:
+            [job] = simulation.submit("ada", 1, 1, batch_seconds=0.2, compile_seconds=0.3)
+        for _ in range(20):
+            simulation.submit("ada", 1, 1000, batch_seconds=1, compile_seconds=0.3)
+        simulation.run(0.1)
+    assert job.finished_at
+
+
 def test_a_smaller_sweep_finishes_between_larger_older_and_newer_ones():
     simulation = Simulation()
     sweeps = [simulation.submit("ada", 1, count, 1, 1) for count in [10**5, 100, *[10**5] * 20]]

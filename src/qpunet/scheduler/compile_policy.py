@@ -53,10 +53,12 @@ class CompilePolicy:
 
     def choose_priority_work(self) -> Work | None:
         """Start a priority sweep whatever its user's share: its cost is unknown until then."""
+        for user in self._queue.users.values():
+            user.update_indices()
         sweeps = (
             sweep
             for user in self._queue.users.values()
-            for sweep in reversed(user.priority_sweeps)
+            for sweep in user.priority_sweeps
             if not sweep.active and user.compile_count < self._cores_per_user + MAX_PRIORITY_SWEEPS
         )
         sweep = min(sweeps, key=lambda s: self._queue.get_virtual_time(s.user), default=None)

@@ -1,7 +1,7 @@
 """One user's unfinished sweeps. Every operation takes at most logarithmic time in their number.
 
 Only the few *foreground* sweeps share the user's CPU time: the oldest, the smallest, the newest,
-and the latest ones that await a first result. The others use the cores that those leave idle.
+and a few new ones that await a first result. The others use the cores that those leave idle.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from qpunet.scheduler.fair_share import FairShare
 from qpunet.scheduler.work import Work
 
 MAX_PRIORITY_SWEEPS = 8
-"""How many of a user's latest sweeps get a first result ahead of the fair-share order."""
+"""How many of a user's new sweeps get a first result ahead of the fair-share order."""
 
 _UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
@@ -97,7 +97,7 @@ class UserQueue:
 
     Attributes:
         active_works: an ordered set of the `active` configurations of all sweeps.
-        priority_sweeps: the latest sweeps that await a first result, oldest first.
+        priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
         compile_count: the number of compile leases.
         compile_seconds: the smoothed cost of recent compilations, None before the first.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
@@ -123,11 +123,10 @@ class UserQueue:
         return len(self._by_age)
 
     def add_sweep(self, sweep: SweepQueue, has_priority: bool) -> None:
-        """Add `sweep`. With `has_priority`, it may displace the oldest of `priority_sweeps`."""
+        """Add `sweep`. With `has_priority`, it may displace one of `priority_sweeps`."""
         self._by_age.add(sweep)
         if has_priority:
-            sweeps = sorted([*self.priority_sweeps, sweep], key=_get_age_key)
-            self.priority_sweeps = sweeps[-MAX_PRIORITY_SWEEPS:]
+            self.priority_sweeps.append(sweep)
         self.invalidate_sweep(sweep)
 
     def remove_sweep(self, sweep: SweepQueue) -> None:
@@ -163,8 +162,12 @@ class UserQueue:
                 self._by_size.add(sweep)
             if sweep.waiting:
                 self._waiting_by_size.add(sweep)
+        self.priority_sweeps.sort(key=lambda sweep: (sweep.shot_count, -sweep.sequence_number))
+        half = MAX_PRIORITY_SWEEPS // 2
+        others = sorted(self.priority_sweeps[half:], key=_get_age_key, reverse=True)
+        self.priority_sweeps[half:] = others[:half]
         extremes = [*self._by_age[:1], *self._by_size[:1], *self._by_age[-1:]]
-        foreground = dict.fromkeys([*self.priority_sweeps[::-1], *extremes])
+        foreground = dict.fromkeys([*self.priority_sweeps, *extremes])
         for sweep in foreground.keys() - self._foreground.keys():
             self._shares.add_member(sweep)
         for sweep in self._foreground.keys() - foreground.keys():
