@@ -1,5 +1,7 @@
 """Plans a case of the planner's benchmarks, and measures each plan's logical error rate."""
 
+import contextlib
+import itertools
 import math
 import resource
 import statistics
@@ -53,10 +55,17 @@ class Case(NamedTuple):
 
 
 class Limits(NamedTuple):
-    """The work for one plan in one basis. With no seconds, no rate is measured."""
+    """The work for one plan in one basis. With no seconds, no rate is measured.
+
+    Attributes:
+        rival: sampling stops once the rate is clearly twice this one.
+        negligible_deviation: a standard deviation that the other basis makes irrelevant.
+    """
 
     max_errors: int
     max_seconds: float
+    rival: "Rate | None" = None
+    negligible_deviation: float = 0
 
 
 class Rate(NamedTuple):
@@ -96,22 +105,19 @@ class Measurement(NamedTuple):
         return add_rates(self.rates)
 
 
-def compile_text(text: str, *layers: Sections) -> CompiledConfiguration:
+def compile_text(
+    text: str, *layers: Sections, cache_directory: Path | None = None
+) -> CompiledConfiguration:
     """Plan `text`. Later `layers` of sweep-file sections override single keys of earlier ones."""
     settings: Sections = {"circuit": {"digest": hash_circuit_text(text), "name": "benchmark"}}
     for layer in layers:
         for name, value in layer.items():
             settings[name] = settings.get(name, {}) | value if isinstance(value, dict) else value
-    return compile_configuration(Configuration.model_validate(settings), text)
+    return compile_configuration(Configuration.model_validate(settings), text, cache_directory)
 
 
-def _sample_rate(
-    compiled: CompiledConfiguration, directory: Path, limits: Limits, rival: Rate | None
-) -> Rate | None:
-    """Sample until a limit is reached, or until the rate is clearly twice that of `rival`.
-
-    Returns None as soon as it is clear that an estimate would be more precise.
-    """
+def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limits) -> Rate | None:
+    """Sample until a limit is reached. Return None once an estimate is clearly more precise."""
     tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
     max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
     can_estimate = get_decoder_name(compiled.decoder_model) == "matching"
@@ -125,11 +131,18 @@ def _sample_rate(
         shot_count += batch_size
         value = max(error_count, 0.5) / shot_count
         rate = Rate(value, math.sqrt(value * (1 - value) / shot_count))
-        is_beaten = rival is not None and rate.exceeds_multiple(rival, 2)
+        is_beaten = limits.rival and rate.exceeds_multiple(limits.rival, 2)
+        if is_beaten or max(rate.deviation, 3 / shot_count) < limits.negligible_deviation:
+            return rate
         used_fraction = (time.process_time() - start) / limits.max_seconds
-        if can_estimate and error_count + 10 < _MIN_SAMPLED_ERRORS * min(used_fraction, 1):
+        can_converge = 3 * used_fraction / shot_count < limits.negligible_deviation
+        if (
+            can_estimate
+            and not can_converge
+            and error_count + 10 < _MIN_SAMPLED_ERRORS * min(used_fraction, 1)
+        ):
             return None
-        if is_beaten or error_count >= limits.max_errors or used_fraction > 1:
+        if error_count >= limits.max_errors or used_fraction > 1:
             return rate
 
 
@@ -139,21 +152,24 @@ def _estimate_rate(compiled: CompiledConfiguration, directory: Path, limits: Lim
     estimator, runs = Estimator(directory), []
     while True:
         runs.append(estimator.execute_run(compiled.stream_key, len(runs)))
-        if len(runs) >= _MIN_RUN_COUNT:
-            values = [run.rate for run in runs]
-            variance = max(statistics.variance(values), statistics.mean(r.variance for r in runs))
-            rate = Rate(statistics.mean(values), math.sqrt(variance / len(runs)), True)
-            is_precise = rate.deviation**2 * limits.max_errors < rate.value**2
-            if is_precise or time.process_time() > deadline:
-                return rate
+        values = [run.rate for run in runs]
+        variance = statistics.variance(values) if values[1:] else values[0] ** 2
+        variance = max(variance, statistics.mean(run.variance for run in runs))
+        rate = Rate(statistics.mean(values), math.sqrt(variance / len(runs)), True)
+        is_negligible = 30 * rate.value < limits.negligible_deviation
+        is_done = (
+            rate.deviation**2 * limits.max_errors < rate.value**2 or time.process_time() > deadline
+        )
+        if is_negligible or (is_done and len(runs) >= _MIN_RUN_COUNT):
+            return rate
 
 
-def measure_rate(compiled: CompiledConfiguration, limits: Limits, rival: Rate | None) -> Rate:
+def measure_rate(compiled: CompiledConfiguration, limits: Limits) -> Rate:
     """Sample, or estimate if sampling would see few errors and the decoder is the fast matcher."""
     with tempfile.TemporaryDirectory() as name:
         compiled.write_programs(Path(name))
         write_decoder_file(compiled.build_decoder_model(), Path(name))
-        rate = _sample_rate(compiled, Path(name), limits, rival)
+        rate = _sample_rate(compiled, Path(name), limits)
         return rate or _estimate_rate(compiled, Path(name), limits)
 
 
@@ -179,13 +195,13 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
     rates_by_digest: dict[str, Rate] = {}
     partitions: dict[str, Sections] = {}
 
-    def measure_basis(name: str, text: str) -> Measurement:
+    def measure_basis(name: str, text: str, measured: list[Measurement]) -> Measurement:
         sections = partitions.get(text, {}) if name == OWN_PARTITION else case.variants[name]
         start = time.process_time()
         if name == EARLIER:
             compiled = _compile_earlier_plan(text, case.sections, sections["command"])
         else:
-            compiled = compile_text(text, case.sections, sections)
+            compiled = compile_text(text, case.sections, sections, cache_directory=Path(cache_name))
         planning_s, pilot, rates = time.process_time() - start, compiled.plan.evaluation.pilot, []
         peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
         if name == DEFAULT and OWN_PARTITION in case.variants:
@@ -193,16 +209,20 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
         if limits.max_seconds:
             if compiled.program_digest not in rates_by_digest:
                 rival = results[DEFAULT].rate if partitions and DEFAULT in results else None
-                rates_by_digest[compiled.program_digest] = measure_rate(compiled, limits, rival)
+                deviation = add_rates([item.rate for item in measured]).deviation / 2
+                basis_limits = limits._replace(rival=rival, negligible_deviation=deviation)
+                rates_by_digest[compiled.program_digest] = measure_rate(compiled, basis_limits)
             rates.append(rates_by_digest[compiled.program_digest])
         return Measurement(
             rates, float(pilot.ebits_per_shot), float(pilot.mean_duration_s), planning_s, peak
         )
 
-    for name in case.variants:
-        try:
-            rates, *figures = zip(*(measure_basis(name, text) for text in case.texts), strict=True)
-        except RefusalError:
-            continue
-        results[name] = Measurement([rate for row in rates for rate in row], *map(max, figures))
+    with tempfile.TemporaryDirectory() as cache_name:
+        for name in case.variants:
+            with contextlib.suppress(RefusalError):
+                measured: list[Measurement] = []
+                for text in case.texts:
+                    measured.append(measure_basis(name, text, measured))
+                rates, *figures = zip(*measured, strict=True)
+                results[name] = Measurement(list(itertools.chain(*rates)), *map(max, figures))
     return results
