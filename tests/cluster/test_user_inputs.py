@@ -27,7 +27,6 @@ def test_plan_file_from_the_cluster_reproduces_its_shots(shared_cluster, tmp_pat
 def test_qiskit_barrier_makes_a_qubit_on_another_qpu_dephase_during_a_delay(shared_cluster):
     circuit = qiskit.QuantumCircuit(2, 1)
     circuit.h(0)
-    circuit.barrier()
     circuit.delay(5, 1, unit="s")
     circuit.barrier()
     circuit.h(0)
