@@ -18,6 +18,7 @@ from qpunet.cluster.executor import Executor
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
 from qpunet.cluster.node_options import NodeCounts, NodeOptions, get_memory_bytes
 from qpunet.cluster.node_pool import NodePool, NodeProcess
+from qpunet.cluster.process_history import ProcessEvent, ProcessHistory
 from qpunet.cluster.program_cache import ProgramCache
 from qpunet.cluster.programs import ProgramBuilder
 from qpunet.cluster.workers import WorkerPool
@@ -41,6 +42,7 @@ class AgentStatus(msgspec.Struct, frozen=True):
     reason: str | None
     lease_count: int
     processes: list[NodeProcess]
+    events: list[ProcessEvent] = []
 
 
 class _NodeAddresses(msgspec.Struct):
@@ -78,6 +80,7 @@ class Agent:
             lambda: self.host.state.members,
         )
         self._are_nodes_ready = False
+        self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         directory.cache_directory.mkdir(exist_ok=True)
         self._cache = ProgramCache(directory.cache_directory)
         machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
@@ -113,6 +116,7 @@ class Agent:
                 tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
                 tasks.create_task(self.executor.serve())
+                tasks.create_task(self._history.watch_processes(self._list_processes))
                 await self._nodes.wait_until_ready()
                 self._are_nodes_ready = True
                 while True:
@@ -131,14 +135,23 @@ class Agent:
 
     def get_status(self) -> AgentStatus:
         """Return this host's status."""
+        return AgentStatus(
+            self.host.name,
+            self.settings.machine_id,
+            self.settings.get_endpoint(self.host.name),
+            self.get_unready_reason(),
+            self.executor.lease_count,
+            self._list_processes(),
+            list(self._history.events),
+        )
+
+    def _list_processes(self) -> list[NodeProcess]:
         name, reason, etcd_pid = self.host.name, self.get_unready_reason(), self.host.etcd_pid
         state = "starting" if reason and not reason.startswith(DEGRADED) else "running"
         processes = [NodeProcess(f"{name}/agent", "agent", name, os.getpid(), state)]
         if etcd_pid is not None:
             processes.append(NodeProcess(f"{name}/etcd", "etcd", name, etcd_pid, "running"))
-        processes += self._nodes.list_processes()
-        endpoint, lease_count = self.settings.get_endpoint(name), self.executor.lease_count
-        return AgentStatus(name, self.settings.machine_id, endpoint, reason, lease_count, processes)
+        return processes + self._nodes.list_processes()
 
     async def gather_statuses(self) -> list[AgentStatus]:
         """Return the status of every host that answers."""

@@ -9,6 +9,7 @@ from fastapi import APIRouter, Request, Response, status
 from qpunet.cluster.agent import Agent, AgentStatus
 from qpunet.cluster.control.etcd_binary import DEGRADED
 from qpunet.cluster.machine import DataDirectory
+from qpunet.cluster.process_history import MAX_EVENT_COUNT
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
@@ -81,6 +82,7 @@ async def get_cluster_status(
     statuses = {found.host: found for found in host_statuses}
     names = sorted(statuses.keys() | agent.host.state.members.keys(), key=lambda n: (len(n), n))
     processes = [p for name in names if name in statuses for p in statuses[name].processes]
+    events = sorted((e for found in host_statuses for e in found.events), key=lambda e: e.time)
     reason = statuses[agent.host.name].reason
     return models.ClusterStatus(
         is_ready=_is_serving(reason),
@@ -88,6 +90,7 @@ async def get_cluster_status(
         hosts=[_summarize_host(agent, name, statuses.get(name)) for name in names],
         processes=msgspec.to_builtins(processes),
         users=_list_user_shares(agent, scheduler_status),
+        events=msgspec.to_builtins(events[::-1][:MAX_EVENT_COUNT]),
     )
 
 

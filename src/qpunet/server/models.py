@@ -125,6 +125,15 @@ class ProcessSummary(BaseModel):
     state: str
 
 
+class ProcessEventSummary(BaseModel):
+    """A process `died` or `restarted`. `time` is Unix time."""
+
+    time: float
+    process: str
+    pid: int
+    kind: str
+
+
 class HostSummary(BaseModel):
     """A member of the cluster. An unreachable one has no `endpoint` or `machine`."""
 
@@ -157,6 +166,7 @@ class ClusterStatus(BaseModel):
     hosts: list[HostSummary]
     processes: list[ProcessSummary]
     users: list[UserShare]
+    events: list[ProcessEventSummary]
 
 
 class Health(BaseModel):
