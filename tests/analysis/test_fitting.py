@@ -107,4 +107,4 @@ def test_fit_names_what_the_results_lack():
     with pytest.raises(InvalidInputError, match=r"x_key = 't2'.*have link.fidelity$"):
         sample_results(build_sweep(), compute_power_law).fit(x_key="t2")
     with pytest.raises(InvalidInputError, match=r"two or more values of circuit\.distance"):
-        sample_results(build_sweep(case=SIZES[:1]), compute_power_law).fit()
+        sample_results(build_sweep(), compute_power_law).fit(min_distance=7)

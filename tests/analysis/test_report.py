@@ -4,10 +4,15 @@ import pytest
 from playwright.sync_api import expect
 
 from qpunet import Sweep
-from tests.support.browser import get_chart, open_page, read_traces
+from tests.support.browser import download_file, measure_overflow, open_page, read_traces
 from tests.support.results import SURFACE_CODE, build_results
 
 MARKUP = "</script><img src=x onerror=window.injected=1><a href='//x'>$title</a>"
+BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
+IS_INSIDE = """(elements, selector) => elements.map((element) => {
+  const [inner, outer] = [element, element.closest(selector)].map((e) => e.getBoundingClientRect());
+  return inner.top >= outer.top && inner.bottom <= outer.bottom && inner.right <= outer.right + 1;
+})"""
 
 
 @pytest.fixture
@@ -16,70 +21,129 @@ def page():
         yield page
 
 
-def open_report(page, results, directory):
-    results.write_files(directory)
-    page.goto((directory / "report.html").as_uri())
-    expect(page.locator("#detail h2")).to_contain_text("Configuration #")
+@pytest.fixture
+def open_report(page, tmp_path):
+    def open_results(results):
+        results.write_files(tmp_path)
+        page.goto((tmp_path / "report.html").as_uri())
+        expect(page.locator("#detail h2")).to_contain_text("Configuration #")
+
+    return open_results
 
 
-def test_report_compares_cuts_and_exports_plots(page, tmp_path):
-    axes = {"link.fidelity": [0.95, 0.99], "plan.remote_gate": ["gate", "state", "auto"]}
-    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes, uncut_reference=True)
-    outcomes = [(200, 10), (100, 30), "needs 40 ebits", (0, 10), (0, 30, 0.5), (50, 20), (1, 0)]
-    open_report(page, build_results(sweep, outcomes), tmp_path)
+def build_sweep(axes, **keys):
+    return Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes, **keys)
 
-    expect(page.locator("#verdict")).to_contain_text("#1 has the lowest error rate")
+
+def export_svg_text(page, chart_id):
+    _, content = download_file(page, page.locator(f"#{chart_id}").get_by_role("button", name="SVG"))
+    return " ".join(ElementTree.fromstring(content).itertext())
+
+
+def test_report_compares_cuts(page, open_report):
+    axes = {"link.fidelity": [0.95, 0.99], "label": ["a", "b", "c"]}
+    outcomes = [(200, 10), (100, 30), "needs 40 ebits", (0, 10), (0, 30, 0.5), (50, 20)]
+    sweep = build_sweep(axes, uncut_reference=True)
+    open_report(build_results(sweep, outcomes + [(1, 0)] * (len(sweep) - 6)))
+
+    expect(page.locator("#ranking")).to_contain_text("#1 has the lowest error rate")
     expect(page.locator("#ranking")).to_contain_text("needs 40 ebits")
-    traces = read_traces(page, "Accuracy against ebits")
-    assert (traces["gate"]["x"], traces["gate"]["y"]) == ([10], [0.02])
-    assert traces["Pareto front"]["x"] == [10, 30, None]
-    assert traces["uncut #6"]["y"] == [1e-4, 1e-4]
-    along_fidelity = read_traces(page, "Accuracy against a swept key")["gate"]
-    assert along_fidelity["x"] == [0.95, 0.99]
-    assert along_fidelity["y"] == pytest.approx([0.02, 1 - 0.025**1e-4])
-    assert along_fidelity["marker"]["symbol"] == ["circle", "triangle-down-open"]
+    traces = read_traces(page, "ebits")
+    assert traces["a"] == ([10], [0.02])
+    assert traces["Pareto front"][0] == [10, 30, None]
+    assert traces["uncut"][1] == [1e-4, 1e-4]
+    page.locator("#ebits").get_by_label("y axis").select_option("faults")
+    assert read_traces(page, "ebits")["Pareto front"][0] == [10, None]
+
+    # Upper bounds are no part of a line, equal ones differ in size, and a refusal has a marker.
+    assert read_traces(page, "curves")["a"] == ([0.95, 0.99], [0.02, None])
+    traces = page.locator("#curves .plot").evaluate("plot => plot.data")
+    bounds = [trace for trace in traces if trace["y"] == [None, pytest.approx(1 - 0.025**1e-4)]]
+    assert len({trace["marker"]["size"][1] for trace in bounds}) == 2
+    assert [t["name"] for t in traces if t.get("yaxis") and t["y"][0]] == ["c"]
 
     page.select_option("#group", label="fidelity=0.99")
-    expect(page.locator("#verdict")).to_contain_text("#3 cannot be told apart from #4")
-    page.locator("#ranking tbody tr").nth(2).click()
+    expect(page.locator("#ranking")).to_contain_text("#3 cannot be told apart from #4")
+    page.locator("#ranking tr[tabindex]").nth(2).press("Enter")
     expect(page.locator("#detail h2")).to_contain_text("#5")
-
-    for name in ("SVG", "PNG"):
-        with page.expect_download() as download:
-            get_chart(page, "Accuracy against ebits").get_by_role("button", name=name).click()
-        download.value.save_as(tmp_path / name)
-    assert "10,000 committed shots" in "".join(
-        ElementTree.parse(tmp_path / "SVG").getroot().itertext()
-    )
-    assert (tmp_path / "PNG").read_bytes().startswith(b"\x89PNG")
+    expect(page.locator("#ranking tr[tabindex]").nth(2)).to_be_focused()
 
 
-def test_report_draws_real_plans(page, tmp_path):
+def test_curves_follow_the_chosen_keys_and_export_what_is_visible(page, open_report):
+    sizes = [{"circuit.distance": d, "network.qpu_count": n} for d, n in ((3, 2), (5, 2), (7, 3))]
+    sweep = build_sweep({"circuit.generator": BASES, "qpu.t2": [1, 10, 100], "case": sizes})
+    open_report(build_results(sweep, [(100,), (10,), {"estimated": 1e-6}] * 6))
+    assert page.locator("#curves .plot").evaluate("plot => plot.layout.xaxis.type") == "log"
+    page.select_option("#x", "circuit.distance")
+    page.select_option("#y", "rate")
+    page.get_by_label("circuit", exact=True).select_option(label="surface_code:rotated_memory_x+z")
+    page.get_by_label("qpu.t2", exact=True).select_option(label="a series for each")
+    page.reload()
+    x, y = read_traces(page, "curves")["t2=10 s"]
+    assert (x, y) == ([3, 5, 7], pytest.approx([0.0199, 0.001999, 2e-6]))
+
+    page.locator("#curves .legendtoggle").first.click()
+    expect(page.locator("#curves .legend .traces").first).to_have_css("opacity", "0.5")
+    text = export_svg_text(page, "curves")
+    for part in ("per shot against circuit.distance", "x+z", "fidelity=0.97", "10,000 committed"):
+        assert part in text
+    assert "estimated" in text and "t2=10 s" in text and "t2=1 s" not in text
+    name, content = download_file(page, page.get_by_role("button", name="PNG").first)
+    assert "circuit.distance" in name and content.startswith(b"\x89PNG")
+
+
+@pytest.mark.parametrize("width", [1400, 360])
+def test_every_series_has_a_visible_label(page, open_report, width):
+    labels = [f"cut {index} {'with a long name ' * (index == 3) * 5}" for index in range(40)]
+    sweep = build_sweep({"label": labels, "link.fidelity": [0.9, 0.99]})
+    page.set_viewport_size({"width": width, "height": 800})
+    open_report(build_results(sweep, [(count,) for count in range(80)]))
+    assert page.locator("#curves .legendtext").evaluate_all(IS_INSIDE, ".plot") == [True] * 40
+    assert page.locator("#curves .nsewdrag").first.bounding_box()["height"] > 250
+    assert measure_overflow(page) <= 0
+
+
+def test_printing_shows_every_row_and_column(page, open_report):
+    labels = [name * 30 for name in "abc"]
+    sweep = build_sweep({"qpu.t2": range(1, 21), "label": labels})
+    open_report(build_results(sweep, [(count,) for count in range(60)]))
+    page.set_viewport_size({"width": 700, "height": 900})
+    page.emulate_media(media="print")
+    page.evaluate("dispatchEvent(new Event('beforeprint'))")
+    last_cells = page.locator("#ranking tr[tabindex] td:last-child")
+    assert last_cells.evaluate_all(IS_INSIDE, ".card") == [True] * 60
+    assert measure_overflow(page) <= 0
+
+
+def test_report_draws_real_plans(page, open_report):
     plans = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 3}).plan()
-    open_report(page, plans, tmp_path)
-    for title in ("Partition and links", "Occupancy over time", "Pair ages", "faults by source"):
-        expect(get_chart(page, title).locator(".trace").first).to_be_attached()
-    qubits = get_chart(page, "Partition and links").locator(".trace").first.locator(".point")
-    expect(qubits).to_have_count(17)
-    sources = read_traces(page, "Expected faults by source")
-    expected_faults = plans.configurations[0]["plan"]["expected_faults"]
-    assert sources["pair ageing"]["y"] == [expected_faults["pair_ageing"]]
-    assert sum(read_traces(page, "Pair ages")[None]["y"]) == pytest.approx(1)
+    (result,) = plans.configurations
+    open_report(plans)
+    for chart_id in ("map", "occupancy", "ages", "faults"):
+        expect(page.locator(f"#{chart_id} .trace").first).to_be_attached()
+    expect(page.locator("#map .scatterlayer .point")).to_have_count(17 + 3)
+    faults = result["plan"]["expected_faults"]
+    assert read_traces(page, "faults")["pair ageing"][1] == [faults["pair_ageing"]]
+    assert sum(read_traces(page, "ages")[""][1]) == pytest.approx(1)
+    page.locator("#ranking tr[tabindex]").click()
+    summary = page.locator("#ranking tr[tabindex] + tr")
+    expect(summary).to_contain_text(result["plan"]["bottleneck"])
+    expect(summary.locator("progress")).to_have_count(len(faults) + len(result["links"]))
 
 
-def test_users_text_stays_text(page, tmp_path):
+def test_users_text_stays_text(page, open_report, tmp_path):
     (tmp_path / "a.stim").write_text("M 0")
-    circuits = [{"path": tmp_path / "a.stim", "name": name} for name in (MARKUP, "a", "b")]
-    sweep = Sweep(name=MARKUP, network={"qpu_count": 2}, sweep={"circuit": circuits})
-    open_report(page, build_results(sweep, [(1,), (2,), MARKUP]), tmp_path)
+    circuits = [{"path": tmp_path / "a.stim", "name": name} for name in (MARKUP, "a")]
+    axes = {"circuit": circuits, "label": [MARKUP, "b"]}
+    sweep = Sweep(name=MARKUP, network={"qpu_count": 2}, sweep=axes)
+    open_report(build_results(sweep, [(1,), (2,), (3,), MARKUP]))
     page.select_option("#group", "all")
     expect(page.locator("h1")).to_have_text(MARKUP)
-    expect(get_chart(page, "Accuracy against a swept key")).to_contain_text(MARKUP)
+    expect(page.locator("#curves .legend")).to_contain_text(MARKUP)
     assert page.locator("main img, main a").count() == 0
     assert page.evaluate("window.injected") is None
 
 
-def test_report_of_only_refusals_gives_the_reasons(page, tmp_path):
-    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2})
-    open_report(page, build_results(sweep, ["too few slots"]), tmp_path)
+def test_report_of_only_refusals_gives_the_reasons(page, open_report):
+    open_report(build_results(build_sweep({"seed": [0, 1]}), ["too few slots"] * 2))
     expect(page.locator("#detail")).to_contain_text("too few slots")

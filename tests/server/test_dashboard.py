@@ -1,11 +1,12 @@
+import json
+import re
+
 import pytest
 from playwright.sync_api import expect
 
-from qpunet import Sweep
-from tests.support.browser import open_page
-from tests.support.cluster import ENDLESS_SHOTS, create_sweep
+from tests.support.browser import download_file, measure_overflow, open_page
+from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.commands import run_qpunet
-from tests.support.results import SURFACE_CODE
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
 
@@ -13,52 +14,125 @@ pytestmark = pytest.mark.xdist_group("shared_cluster")
 @pytest.fixture
 def page():
     with open_page("http://127.0.0.1:") as page:
+        page.on("dialog", lambda dialog: dialog.accept())
         yield page
 
 
-def test_dashboard_follows_a_running_sweep(shared_cluster, page):
+def open_dashboard(page, client, fragment=""):
+    page.goto(f"{client.settings.endpoints[0]}/#token={client.settings.token}&{fragment}")
+
+
+def wait_for_change(locator):
+    expect(locator).not_to_have_text(locator.text_content())
+
+
+def test_dashboard_follows_cancels_and_downloads_a_sweep(shared_cluster, page):
     client = shared_cluster.client
-    sweep = Sweep(name="<i>live</i>", circuit=SURFACE_CODE, shots=10**11, network={"qpu_count": 2})
-    sweep_id = client.submit(sweep)
+    sweep_id = client.submit(create_sweep(name="<i>live</i>", shots=ENDLESS_SHOTS, batch_size=None))
     try:
-        page.goto(
-            run_qpunet("dashboard", config=shared_cluster.directory.client_file).stdout.strip()
-        )
+        config = shared_cluster.directory.client_file
+        page.goto(run_qpunet("dashboard", config=config).stdout.strip())
         expect(page.locator("#hosts")).to_contain_text("(leader)")
         expect(page.locator("#users")).to_contain_text("%")
+        expect(page.locator("#queue")).to_contain_text("Time left")
         assert client.settings.token not in page.url
-        page.get_by_role("link", name="<i>live</i>").click()
-        expect(page.locator("#ranking")).to_contain_text("Error rate")
-        expect(page.locator("#ranking")).to_contain_text("of 100,000,000,000")
+
+        page.locator("#queue").get_by_text(sweep_id).select_text()
+        wait_for_change(page.locator("#queue"))
+        assert page.evaluate("String(getSelection())").strip() == sweep_id
+        page.locator("#queue").get_by_role("link", name="<i>live</i>").focus()
+        wait_for_change(page.locator("#queue"))
+        page.keyboard.press("Enter")
+
+        area, plot = page.locator("#occupancy .nsewdrag"), page.locator("#occupancy .plot")
+        area.scroll_into_view_if_needed()
+        box = area.bounding_box()
+        page.mouse.move(box["x"] + 50, box["y"] + 50)
+        page.mouse.down()
+        page.mouse.move(box["x"] + 200, box["y"] + 200, steps=3)
+        page.mouse.up()
+        zoomed_range = plot.evaluate("plot => plot.layout.yaxis.range")
+        wait_for_change(page.locator("#ranking"))
+        page.set_viewport_size({"width": 1300, "height": 900})
+        wait_for_change(page.locator("#ranking"))
+        assert plot.evaluate("plot => plot.layout.yaxis.range") == zoomed_range != [0, 1.02]
+
+        page.get_by_role("button", name="Cancel").click()
+        expect(page.locator("#ranking")).to_contain_text("cancelled")
     finally:
         client.cancel(sweep_id)
-    (result,) = client.get_results(sweep_id).configurations
-    expect(page.locator("#ranking")).to_contain_text("cancelled")
-    expect(page.locator("#ranking")).to_contain_text(f"{result['committed_shots']:,} of")
-    expect(page.locator("#detail")).to_contain_text(result["outcome_digest"])
+    results = client.get_results(sweep_id)
+    expect(page.locator("#detail")).to_contain_text(results.configurations[0]["outcome_digest"])
+    assert json.loads(download_file(page, page.get_by_text("results.json"))[1]) == results
+    assert download_file(page, page.get_by_text("results.csv"))[1].decode() == results.to_csv()
 
 
-def test_queue_shows_a_running_sweep_behind_many_newer_ones(shared_cluster, page):
-    client = shared_cluster.client
-    sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=None))
+def test_every_sweep_can_be_found_at_phone_width(shared_cluster, page):
+    user, client = shared_cluster.add_user("u" * 64)
+    running_id = client.submit(create_sweep(name="W" * 200, shots=ENDLESS_SHOTS, batch_size=None))
     try:
-        for _ in range(101):
-            client.cancel(client.submit(create_sweep()))
-        active = client.request("GET", "/v1/sweeps", params={"active": True}).json()["sweeps"]
-        assert [summary["sweep_id"] for summary in active] == [sweep_id]
-        page.goto(f"{client.settings.endpoints[0]}/#token={client.settings.token}")
-        expect(page.locator("#queue tbody tr").first).to_contain_text(sweep_id)
+        for index in range(21):
+            client.cancel(client.submit(create_sweep(name=f"Study {index}.")))
+        shared_cluster.client.cancel(shared_cluster.client.submit(create_sweep(name="Study 7.")))
+        page.set_viewport_size({"width": 360, "height": 740})
+        open_dashboard(page, client)
+        expect(page.locator("nav")).to_contain_text(user)
+        expect(page.locator("#queue")).to_contain_text(running_id)
+        assert measure_overflow(page) <= 0
     finally:
-        client.cancel(sweep_id)
+        client.cancel(running_id)
+    names = page.locator("#history a")
+    page.get_by_label("Search").press_sequentially("study 7")
+    expect(names).to_have_text(["Study 7."] * 2)
+    page.get_by_label("User").fill(user)
+    expect(names).to_have_text(["Study 7."])
+    page.get_by_label("Search").clear()
+    page.get_by_role("button", name="Older").click()
+    page.reload()
+    expect(names).to_have_text(["Study 0.", "W" * 200])
 
 
-def test_dashboard_needs_a_valid_token(shared_cluster, page):
+def test_queue_position_changes_without_a_new_revision(shared_cluster, page):
+    def change_reason(route):
+        progress = route.fetch().json()
+        progress["configurations"][0]["reason"] = "at queue position 7"
+        route.fulfill(json=progress)
+
+    client = shared_cluster.client
+    open_dashboard(page, client, f"sweep={client.run(create_sweep()).sweep_id}")
+    expect(page.locator("#ranking")).to_contain_text("10,001")
+    page.route("**/progress", change_reason)
+    expect(page.locator("#ranking")).to_contain_text("queue position 7")
+
+
+def test_wrong_tokens_and_sign_out_lead_to_the_form(shared_cluster, page):
     settings = shared_cluster.client.settings
     page.goto(settings.endpoints[0])
-    page.fill("#token", "wrong")
-    page.get_by_role("button", name="Sign in").click()
-    expect(page.locator("#message")).to_contain_text("token")
-    page.fill("#token", settings.token)
-    page.get_by_role("button", name="Sign in").click()
-    expect(page.locator("#hosts")).to_contain_text("running")
-    expect(page.locator("#sign-in")).to_be_hidden()
+    attempts = [("wrong", "unknown or revoked"), ("\u201ctoken\u2026", "not a token")]
+    for token, message in [*attempts, (settings.token, "Signed in as")]:
+        page.fill("#token", token)
+        page.keyboard.press("Enter")
+        expect(page.locator("main")).to_contain_text(message)
+    page.get_by_role("button", name="Sign out").click()
+    page.reload()
+    expect(page.locator("#sign-in")).to_be_visible()
+
+
+def test_deaths_restarts_and_stale_data_are_shown(tmp_path, page):
+    with RunningCluster(tmp_path) as cluster:
+        open_dashboard(page, cluster.client)
+        expect(page.locator("#events")).to_contain_text("No process has died")
+        cluster.list_processes(role="qpu", host="host-0")[0].kill()
+        expect(page.locator("#events")).to_contain_text(re.compile("qpu.*restarted.*qpu.*died"))
+        cluster.list_processes(role="agent", host="host-1")[0].kill()
+        expect(page.locator("#events")).to_contain_text("host-1/agentrestarted")
+
+        (agent,) = wait_until(lambda: cluster.list_processes(role="agent", host="host-0"))
+        expect(page.locator("#message")).to_be_hidden()
+        agent.suspend()
+        try:
+            expect(page.locator("#message")).to_contain_text("This data is stale")
+            page.get_by_role("button", name="Try host-2").click()
+            expect(page.locator("#hosts")).to_contain_text("unreachable")
+        finally:
+            agent.resume()

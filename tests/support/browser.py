@@ -34,12 +34,19 @@ def open_page(allowed_prefix):
     assert problems == []
 
 
-def get_chart(page, title):
-    """Return the locator of the chart with `title`."""
-    return page.locator("section.card", has=page.get_by_role("heading", name=title))
+def read_traces(page, chart_id):
+    """Return the x and y values of each trace in a chart's legend, by name."""
+    traces = page.locator(f"#{chart_id} .plot").evaluate("plot => plot.data")
+    return {t.get("name"): (t.get("x"), t["y"]) for t in traces if t.get("showlegend", True)}
 
 
-def read_traces(page, title):
-    """Return the Plotly traces of the chart with `title`, by name."""
-    traces = get_chart(page, title).locator(".plot").evaluate("plot => plot.data")
-    return {trace.get("name"): trace for trace in traces}
+def download_file(page, button):
+    """Click `button`, and return the name and the content of the file that it saves."""
+    with page.expect_download() as download:
+        button.click()
+    return download.value.suggested_filename, download.value.path().read_bytes()
+
+
+def measure_overflow(page):
+    """Return the pixels by which the page is wider than the window."""
+    return page.evaluate("document.documentElement.scrollWidth - innerWidth")

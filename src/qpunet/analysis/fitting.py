@@ -24,8 +24,7 @@ class _Slope(NamedTuple):
     """A weighted least-squares slope.
 
     Attributes:
-        influences: its change when each input changes by one standard error. They grow by the root
-            of `reduced_chi_squared` where that exceeds 1, so a poor fit has a wide interval.
+        influences: its change when each input changes by one standard deviation.
     """
 
     value: float
@@ -33,16 +32,29 @@ class _Slope(NamedTuple):
     reduced_chi_squared: float | None
 
 
+def _compute_slope_coefficients(distances: Array, weights: Array) -> Array:
+    offsets = distances - weights @ distances / weights.sum()
+    coefficients: Array = weights * offsets / (weights @ offsets**2)
+    return coefficients
+
+
 def _fit_slope(distances: Array, log_rates: Array, standard_errors: Array) -> _Slope:
-    weights = standard_errors**-2
-    offsets = distances - np.average(distances, weights=weights)
-    coefficients = weights * offsets / (weights @ offsets**2)
-    slope = float(coefficients @ log_rates)
-    residuals = log_rates - np.average(log_rates, weights=weights) - slope * offsets
-    degree_count = len(distances) - 2
-    chi_squared = float(weights @ residuals**2) / degree_count if degree_count else None
-    scale = math.sqrt(max(chi_squared or 1, 1))
-    return _Slope(slope, coefficients * standard_errors * scale, chi_squared)
+    """Each distance has its own cut, so rates scatter around the line by more than sampling error.
+
+    That excess is added to every point's variance (DerSimonian and Laird's method).
+    """
+    variances, weights = standard_errors**2, standard_errors**-2
+    reduced_chi_squared = None
+    if degree_count := len(distances) - 2:
+        offsets = distances - weights @ distances / weights.sum()
+        coefficients = _compute_slope_coefficients(distances, weights)
+        projection = weights / weights.sum() + np.outer(offsets, coefficients)
+        chi_squared = float(weights @ (log_rates - projection @ log_rates) ** 2)
+        variances += max(chi_squared - degree_count, 0) / (weights @ (1 - projection.diagonal()))
+        reduced_chi_squared = chi_squared / degree_count
+    coefficients = _compute_slope_coefficients(distances, 1 / variances)
+    influences = coefficients * np.sqrt(variances)
+    return _Slope(float(coefficients @ log_rates), influences, reduced_chi_squared)
 
 
 def _read_log_rates(rows: Mapping[int, Row], metric: str) -> list[tuple[int, float, float]]:
@@ -79,7 +91,7 @@ def _fit_slope_curve(samples: Array) -> tuple[Array, Array, Array]:
     Args:
         samples: rows of position, distance, log rate and standard error, by rising position.
     """
-    generator = np.random.default_rng(0)
+    generator = np.random.default_rng(0)  # Equal counts give equal fits.
     draws = generator.standard_normal((len(samples), _BOOTSTRAP_SAMPLE_COUNT), np.float32)
     curves = [np.flatnonzero(samples[:, 1] == distance) for distance in np.unique(samples[:, 1])]
     positions, slopes, deviations = [], [], []
@@ -151,7 +163,7 @@ def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, st
     positions, slopes, deviations = _fit_slope_curve(samples[samples[:, 0].argsort()])
     significant = np.flatnonzero(np.abs(slopes) > _NORMAL_QUANTILE * deviations.std(axis=1))
     if not len(significant):
-        return None, "there are too few errors to tell the distances apart"
+        return None, "the rate has no significant trend with the distance"
     changes = np.flatnonzero(np.diff(np.sign(slopes[significant])))
     if not len(changes):
         values = sorted(convert_positions(positions[significant]))
@@ -187,11 +199,19 @@ def fit_family(family: CurveFamily) -> Document:
     }
 
 
-def list_pooled_families(results: Mapping[str, Any], x_key: str | None) -> list[CurveFamily]:
+def list_pooled_families(
+    results: Mapping[str, Any], x_key: str | None, min_distance: int
+) -> list[CurveFamily]:
     """Return the families of a results document with its seeds pooled. Raise if there is none."""
-    if families := list_curve_families(merge_results([results]), x_key):
+    merged = merge_results([results])
+    merged["configurations"] = [
+        result
+        for result in merged["configurations"]
+        if (result["parameters"].get(DISTANCE_KEY) or 0) >= min_distance
+    ]
+    if merged["configurations"] and (families := list_curve_families(merged, x_key)):
         return families
     raise InvalidInputError(
-        f"{results['name']!r} has no cut at two or more values of {DISTANCE_KEY}; a circuit from "
-        "a file takes `distance` beside its `path`"
+        f"{results['name']!r} has no cut at two or more values of {DISTANCE_KEY} from "
+        f"{min_distance} up; a circuit from a file takes `distance` beside its `path`"
     )

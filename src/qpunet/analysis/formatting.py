@@ -1,5 +1,6 @@
 """Short text for values in tables and plots."""
 
+import functools
 import json
 import zlib
 from collections.abc import Mapping, Sequence
@@ -54,10 +55,15 @@ def format_figure(key: str, value: Any) -> str:
 
 def format_parameter(key: str, value: Any) -> str:
     """Format an input value, so that different values read differently."""
-    if isinstance(value, list):
+    if isinstance(value, list | dict):
         text = json.dumps(value, separators=(",", ":"))
         is_short = len(text) <= _MAX_LIST_TEXT_LENGTH
         return text if is_short else f"list-{zlib.crc32(text.encode()):08x}"
+    return _format_scalar(key, value)
+
+
+@functools.lru_cache(maxsize=4096, typed=True)
+def _format_scalar(key: str, value: object) -> str:
     if isinstance(value, float):
         is_round_time = key.endswith(_TIME_SUFFIXES) and float(f"{value:.3g}") == value
         return format_time(value) if is_round_time else f"{value:.12g}"

@@ -60,34 +60,44 @@ def _open_bar(is_enabled: bool) -> Iterator[_ProgressBar]:
         yield bar
 
 
+def _count_runs(progress: Mapping[str, Any]) -> tuple[int, int]:
+    """Return the estimates' committed runs, and the runs that they are now expected to need."""
+    estimates = [entry["estimate"] for entry in progress["configurations"] if entry["estimate"]]
+    return (
+        sum(estimate["run_count"] for estimate in estimates),
+        sum(estimate["target_run_count"] for estimate in estimates),
+    )
+
+
 def _describe_progress(progress: Mapping[str, Any]) -> str:
     counts = (f"{count} {state}" for state, count in progress["state_counts"].items() if count)
     text = f"{progress['committed_shots']:,} shots committed"
     if decoded_count := progress.get("uncommitted_shots"):
         text += f", {decoded_count:,} more decoded"
     text += f"; {', '.join(counts)}"
+    if count := progress.get("active_estimate_count"):
+        text += f"; estimating {count}, {_count_runs(progress)[0]:,} runs committed"
     if progress["state"] == "queued":
         text += f" ({progress['configurations'][0]['reason']})"
     return make_printable(text)
 
 
-def _count_settled_shots(progress: Mapping[str, Any]) -> int:
-    """A configuration that has ended early has no shots left to wait for."""
-    return sum(
+def _count_work(progress: Mapping[str, Any]) -> tuple[int, int]:
+    """Return the finished and the total shots, or runs once only estimates remain."""
+    settled_shots = sum(
         entry["requested_shots" if entry["state"] in FINAL_STATES else "committed_shots"]
         for entry in progress["configurations"]
     )
+    if settled_shots == progress["requested_shots"] and progress.get("active_estimate_count"):
+        return _count_runs(progress)
+    return settled_shots + progress.get("uncommitted_shots", 0), progress["requested_shots"]
 
 
 @contextlib.contextmanager
 def display_progress(*, is_enabled: bool) -> Iterator[Callable[[Mapping[str, Any]], None]]:
     """Yield a function that shows a value of `Client.get_progress`."""
     with _open_bar(is_enabled) as bar:
-        yield lambda progress: bar.update(
-            _count_settled_shots(progress) + progress.get("uncommitted_shots", 0),
-            progress["requested_shots"],
-            _describe_progress(progress),
-        )
+        yield lambda progress: bar.update(*_count_work(progress), _describe_progress(progress))
 
 
 def track_items(

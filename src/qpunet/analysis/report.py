@@ -16,7 +16,18 @@ from qpunet.analysis.fitting import fit_family
 from qpunet.spec.results import remove_details
 
 PLOTLY_ASSET = "plotly.min.js"
-VIEW_SCRIPTS = ("elements.js", "charts.js", "plan_charts.js", "sweep_view.js")
+VIEW_SCRIPTS = (
+    "formats.js",
+    "elements.js",
+    "page.js",
+    "plots.js",
+    "rate_charts.js",
+    "plan_charts.js",
+    "curve_view.js",
+    "ranking_view.js",
+    "detail_view.js",
+    "sweep_view.js",
+)
 """The scripts that draw a sweep with Plotly, in dependency order."""
 
 

@@ -1,6 +1,5 @@
 """Reads a `results.json`, and checks the fields that the analysis relies on."""
 
-import json
 from pathlib import Path
 from typing import Annotated, Any, Literal, NotRequired, TypedDict
 
@@ -69,7 +68,7 @@ def read_results_file(path: Path) -> Document:
         path /= "results.json"
     text = read_text_file(path, _MAX_FILE_BYTES)
     try:
-        document: Document = json.loads(text)
+        document: Document = msgspec.json.decode(text)
         msgspec.convert(document, _Document)
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"{path}: expected a results.json of qpunet: {error}") from None

@@ -80,15 +80,16 @@ class Results(Mapping[str, Any]):
 
         return Results(merge_results([self, *others], name))
 
-    def fit(self, *, x_key: str | None = None) -> dict[str, Any]:
+    def fit(self, *, x_key: str | None = None, min_distance: int = 2) -> dict[str, Any]:
         """Return the thresholds and error-suppression factors of each cut and of X plus Z.
 
         Args:
             x_key: the key of the threshold. By default, the continuous key with the most values.
+            min_distance: smaller codes are left out.
         """
         from qpunet.analysis.fitting import fit_family, list_pooled_families
 
-        return {"fits": [*map(fit_family, list_pooled_families(self, x_key))]}
+        return {"fits": [*map(fit_family, list_pooled_families(self, x_key, min_distance))]}
 
     def to_dataframe(
         self, level: Literal["configurations", "qpus", "links"] = "configurations"

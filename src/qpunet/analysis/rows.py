@@ -13,6 +13,7 @@ Result = Mapping[str, Any]
 """One entry of a results document's `configurations`."""
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
+_CONTAINERS = {list, dict}
 _NUMBER = re.compile(r"(\d+)")
 
 
@@ -131,7 +132,7 @@ def build_rows(results: Iterable[Result]) -> list[Row]:
 
 def identify_values(parameters: Mapping[str, Any], keys: Iterable[str]) -> tuple[Hashable, ...]:
     """Return the values of `keys` in a hashable form."""
-    return tuple(repr(v) if isinstance(v, list | dict) else v for v in map(parameters.get, keys))
+    return tuple([repr(v) if type(v) in _CONTAINERS else v for v in map(parameters.get, keys)])
 
 
 def group_rows(rows: Iterable[Row], keys: Sequence[str]) -> list[list[Row]]:

@@ -95,15 +95,16 @@ def fit_results(
         str | None,
         typer.Option(help="The threshold's key. Default: the continuous key with most values."),
     ] = None,
+    min_distance: Annotated[int, typer.Option(min=2, help="Leave out smaller codes.")] = 2,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Fit the threshold and the error-suppression factor, for each cut and for X plus Z."""
     first, *others = (_load_results(source, is_detailed=False) for source in sources)
     merged = first.merge(*others)
     if output_format == Format.JSON:
-        print_json(merged.fit(x_key=x_key))
+        print_json(merged.fit(x_key=x_key, min_distance=min_distance))
     else:
         from qpunet.analysis.curve_tables import build_curve_tables
         from qpunet.analysis.fitting import list_pooled_families
 
-        print_rich(build_curve_tables(list_pooled_families(merged, x_key)))
+        print_rich(build_curve_tables(list_pooled_families(merged, x_key, min_distance)))

@@ -8,12 +8,15 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from qpunet.analysis.replies import build_reply
 from qpunet.arrays import map_arrays
 from qpunet.cluster.example_plans import EXAMPLE_SETTINGS
 from qpunet.cluster.submissions import parse_submission
 from qpunet.cluster.worker_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
+    Analysis,
+    AnalysisTask,
     Compilation,
     CompileTask,
     EstimateRun,
@@ -48,6 +51,8 @@ _EVENT_BYTES = 2
 
 def run_task(task: Task) -> Result:
     """Run `task` in this process."""
+    if isinstance(task, AnalysisTask):
+        return Analysis(memoryview(build_reply(**msgspec.structs.asdict(task))))
     if isinstance(task, ParseTask):
         return parse_submission(task)
     if isinstance(task, EstimateTask):

@@ -116,6 +116,21 @@ class Samples(msgspec.Struct, frozen=True, tag=True):
     bit_count: int
 
 
+class AnalysisTask(msgspec.Struct, frozen=True, tag=True):
+    """Analyzes encoded results documents. The fields are the arguments of `build_reply`."""
+
+    documents: list[bytes]
+    output: str
+    is_merged: bool
+    fit_options: dict[str, str | int | None]
+
+
+class Analysis(msgspec.Struct, frozen=True, tag=True):
+    """The result of an `AnalysisTask`: the body of an HTTP reply."""
+
+    content: memoryview
+
+
 class Failure(msgspec.Struct, frozen=True, tag=True):
     """A task's exception: a refusal of the input, a fault of this host, or any other error."""
 
@@ -123,8 +138,8 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = CompileTask | SampleTask | ParseTask | EstimateTask | PlanExportTask
-Result = Compilation | Samples | ParsedSubmission | EstimateRun | PlanExport
+Task = AnalysisTask | CompileTask | SampleTask | ParseTask | EstimateTask | PlanExportTask
+Result = Analysis | Compilation | Samples | ParsedSubmission | EstimateRun | PlanExport
 
 
 class Reply(msgspec.Struct, frozen=True):

@@ -14,7 +14,14 @@ from qpunet.cluster.agent import Agent
 from qpunet.cluster.workers import WorkerUnavailableError
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.server import cluster_routes, dashboard, models, sweep_routes, user_routes
+from qpunet.server import (
+    analysis_routes,
+    cluster_routes,
+    dashboard,
+    models,
+    sweep_routes,
+    user_routes,
+)
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.metrics import Metrics
 from qpunet.server.views import SweepViews
@@ -82,6 +89,6 @@ def create_app(agent: Agent) -> FastAPI:
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)
-    for module in (sweep_routes, user_routes, cluster_routes, dashboard):
+    for module in (sweep_routes, analysis_routes, user_routes, cluster_routes, dashboard):
         app.include_router(module.router)
     return app

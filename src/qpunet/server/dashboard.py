@@ -1,17 +1,17 @@
 """The dashboard's routes. Its static files hold no data: the page calls the API with a token."""
 
-import asyncio
+from typing import Annotated
 
-import msgspec
 from fastapi import APIRouter, Response
 
-from qpunet.analysis.report import PLOTLY_ASSET, VIEW_SCRIPTS, build_overview, read_asset
-from qpunet.server.bodies import JsonResponse
-from qpunet.server.context import ViewsDependency, require_user
-from qpunet.server.sweep_routes import SweepDependency
+from qpunet.analysis.report import PLOTLY_ASSET, VIEW_SCRIPTS, read_asset
+from qpunet.ledger.model import User
+from qpunet.server import models
+from qpunet.server.context import require_user_without_quorum
 
 router = APIRouter()
 
+_DASHBOARD_SCRIPTS = ("session.js", "sweep_list.js", "cluster_view.js", "dashboard.js")
 _HEADERS = {
     "Content-Security-Policy": (
         "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src data: blob:; "
@@ -27,21 +27,10 @@ def _build_response(media_type: str, *asset_names: str) -> Response:
     return Response(content, media_type=media_type, headers=_HEADERS)
 
 
-def _encode_overview(results: object) -> Response:
-    """The results that the views return hold each configuration as encoded JSON."""
-    return JsonResponse(build_overview(msgspec.json.decode(msgspec.json.encode(results))))
-
-
-@router.get(
-    "/v1/sweeps/{sweep_id}/comparison",
-    tags=["sweeps"],
-    dependencies=[require_user],
-    response_model=dict[str, object],
-)
-async def get_comparison(views: ViewsDependency, sweep: SweepDependency) -> Response:
-    """Return `results` without details, and their `comparison`: rankings and Pareto fronts."""
-    results = await views.build_results(sweep.sweep_id, is_detailed=False)
-    return await asyncio.to_thread(_encode_overview, results)
+@router.get("/v1/account", tags=["users"])
+async def get_account(user: Annotated[User, require_user_without_quorum]) -> models.Account:
+    """Return the user whose token the request has."""
+    return models.Account(name=user.name, is_administrator=user.is_administrator)
 
 
 @router.get("/", include_in_schema=False)
@@ -60,7 +49,7 @@ def get_style_sheet() -> Response:
 @router.get("/dashboard/dashboard.js", include_in_schema=False)
 def get_script() -> Response:
     """Return the page's scripts as one."""
-    return _build_response("text/javascript", *VIEW_SCRIPTS, "dashboard.js")
+    return _build_response("text/javascript", *VIEW_SCRIPTS, *_DASHBOARD_SCRIPTS)
 
 
 @router.get(f"/dashboard/{PLOTLY_ASSET}", include_in_schema=False)

@@ -1,92 +1,79 @@
-// DOM builders and number formats. Users' text enters a page only as text nodes.
+// DOM builders. A view builds its elements anew from its data, and `patchChildren` applies the
+// difference to the page. Users' text enters a page only as text nodes.
 "use strict";
 
-const MISSING = "\u2013";
-
+/** Children may be nested in arrays. Those that are null, undefined or false are left out. */
 function createElement(tag, properties = {}, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  const element = Object.assign(document.createElement(tag), properties, { properties });
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
   return element;
 }
 
-/** Each column is {title, getCell, isText}. Columns in which every cell is empty are left out. */
-function createTable(columns, rows, { onSelect, isSelected } = {}) {
-  const isEmpty = (cell) => cell === MISSING || cell === "";
-  const shown = columns.filter((column) => rows.some((row) => !isEmpty(column.getCell(row))));
-  const createCell = (tag, column, content) =>
-    createElement(tag, { className: column.isText ? "text" : "" }, content);
-  const createRow = (row) => {
-    const cells = shown.map((column) => createCell("td", column, column.getCell(row)));
-    const element = createElement("tr", { className: isSelected?.(row) ? "selected" : "" }, ...cells);
-    if (onSelect) {
-      element.tabIndex = 0;
-      element.onclick = () => onSelect(row);
-      element.onkeydown = (event) => event.key === "Enter" && onSelect(row);
+function identifyNode(node) {
+  return node.id || `${node.nodeName} ${Object.keys(node.properties ?? {})}`;
+}
+
+/** Sets only what changed since the last patch, so that what the user typed or opened stays. */
+function patchNode(node, target) {
+  if (node.nodeValue !== target.nodeValue) node.nodeValue = target.nodeValue;
+  if (!node.properties) return node;
+  for (const [name, value] of Object.entries(target.properties)) {
+    if (node.properties[name] !== value) node[name] = value;
+  }
+  node.properties = target.properties;
+  if (!node.figure) patchChildren(node, [...target.childNodes]); // Plotly owns a plot's children.
+  return node;
+}
+
+/** Makes the children of `parent` equal to `targets`. Focus, selected text and scrolling stay. */
+function patchChildren(parent, targets) {
+  const unused = Map.groupBy([...parent.childNodes].reverse(), identifyNode);
+  const nodes = targets.map((target) => {
+    const node = unused.get(identifyNode(target))?.pop();
+    return node ? patchNode(node, target) : target;
+  });
+  [...unused.values()].flat().forEach((node) => node.remove());
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    // Moving a node would take its focus, so the nodes before it move instead.
+    while (node !== next && node.contains(document.activeElement)) {
+      next = next.nextSibling;
+      next.previousSibling.remove();
     }
-    return element;
-  };
-  const headers = shown.map((column) => createCell("th", column, column.title));
-  return createElement(
-    "table",
-    {},
-    createElement("thead", {}, createElement("tr", {}, ...headers)),
-    createElement("tbody", {}, ...rows.map(createRow)),
-  );
+    if (node === next) next = node.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+/**
+ * Each column is [title, getCell, className]. Columns in which every cell is empty are left out.
+ * `createRows(row, cells)` returns the elements of one row.
+ */
+function createTable(columns, rows, createRows = (_, cells) => createElement("tr", {}, cells)) {
+  const hasContent = (cell) => cell === 0 || (cell && cell !== MISSING);
+  const shown = columns.filter(([, getCell]) => rows.some((row) => hasContent(getCell(row))));
+  const createCells = (row) =>
+    shown.map(([abbr, getCell, className = ""]) => createElement("td", { abbr, className }, getCell(row)));
+  const headers = shown.map(([title, , className = ""]) => createElement("th", { className }, title));
+  const head = createElement("thead", {}, createElement("tr", {}, headers));
+  const body = createElement("tbody", {}, rows.map((row) => createRows(row, createCells(row))));
+  return createElement("div", { className: "scroll" }, createElement("table", {}, head, body));
 }
 
 function createDefinitionList(entries) {
   const createEntry = ([term, value]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value));
-  return createElement("dl", {}, ...entries.filter(([, value]) => value !== MISSING).map(createEntry));
+  return createElement("dl", {}, entries.filter(([, value]) => value !== MISSING).map(createEntry));
 }
 
-/** Replaces the [value, label] options only if they changed, so that an open list stays open. */
-function setOptions(select, options) {
-  const current = [...select.options].map((option) => [option.value, option.textContent]);
-  if (JSON.stringify(current) === JSON.stringify(options)) return;
-  const selected = select.value;
-  select.replaceChildren(...options.map(([value, label]) => new Option(label, value)));
-  if (options.some(([value]) => value === selected)) select.value = selected;
+function createCard(id, title, ...children) {
+  return createElement("section", { id, className: "card" }, createElement("h3", {}, title), children);
 }
 
-function formatNumber(value) {
-  if (value == null) return MISSING;
-  const digits = value >= 1000 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 4 };
-  return value.toLocaleString("en-US", digits);
+function createBlock(className, ...children) {
+  return createElement("div", { className }, children);
 }
 
-function formatRate(rate) {
-  if (rate == null) return MISSING;
-  return rate > 0 && rate < 1 ? rate.toExponential(2) : String(rate);
-}
-
-function formatInterval(interval) {
-  if (interval == null) return MISSING;
-  return interval[0] > 0 ? interval.map(formatRate).join(" to ") : `below ${formatRate(interval[1])}`;
-}
-
-function formatTime(seconds) {
-  if (seconds == null) return MISSING;
-  const units = [[1, "s"], [1e-3, "ms"], [1e-6, "\u00b5s"], [1e-9, "ns"]];
-  const [scale, unit] = units.find(([size]) => seconds >= size) ?? units[0];
-  return `${Number((seconds / scale).toPrecision(3))} ${unit}`;
-}
-
-function formatShots({ committed_shots: committed, requested_shots: requested }) {
-  const total = committed === requested ? "" : ` of ${formatNumber(requested)}`;
-  return formatNumber(committed) + total;
-}
-
-function sumValues(values) {
-  return values.reduce((total, value) => total + value, 0);
-}
-
-function groupValues(values, getKey) {
-  const groups = new Map();
-  for (const value of values) {
-    const key = getKey(value);
-    if (!groups.has(key)) groups.set(key, []);
-    groups.get(key).push(value);
-  }
-  return groups;
+function createButton(text, onclick, properties = {}) {
+  return createElement("button", { type: "button", onclick, ...properties }, text);
 }

@@ -40,11 +40,14 @@ function locateQpus(qpuCount, qubitsByQpu, coordinates) {
   );
 }
 
+function getLinkLoad(link) {
+  return link.ebits_per_shot ?? link.pairs_per_shot;
+}
+
 function buildLinkTraces(links, positions) {
-  const getLoad = (link) => link.ebits_per_shot ?? link.pairs_per_shot;
-  const used = links.filter((link) => getLoad(link) > 0);
-  const peakLoad = used.reduce((peak, link) => Math.max(peak, getLoad(link)), 0);
-  const byStep = groupValues(used, (link) => Math.ceil((LINK_WIDTH_STEPS * getLoad(link)) / peakLoad));
+  const used = links.filter((link) => getLinkLoad(link) > 0);
+  const peakLoad = used.reduce((peak, link) => Math.max(peak, getLinkLoad(link)), 0);
+  const byStep = Map.groupBy(used, (link) => Math.ceil((LINK_WIDTH_STEPS * getLinkLoad(link)) / peakLoad));
   return [...byStep]
     .sort(([a], [b]) => a - b)
     .map(([step, members]) => {
@@ -84,7 +87,7 @@ function buildQubitTrace(qubitsByQpu, partition, coordinates) {
 
 function buildPartitionMap({ plan, qpus, links }) {
   if (!plan?.partition) return null;
-  const qubitsByQpu = groupValues(listUsedQubits(plan.partition), (qubit) => plan.partition[qubit]);
+  const qubitsByQpu = Map.groupBy(listUsedQubits(plan.partition), (qubit) => plan.partition[qubit]);
   const coordinates = indexCoordinates(plan);
   const positions = locateQpus(qpus.length, qubitsByQpu, coordinates);
   const qpuTrace = {
@@ -92,9 +95,10 @@ function buildPartitionMap({ plan, qpus, links }) {
     x: positions.map(([x]) => x),
     y: positions.map(([, y]) => y),
     text: qpus.map(({ qpu }) => String(qpu)),
-    textfont: { size: qpus.length > 16 ? 8 : 12 },
+    textfont: { size: qpus.length > 16 ? 9 : 12, weight: "bold", shadow: "auto" },
+    textposition: coordinates ? "top center" : "middle center",
     marker: {
-      color: "white",
+      color: "rgba(0, 0, 0, 0)",
       size: Math.max(4, Math.min(28, 100 / Math.sqrt(qpus.length))),
       line: { color: qpus.map(({ qpu }) => getQpuColor(qpu)), width: 2 },
     },
@@ -104,12 +108,10 @@ function buildPartitionMap({ plan, qpus, links }) {
   };
   const qubitTraces = coordinates ? [buildQubitTrace(qubitsByQpu, plan.partition, coordinates)] : [];
   return {
-    traces: [...qubitTraces, ...buildLinkTraces(links, positions), qpuTrace],
+    traces: [...buildLinkTraces(links, positions), ...qubitTraces, qpuTrace],
     layout: {
       xaxis: { visible: false },
       yaxis: { visible: false, scaleanchor: "x", autorange: "reversed" },
-      margin: { t: 32, r: 8, b: 8, l: 8 },
-      showlegend: true,
     },
   };
 }
@@ -157,10 +159,11 @@ const QPU_FIGURES = {
   qubit_count: "Qubits",
 };
 
-function buildQpuChart({ qpus }, key) {
+function buildQpuChart({ qpus = [] }, key) {
   if (!qpus.some((qpu) => qpu[key] != null)) return null;
   const x = qpus.map(({ qpu }) => qpu);
   return {
+    title: `${QPU_FIGURES[key]} by QPU`,
     traces: [{ type: "bar", x, y: qpus.map((qpu) => qpu[key]), marker: { color: x.map(getQpuColor) } }],
     layout: { xaxis: buildAxis("QPU", x.length <= 16 ? { dtick: 1 } : {}), yaxis: buildAxis(QPU_FIGURES[key]) },
   };

@@ -13,4 +13,11 @@ function unpackDetails(index) {
   return new Response(stream).json();
 }
 
-new SweepView(document.getElementById("sweep"), unpackDetails).show(readEmbeddedJson("overview"));
+const reportView = new SweepView(unpackDetails);
+
+function createPage() {
+  return reportView.createElements();
+}
+
+reportView.setOverview(readEmbeddedJson("overview"));
+renderPage();

@@ -1,0 +1,58 @@
+// The dashboard's tables of users' shares, hosts, and processes that died or restarted.
+"use strict";
+
+const ROLES = ["etcd", "qpu", "link", "decoder"];
+
+function createShareTable(users) {
+  const totalSeconds = sumValues(users.map((user) => user.recent_cpu_seconds));
+  const columns = [
+    ["User", (user) => user.user, "name"],
+    ["Share", (user) => `${((100 * user.recent_cpu_seconds) / (totalSeconds || 1)).toFixed(1)}%`],
+    ["CPU seconds", (user) => formatNumber(user.recent_cpu_seconds)],
+    ["Running batches", (user) => formatNumber(user.running_batches)],
+    ["Queued", (user) => formatNumber(user.queued_configurations)],
+  ];
+  const busy = users.filter((user) => user.recent_cpu_seconds || user.running_batches || user.queued_configurations);
+  return busy.length ? createTable(columns, busy) : createBlock("muted", "No user has work.");
+}
+
+function createHostTable({ hosts, processes }) {
+  const processesByHost = Map.groupBy(processes, (process) => process.host);
+  const markUnhealthy = (items, text) =>
+    text && createElement("span", { className: items.every((item) => item.state === "running") ? "" : "alert" }, text);
+  const describeRole = (host, role) => {
+    const members = (processesByHost.get(host.host) ?? []).filter((process) => process.role === role);
+    return markUnhealthy(members, describeStates(members));
+  };
+  const columns = [
+    ["Host", (host) => host.host + (host.is_leader ? " (leader)" : ""), "name"],
+    ["State", (host) => markUnhealthy([host], [host.state, host.reason].filter(Boolean).join(": ")), "name"],
+    ...ROLES.map((role) => [role, (host) => describeRole(host, role)]),
+  ];
+  return createTable(columns, hosts);
+}
+
+function createEventTable(events) {
+  const columns = [
+    ["Process", (event) => event.process, "name"],
+    ["Event", (event) => createElement("span", { className: event.kind === "died" ? "alert" : "" }, event.kind)],
+    ["Process ID", (event) => event.pid],
+    ["Time", (event) => new Date(event.time * 1000).toLocaleString()],
+  ];
+  return events.length ? createTable(columns, events) : createBlock("muted", "No process has died.");
+}
+
+function createClusterView({ cluster, queue, history }) {
+  const userNames = listDistinct([...cluster.users, ...history].map(({ user }) => user)).sort();
+  return [
+    createSweepFilters(userNames),
+    createSweepList("queue", queue),
+    createBlock(
+      "grid",
+      createCard("users", "CPU shares in the last minute", createShareTable(cluster.users)),
+      createCard("hosts", "Node health", createHostTable(cluster)),
+    ),
+    createSweepList("history", history),
+    createCard("events", "Deaths and restarts", createEventTable(cluster.events)),
+  ];
+}

@@ -1,0 +1,65 @@
+// One configuration's figures, parameters and charts.
+"use strict";
+
+function listFigures(result) {
+  const distance = result.plan?.circuit_distance;
+  return [
+    ["State", result.state],
+    ["Committed shots", formatShots(result)],
+    ["Reused shots", formatNumber(result.reused_shots || null)],
+    ["Decoder", result.decoder],
+    ["Sampled error rate per shot", formatRate(result.logical_error_rate)],
+    ["Sampled error rate per round", formatRate(result.logical_error_rate_per_round)],
+    ["Estimated error rate per shot", formatRate(result.estimate?.logical_error_rate)],
+    ["Runs of the estimate", formatNumber(result.estimate?.run_count)],
+    ["Predicted error rate per shot", formatRate(result.predicted_error_rate)],
+    ["Impossible shots", formatRate(result.impossible_fraction)],
+    ["Ebits per shot", formatNumber(result.ebits_per_shot)],
+    ["Remote gates", formatNumber(result.remote_gate_count)],
+    ["State teleports", formatNumber(result.state_teleport_count)],
+    ["Correction bits per shot", formatNumber(result.correction_bits_per_shot)],
+    ["QPUs in use", formatNumber(result.used_qpu_count)],
+    ["Mean duration", formatTime(result.mean_duration_s)],
+    ["Attempts per shot", formatNumber(result.attempts_per_shot)],
+    ["Expired pairs per shot", formatNumber(result.expired_pairs_per_shot)],
+    ["Mean pair fidelity", formatNumber(result.mean_pair_fidelity)],
+    ["Lowest pair fidelity", formatNumber(result.min_pair_fidelity)],
+    ["Oldest pair", formatTime(result.max_pair_age_s)],
+    ["Circuit distance", distance ? `${distance.before ?? MISSING} to ${distance.after ?? MISSING}` : MISSING],
+    ["Outcome digest", result.outcome_digest ?? MISSING],
+  ];
+}
+
+function createDetailCharts(result, fixed) {
+  const qpuOptions = Object.entries(QPU_FIGURES).filter(([key]) => buildQpuChart(result, key));
+  const [qpuKey, qpuControl] = createChoice("qpu", "Figure", qpuOptions);
+  const [shots, pilot] = [describeShots([result]), "Predicted by the plan's pilot run"];
+  const charts = [
+    ["map", "Partition and links", buildPartitionMap(result), `Initial placement. ${shots}`],
+    ["qpus", "By QPU", buildQpuChart(result, qpuKey), shots, qpuControl],
+    ["occupancy", "Occupancy over time", buildOccupancyChart(result), pilot],
+    ["ages", "Pair ages", buildPairAgeChart(result), pilot],
+    ["outcomes", "Outcomes", buildOutcomeChart(result), shots],
+  ];
+  return charts.map(([id, title, figure, note, controls]) =>
+    createChart(id, title, { title, fixed, note, ...figure }, { controls }),
+  );
+}
+
+function createDetailView({ comparison, getRow }, result) {
+  const { label, reason } = getRow(result.index);
+  const formatValue = (value) => (Array.isArray(value) ? JSON.stringify(value).slice(0, 200) : `${value ?? MISSING}`);
+  const parameters = Object.entries(result.parameters).map(([key, value]) => [key, formatValue(value)]);
+  return createElement(
+    "section",
+    { id: "detail" },
+    createElement("h2", {}, `Configuration #${result.index}${label && `: ${label}`}`),
+    createBlock(
+      "card",
+      reason && createElement("p", { className: "alert" }, reason),
+      createDefinitionList(listFigures(result)),
+      createElement("details", {}, createElement("summary", {}, "Parameters"), createDefinitionList(parameters)),
+    ),
+    createBlock("grid", createDetailCharts(result, [label, comparison.fixed_label].filter(Boolean).join(", "))),
+  );
+}

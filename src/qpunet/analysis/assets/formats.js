@@ -1,0 +1,66 @@
+// Short text for figures and for rows. A row is a configuration's result with its entry of the
+// comparison. Its `points` are [value, low, high, isEstimated] by metric.
+"use strict";
+
+const MISSING = "\u2013";
+const TIME_UNITS = [[1, "s"], [1e-3, "ms"], [1e-6, "\u00b5s"], [1e-9, "ns"]];
+const WAIT_UNITS = [[86400, "days"], [3600, "h"], [60, "min"], [1, "s"]];
+
+function sumValues(values) {
+  return values.reduce((total, value) => total + value, 0);
+}
+
+function listDistinct(values) {
+  return [...new Set(values)];
+}
+
+function formatNumber(value) {
+  if (value == null) return MISSING;
+  return value >= 1000 ? Math.round(value).toLocaleString("en-US") : String(Number(value.toPrecision(4)));
+}
+
+function formatRate(rate) {
+  if (rate == null) return MISSING;
+  return rate > 0 && rate < 1 ? rate.toExponential(2) : String(rate);
+}
+
+function formatPoint(point) {
+  return point ? `${point[3] ? "est. " : ""}${formatRate(point[0])}` : MISSING;
+}
+
+function formatInterval(interval) {
+  if (interval == null) return MISSING;
+  return interval[0] > 0 ? interval.map(formatRate).join(" to ") : `below ${formatRate(interval[1])}`;
+}
+
+function formatTime(seconds, units = TIME_UNITS, digitCount = 3) {
+  if (!seconds) return seconds === 0 ? "0 s" : MISSING;
+  const [scale, unit] = units.find(([size]) => seconds >= size) ?? units.at(-1);
+  return `${Number((seconds / scale).toPrecision(digitCount))} ${unit}`;
+}
+
+function formatShots({ committed_shots: committed, requested_shots: requested }) {
+  const total = committed === requested ? "" : ` of ${formatNumber(requested)}`;
+  return formatNumber(committed) + total;
+}
+
+function describeStates(items) {
+  return [...Map.groupBy(items, (item) => item.state)].map(([state, list]) => `${list.length} ${state}`).join(", ");
+}
+
+function shortenKey(key) {
+  return key.split(".").pop();
+}
+
+/** A label or a circuit's name explains itself, and any other value needs its key. */
+function describeValues(row, keys) {
+  const describeValue = (key) => (["label", "circuit"].includes(key) ? "" : `${shortenKey(key)}=`) + row.values[key];
+  return keys.filter((key) => row.parameters[key] != null).map(describeValue).join(", ");
+}
+
+function describeShots(results) {
+  const counts = results.map((result) => result.committed_shots).filter(Boolean);
+  if (!counts.length) return "No committed shots";
+  const range = listDistinct([Math.min(...counts), Math.max(...counts)]).map(formatNumber).join(" to ");
+  return `${range} committed shots${results.length > 1 ? " each" : ""}`;
+}

@@ -1,0 +1,48 @@
+// Renders a page from its data and its settings. The settings are the URL's fragment, so that a
+// link restores the view. report.js and dashboard.js each define `createPage`.
+"use strict";
+
+let isPrinting = false;
+
+function renderPage() {
+  const oldPlots = document.querySelectorAll(".plot");
+  patchChildren(document.querySelector("main"), [...createElement("main", {}, createPage()).childNodes]);
+  oldPlots.forEach((plot) => plot.isConnected || Plotly.purge(plot));
+  document.querySelectorAll(".plot").forEach(drawPlot);
+}
+
+function getSetting(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name);
+}
+
+/** Returns the fragment with `changes`. An empty value removes a setting. */
+function buildFragment(changes) {
+  const settings = { ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), ...changes };
+  return `#${new URLSearchParams(Object.entries(settings).filter(([, value]) => value !== ""))}`;
+}
+
+function changeSettings(changes) {
+  history.replaceState(null, "", buildFragment(changes));
+  renderPage();
+}
+
+/** Returns the setting `name`, or `fallback` unless it is among the [value, text] `options`, and its control. */
+function createChoice(name, title, options, fallback = options[0]?.[0], onChange = changeSettings) {
+  const setting = getSetting(name);
+  const value = options.some(([option]) => option === setting) ? setting : fallback;
+  const select = createElement(
+    "select",
+    { id: name, ariaLabel: title, onchange: (event) => onChange({ [name]: event.target.value }) },
+    options.map(([option, text]) => createElement("option", { value: option, selected: option === value }, text)),
+  );
+  return [value, options.length > 1 && createElement("label", { id: `${name} label` }, title, select)];
+}
+
+addEventListener("hashchange", renderPage);
+addEventListener("resize", renderPage);
+for (const type of ["beforeprint", "afterprint"]) {
+  addEventListener(type, () => {
+    isPrinting = type === "beforeprint";
+    renderPage();
+  });
+}

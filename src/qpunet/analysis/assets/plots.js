@@ -1,0 +1,96 @@
+// Draws and exports figures with Plotly. A figure is {title, fixed, note, traces, layout}: what it
+// shows, the values that it holds fixed, how to read it, and Plotly's arguments.
+"use strict";
+
+const COLORS = [
+  "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9",
+  "#6a3d9a", "#8c6d31", "#e41a1c", "#7a9a01", "#444444", "#17becf",
+];
+const EXPORT_WIDTH_PX = 800;
+const PRINT_WIDTH_PX = 640;
+const AXES_HEIGHT_PX = 380;
+const LINE_HEIGHT_PX = 16;
+const CHARACTER_WIDTH_PX = 6.8;
+const LEGEND_SYMBOL_WIDTH_PX = 50;
+
+/** Plotly reads a subset of HTML in every label. */
+function escapeLabel(text) {
+  return String(text).replaceAll("&", "&amp;").replaceAll("<", "&lt;").replaceAll(">", "&gt;");
+}
+
+/** Returns the escaped lines of `text` in `width` pixels. Plotly itself cuts long text off. */
+function wrapLabel(text, width) {
+  const length = Math.max(Math.floor(width / CHARACTER_WIDTH_PX), 10);
+  return (text?.match(new RegExp(`\\S.{0,${length - 1}}(?=\\s|$)|\\S{${length}}`, "gu")) ?? []).map(escapeLabel);
+}
+
+function buildAxis(title, options = {}) {
+  const style = { automargin: true, gridcolor: "#e8ebf0", zeroline: false, exponentformat: "power" };
+  return { title: { text: escapeLabel(title), standoff: 10 }, ...style, ...options };
+}
+
+/** Returns Plotly's {data, layout}, tall enough for the whole caption and every legend entry. */
+function layOutFigure({ title, fixed, note, traces, layout }, width) {
+  const titleLines = wrapLabel(title, width - 50).map((line) => `<b>${line}</b>`);
+  const caption = [...titleLines, ...[fixed, note].flatMap((text) => wrapLabel(text, width))];
+  const names = traces.map((trace) => wrapLabel(trace.name, width - 2 * LEGEND_SYMBOL_WIDTH_PX));
+  const entries = names.filter((lines, index) => lines.length && traces[index].showlegend !== false);
+  const longestName = Math.max(0, ...entries.flat().map((line) => line.length));
+  const entryWidth = LEGEND_SYMBOL_WIDTH_PX + CHARACTER_WIDTH_PX * longestName;
+  const columnCount = Math.max(Math.floor((width - 100) / entryWidth), 1);
+  const entryHeight = 4 + LINE_HEIGHT_PX * Math.max(0, ...entries.map((lines) => lines.length));
+  const legendHeight = Math.ceil(entries.length / columnCount) * entryHeight;
+  const captionHeight = LINE_HEIGHT_PX * (caption.length + 1);
+  return {
+    data: traces.map((trace, index) => ({ ...trace, name: names[index].join("<br>") })),
+    layout: {
+      width,
+      height: captionHeight + AXES_HEIGHT_PX + legendHeight,
+      font: { family: "Helvetica, Arial, sans-serif", size: 12, color: "#1c2430" },
+      title: { text: caption.join("<br>"), font: { size: 12 }, x: 0, y: 1, yanchor: "top", pad: { t: 16, l: 4 } },
+      margin: { t: captionHeight, r: 16, b: 44, l: 16 },
+      showlegend: entries.length > 0,
+      legend: { orientation: "h", yref: "container", y: 0, yanchor: "bottom", maxheight: 1, tracegroupgap: 0 },
+      colorway: COLORS,
+      hovermode: "closest",
+      uirevision: `${title} ${fixed} ${names}`, // New counts keep the zoom and the hidden series.
+      ...structuredClone(layout),
+    },
+  };
+}
+
+function drawPlot(plot) {
+  const width = isPrinting ? PRINT_WIDTH_PX : plot.clientWidth;
+  const content = JSON.stringify([plot.figure, width]);
+  if (content === plot.drawnContent) return;
+  const config = { displaylogo: false, modeBarButtons: [["zoom2d", "pan2d", "resetScale2d"]] };
+  Plotly.react(plot, { ...layOutFigure(plot.figure, width), config });
+  if (!plot.drawnContent) {
+    plot.on("plotly_click", ({ points: [point] }) => point.customdata != null && plot.onSelect(point.customdata));
+  }
+  plot.drawnContent = content;
+}
+
+/** A trace with `meta: "summary"` describes all series, so it is left out once any is hidden. */
+function exportPlot(plot, format) {
+  const visible = plot.figure.traces.filter((_, index) => plot.data[index].visible !== "legendonly");
+  const traces = visible.filter((trace) => trace.meta !== "summary" || visible.length === plot.data.length);
+  const { data, layout } = layOutFigure({ ...plot.figure, traces }, EXPORT_WIDTH_PX);
+  for (const axis of ["xaxis", "yaxis"]) {
+    if (!plot.layout[axis].autorange) layout[axis].range = plot.layout[axis].range;
+  }
+  const name = `${plot.figure.title} ${plot.figure.fixed.split(", ", 2)}`.toLowerCase();
+  const filename = name.replace(/[^\w.+]+/g, "-").slice(0, 160);
+  const size = { width: layout.width, height: layout.height, scale: format === "png" ? 3 : 1 };
+  Plotly.downloadImage({ data, layout }, { format, filename, ...size });
+}
+
+/** Returns nothing for a `figure` without traces. `onSelect` takes a clicked point's `customdata`. */
+function createChart(id, heading, figure, { controls, onSelect } = {}) {
+  if (!figure.traces) return null;
+  const buttons = ["svg", "png"].map((format) =>
+    createButton(format.toUpperCase(), () => exportPlot(document.getElementById(`${id}-plot`), format)),
+  );
+  const plot = createElement("div", { id: `${id}-plot`, className: "plot", figure, onSelect });
+  return createCard(id, heading, createBlock("exports", buttons), createBlock("controls", controls), plot);
+}

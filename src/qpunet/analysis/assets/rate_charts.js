@@ -1,0 +1,220 @@
+// Figures that compare rows. Each build function returns null if there is nothing to draw.
+"use strict";
+
+const METRIC_TITLES = {
+  rate: "Logical error rate per shot",
+  round_rate: "Logical error rate per round",
+  sampled_rate: "Sampled logical error rate per shot",
+  impossible: "Share of impossible shots",
+  predicted: "Predicted error rate per shot",
+  faults: "Expected faults per shot",
+  ebits_per_shot: "Ebits per shot",
+  mean_duration_s: "Mean simulated duration (s)",
+};
+const COST_METRICS = ["ebits_per_shot", "mean_duration_s"];
+const LINEAR_METRICS = ["faults", ...COST_METRICS];
+const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "pentagon", "star", "hexagram"];
+const REFERENCE_LINE = { color: "#1c2430", width: 1 };
+const REFERENCE_DASHES = ["dash", "dot", "dashdot", "longdash", "longdashdot"];
+const MAX_BAR_COUNT = 24;
+const MAX_TICK_COUNT = 12;
+const MIN_LOG_AXIS_RATIO = 10;
+
+const isUpperBound = (point) => point?.[0] === 0 && point[2] > 0;
+const isRejected = (row) => ["refused", "failed"].includes(row.state);
+
+/** A rate of zero is drawn at its upper bound. */
+function getHeight(row, metric) {
+  const point = row?.points[metric];
+  return point ? point[0] || point[2] : null;
+}
+
+function describeRow(row, metric) {
+  const [value, low, high] = row.points[metric] ?? [];
+  const lines = [
+    `#${row.index} ${row.label}`,
+    low < high ? `${formatPoint(row.points[metric])} (${formatInterval([low, high])})` : formatNumber(value),
+    row.confidence_interval && `${formatNumber(row.errors)} errors in ${formatShots(row)} shots`,
+    row.reason,
+  ];
+  return lines.flatMap((line) => wrapLabel(line, 320)).join("<br>");
+}
+
+function describeMarkers(rows, metric) {
+  const points = rows.map((row) => row.points[metric]).filter(Boolean);
+  const rejected = rows.filter(isRejected);
+  const notes = [
+    ["predicted", "faults"].includes(metric) ? "Not measured" : describeShots(rows.flatMap((row) => row.results)),
+    points.some(([, low, high]) => low < high) && "95% intervals",
+    points.some((point) => point[3]) && "open markers: estimated, not sampled",
+    points.some(isUpperBound) && "\u25bd upper bound at zero errors",
+    rejected.length && `\u00d7 ${describeStates(rejected)}`,
+  ];
+  return notes.filter(Boolean).join("; ");
+}
+
+/** Returns a function that gives each further marker at one position a larger size. */
+function createMarkerSizer() {
+  const counts = new Map();
+  return (x, y) => {
+    const position = `${x} ${y?.toPrecision(2)}`;
+    counts.set(position, (counts.get(position) ?? -1) + 1);
+    return 8 + 7 * Math.sqrt(counts.get(position));
+  };
+}
+
+/**
+ * Returns three traces for each of the [name, rows] `series`: its values, its upper bounds, which no
+ * line joins, and its rejected rows along the bottom edge.
+ */
+function buildSeriesTraces(series, getX, metric, mode) {
+  const getSize = createMarkerSizer();
+  return series.flatMap(([name, rows], index) => {
+    const [color, symbol] = [COLORS, SYMBOLS].map((styles) => styles[index % styles.length]);
+    const buildTrace = (getY, getSymbol, options) => ({
+      name,
+      legendgroup: String(index),
+      mode: "markers",
+      x: rows.map(getX),
+      y: rows.map(getY),
+      marker: {
+        color: `${color}99`,
+        line: { color, width: 1.5 },
+        symbol: rows.map(getSymbol),
+        size: rows.map((row) => (getY(row) == null ? 8 : getSize(getX(row), getY(row)))),
+      },
+      customdata: rows.map((row) => row.index),
+      hovertext: rows.map((row) => describeRow(row, metric)),
+      hoverinfo: "text",
+      ...options,
+    });
+    const selectHeights = (isBound) => (row) =>
+      isUpperBound(row.points[metric]) === isBound ? getHeight(row, metric) : null;
+    const [arrayminus, array] = [1, 2].map((side) =>
+      rows.map(({ points: { [metric]: point } }) => (point?.[0] ? Math.abs(point[side] - point[0]) : 0)),
+    );
+    const valueStyle = { mode, line: { color, width: 1.5 }, error_y: { array, arrayminus, color, thickness: 1, width: 2 } };
+    const traces = [
+      buildTrace(selectHeights(false), (row) => symbol + (row.points[metric]?.[3] ? "-open" : ""), valueStyle),
+      buildTrace(selectHeights(true), () => "triangle-down-open"),
+      buildTrace((row) => (isRejected(row) ? 0.03 : null), () => "x-thin", { yaxis: "y2" }),
+    ];
+    const legendTrace = traces.find((trace) => trace.y.some((y) => y != null));
+    return traces.map((trace) => ({ ...trace, showlegend: trace === legendTrace }));
+  });
+}
+
+/** Over one to three decades Plotly labels every digit, and the labels overlap. */
+function buildMetricAxis(metric, traces) {
+  if (LINEAR_METRICS.includes(metric)) return buildAxis(METRIC_TITLES[metric], { exponentformat: "none" });
+  const heights = traces.flatMap((trace) => (trace.yaxis ? [] : trace.y)).filter((height) => height > 0);
+  const decades = Math.log10(Math.max(...heights) / Math.min(...heights));
+  const dtick = decades > 0.5 && decades < 3 ? "D2" : decades >= 3 ? Math.ceil(decades / 10) : null;
+  return buildAxis(METRIC_TITLES[metric], { type: "log", minorloglabels: "complete", tickformat: ".3~e", dtick });
+}
+
+function buildMetricFigure(traces, rows, metric, xTitle, xOptions) {
+  if (!rows.some((row) => row.points[metric] || isRejected(row))) return { title: "No values yet", traces: [], layout: {} };
+  const edgeAxis = { visible: false, range: [0, 1], fixedrange: true };
+  return {
+    title: `${METRIC_TITLES[metric]} against ${xTitle.toLowerCase()}`,
+    note: describeMarkers(rows, metric),
+    traces,
+    layout: {
+      xaxis: buildAxis(xTitle, xOptions),
+      yaxis: buildMetricAxis(metric, traces),
+      xaxis2: { overlaying: "x", ...edgeAxis },
+      yaxis2: { overlaying: "y", ...edgeAxis },
+    },
+  };
+}
+
+/** `lines` are [x values, uncut rows]. `keys` are those that may tell the lines apart. */
+function buildReferenceTraces(lines, metric, keys, options) {
+  const drawn = lines.filter(([, rows]) => rows.some((row) => getHeight(row, metric)));
+  const firstRows = drawn.map(([, rows]) => rows.find(Boolean));
+  const namingKeys = keys.filter((key) => firstRows.some((row) => row.values[key] !== firstRows[0].values[key]));
+  return drawn.map(([x, rows], index) => {
+    const isBound = rows.every((row) => !row?.points[metric]?.[0]);
+    return {
+      name: ["uncut", describeValues(firstRows[index], namingKeys), isBound && "(upper bound)"].filter(Boolean).join(" "),
+      mode: listDistinct(rows).length > 1 ? "lines+markers" : "lines",
+      x,
+      y: rows.map((row) => (isUpperBound(row?.points[metric]) === isBound ? getHeight(row, metric) : null)),
+      line: { ...REFERENCE_LINE, dash: REFERENCE_DASHES[index % REFERENCE_DASHES.length] },
+      hoverinfo: "skip",
+      ...options,
+    };
+  });
+}
+
+/** `fronts` are lists of rows by rising cost. A reference is a trace, so that the axis makes room for it. */
+function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
+  const rows = series.flatMap(([, members]) => members);
+  const getCost = (row) => getHeight(row, cost);
+  if (!rows.some((row) => row.points[metric] && row.points[cost])) return null;
+  const frontRows = fronts.flatMap((front) => [...front, null]);
+  const frontTrace = {
+    name: "Pareto front",
+    meta: "summary",
+    mode: frontRows.some((row) => isUpperBound(row?.points[metric])) ? "markers" : "lines+markers",
+    x: frontRows.map(getCost),
+    y: frontRows.map((row) => getHeight(row, metric)),
+    line: { color: "#9aa4b2", shape: "hv", width: 1.5 },
+    marker: { color: "#9aa4b2", symbol: "circle-open", size: 22 },
+    hoverinfo: "skip",
+  };
+  const lines = references.map((row) => [[0, 1], [row, row]]);
+  const traces = [
+    frontTrace,
+    ...buildSeriesTraces(series, getCost, metric, "markers"),
+    ...buildReferenceTraces(lines, metric, keys, { xaxis: "x2" }),
+  ];
+  return buildMetricFigure(traces, rows, metric, METRIC_TITLES[cost], { exponentformat: "none" });
+}
+
+/** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. */
+function chooseNumericAxis(rows, key) {
+  const ticks = new Map(rows.map((row) => [row.parameters[key], row.values[key]]));
+  const values = [...ticks.keys()].sort((a, b) => a - b);
+  const [low, median, high] = [values[0], values[(values.length - 1) >> 1], values.at(-1)];
+  const isLogarithmic = low > 0 && high >= MIN_LOG_AXIS_RATIO * low && median < (low + high) / 3;
+  const ticking = ticks.size <= MAX_TICK_COUNT && { tickvals: values, ticktext: values.map((value) => ticks.get(value)) };
+  return { type: isLogarithmic ? "log" : "linear", ...ticking };
+}
+
+/** `series` are [name, rows], whose rows differ in `key`. `getRow` takes an index. */
+function buildCurveFigure({ series, getRow, keys, metric, key }) {
+  const getNumber = (row) => (row.parameters[key] === "inf" ? Number.MAX_VALUE : row.parameters[key]);
+  const rows = series.flatMap(([, members]) => members);
+  const isOrdered = rows.every((row) => typeof getNumber(row) === "number");
+  const isNumeric = rows.every((row) => typeof row.parameters[key] === "number");
+  const sortRows = (members) => members.toSorted((a, b) => (isOrdered ? getNumber(a) - getNumber(b) : 0));
+  const getX = (row) => (isNumeric ? row.parameters[key] : wrapLabel(row.values[key], 200).join("<br>"));
+  const sorted = series.map(([name, members]) => [name, sortRows(members)]);
+  const byReferences = new Map(sorted.map(([, members]) => [String(members.map((row) => row.reference)), members]));
+  const lines = [...byReferences.values()].map((members) => [members.map(getX), members.map((row) => getRow(row.reference))]);
+  const traces = [
+    ...buildSeriesTraces(sorted, getX, metric, isOrdered ? "lines+markers" : "markers"),
+    ...buildReferenceTraces(lines, metric, keys),
+  ];
+  const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };
+  return buildMetricFigure(traces, rows, metric, key, isNumeric ? chooseNumericAxis(rows, key) : categories);
+}
+
+function buildFaultFigure(allRows) {
+  const rows = allRows.slice(0, MAX_BAR_COUNT);
+  const sources = listDistinct(rows.flatMap((row) => Object.keys(row.plan?.expected_faults ?? {})));
+  if (!sources.length) return null;
+  const traces = sources.map((source) => ({
+    type: "bar",
+    name: source.replaceAll("_", " "),
+    x: rows.map((row) => `#${row.index}${row.is_uncut ? " uncut" : row.plan ? "" : ` ${row.state}`}`),
+    y: rows.map((row) => row.plan?.expected_faults[source] ?? 0),
+    customdata: rows.map((row) => row.index),
+    hovertext: rows.map((row) => escapeLabel(row.label)),
+  }));
+  const xTitle = allRows.length > MAX_BAR_COUNT ? `First ${MAX_BAR_COUNT} configurations` : "Configuration";
+  const layout = { barmode: "stack", xaxis: buildAxis(xTitle, { type: "category" }), yaxis: buildAxis(METRIC_TITLES.faults) };
+  return { title: "Expected faults by source", note: "Not measured", traces, layout };
+}

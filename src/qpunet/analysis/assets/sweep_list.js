@@ -1,0 +1,102 @@
+// The dashboard's lists of sweeps, and what a user can do with a sweep.
+"use strict";
+
+const PAGE_SIZE = 20;
+const DOWNLOAD_TIMEOUT_MS = 600000;
+const FILE_NAMES = { json: "results.json", csv: "results.csv", html: "report.html" };
+const LIST_TITLES = { queue: "Unfinished sweeps", history: "All sweeps" };
+
+const isActive = (summary) => ["queued", "running"].includes(summary.state);
+const getPageIndex = (list) => Math.max(parseInt(getSetting(list)) || 0, 0);
+
+/** One sweep more than a page tells whether another page follows. */
+async function fetchSweepList(list) {
+  const query = new URLSearchParams({
+    search: getSetting("search")?.trim() ?? "",
+    user: getSetting("user")?.trim() ?? "",
+    active: list === "queue",
+    offset: getPageIndex(list) * PAGE_SIZE,
+    limit: PAGE_SIZE + 1,
+  });
+  return (await fetchDocument(`sweeps?${query}`)).sweeps;
+}
+
+function formatShotRate(summary) {
+  return formatNumber((isActive(summary) && summary.shots_per_second) || null);
+}
+
+/** It is an upper bound where `max_errors` stops configurations early. */
+function formatTimeLeft({ remaining_shots: shots, shots_per_second: rate, active_estimate_count: estimateCount }) {
+  const parts = [shots && rate && formatTime(Math.ceil(shots / rate), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimates`];
+  return parts.filter(Boolean).join(" and ") || MISSING;
+}
+
+function createCancelButton(summary) {
+  const { name, is_administrator: isAdministrator } = session.account;
+  if (!isActive(summary) || !(isAdministrator || summary.user === name)) return null;
+  const cancelSweep = () =>
+    confirm(`Cancel "${summary.name}" of ${summary.user}? Its committed shots stay readable.`) &&
+    runAction("cancel the sweep", () => sendRequest(`sweeps/${summary.sweep_id}/cancel`, { method: "POST" }));
+  return createButton("Cancel", cancelSweep, { ariaLabel: `Cancel ${summary.name}` });
+}
+
+async function downloadResults({ sweep_id: sweepId }, format) {
+  const response = await sendRequest(`sweeps/${sweepId}/download?format=${format}`, { timeoutMs: DOWNLOAD_TIMEOUT_MS });
+  const href = URL.createObjectURL(await response.blob());
+  createElement("a", { href, download: `${sweepId}-${FILE_NAMES[format]}` }).click();
+  URL.revokeObjectURL(href);
+}
+
+function createSweepActions(progress) {
+  const downloads = Object.entries(FILE_NAMES).map(([format, name]) =>
+    createButton(`Download ${name}`, () => runAction(`download ${name}`, () => downloadResults(progress, format))),
+  );
+  const figures = createDefinitionList([
+    ["User", progress.user],
+    ["Shots per second", formatShotRate(progress)],
+    ["Time left", formatTimeLeft(progress)],
+    ["Shots in unfinished batches", formatNumber(progress.uncommitted_shots || null)],
+  ]);
+  return createCard("progress", "Progress", figures, createBlock("controls", downloads, createCancelButton(progress)));
+}
+
+function createSweepFilters(userNames) {
+  const createFilter = (name, title) => {
+    const oninput = (event) => changeQuery({ [name]: event.target.value, queue: "", history: "" });
+    const input = createElement("input", { id: name, type: "search", value: getSetting(name) ?? "", oninput });
+    input.setAttribute("list", `${name}-suggestions`);
+    return createElement("label", {}, title, input);
+  };
+  const suggestions = createElement("datalist", { id: "user-suggestions" }, userNames.map((value) => createElement("option", { value })));
+  return createBlock("controls", createFilter("search", "Search by name or ID"), createFilter("user", "User"), suggestions);
+}
+
+function createSweepList(list, summaries) {
+  const createLink = ({ sweep_id: id, name }) => createElement("a", { href: `#sweep=${encodeURIComponent(id)}` }, name);
+  const createBar = (summary) =>
+    createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" });
+  const columns = [
+    ["Sweep", (summary) => [createLink(summary), createBlock("muted", summary.sweep_id)], "text"],
+    ["User", (summary) => summary.user, "name"],
+    ["Submitted", (summary) => new Date(summary.submitted_at * 1000).toLocaleString()],
+    ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
+    ["Committed shots", formatShots],
+    ["", (summary) => isActive(summary) && createBar(summary)],
+    ["Shots/s", formatShotRate],
+    ["Time left", formatTimeLeft],
+    ["", createCancelButton],
+  ];
+  const pageIndex = getPageIndex(list);
+  // A button with `disabled` would lose the focus on the last page.
+  const createPageButton = (text, index, isEnabled) =>
+    createButton(text, () => isEnabled && changeQuery({ [list]: index || "" }), { ariaDisabled: String(!isEnabled) });
+  const hasNextPage = summaries.length > PAGE_SIZE;
+  const pages = [createPageButton("Newer", pageIndex - 1, pageIndex > 0), `Page ${pageIndex + 1}`, createPageButton("Older", pageIndex + 1, hasNextPage)];
+  const createRow = (summary, cells) => createElement("tr", { id: `${list}-${summary.sweep_id}` }, cells);
+  return createCard(
+    list,
+    LIST_TITLES[list],
+    createTable(columns, summaries.slice(0, PAGE_SIZE), createRow),
+    createBlock("controls muted", !summaries.length && "No sweeps. ", (pageIndex > 0 || hasNextPage) && pages),
+  );
+}

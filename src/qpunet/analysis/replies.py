@@ -1,0 +1,24 @@
+"""Builds the bodies of the HTTP API's analysis routes. A worker process calls it."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from qpunet.analysis.report import build_overview
+from qpunet.analysis.results import Results
+
+
+def build_reply(
+    documents: Sequence[bytes], output: str, *, is_merged: bool, fit_options: Mapping[str, Any]
+) -> bytes:
+    """Return the "comparison", "fit", "json", "csv" or "html" of encoded results documents."""
+    results, *others = (Results(msgspec.json.decode(document)) for document in documents)
+    if is_merged:
+        results = results.merge(*others)
+    if output == "comparison":
+        return msgspec.json.encode(build_overview(results))
+    if output == "fit":
+        return msgspec.json.encode(results.fit(**fit_options))
+    formatters = {"json": results.to_json, "csv": results.to_csv, "html": results.to_html}
+    return formatters[output]().encode()
