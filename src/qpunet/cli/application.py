@@ -13,7 +13,15 @@ from typing import Annotated
 
 import typer
 
-from qpunet.cli import cluster, file_commands, result_commands, run_command, sweep_commands, user
+from qpunet.cli import (
+    cluster,
+    estimate_command,
+    file_commands,
+    result_commands,
+    run_command,
+    sweep_commands,
+    user,
+)
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
@@ -36,6 +44,7 @@ app.command("results")(result_commands.show_results)
 app.command("cancel")(sweep_commands.cancel_sweep)
 app.command("samples")(sweep_commands.download_samples)
 app.command("report")(result_commands.write_report)
+app.command("estimate")(estimate_command.estimate_sweep)
 app.command("merge")(result_commands.merge_results)
 app.command("fit")(result_commands.fit_results)
 app.command("dashboard")(sweep_commands.show_dashboard_url)

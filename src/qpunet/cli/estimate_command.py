@@ -1,0 +1,61 @@
+"""The `estimate` command."""
+
+from __future__ import annotations
+
+import contextlib
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+import qpunet
+from qpunet.cli.output import (
+    ResultsFormat,
+    ResultsFormatOption,
+    exit_with_verdict,
+    print_message,
+    print_results,
+)
+from qpunet.cli.result_commands import is_sweep_id
+from qpunet.cli.run_command import connect_or_start
+from qpunet.errors import InvalidInputError
+
+
+def _find_sweep(source: str) -> tuple[str, contextlib.AbstractContextManager[qpunet.Client]]:
+    """Return the ID of the sweep that `source` names, and a connection to its cluster."""
+    if is_sweep_id(source):
+        return source, qpunet.Client()
+    if (sweep_id := qpunet.Results.from_file(source).sweep_id) is None:
+        raise InvalidInputError(
+            f"{source} holds plans or merged results: estimate each sweep, and then merge them"
+        )
+    directory = Path(source if Path(source).is_dir() else Path(source).parent, "cluster")
+    return sweep_id, connect_or_start(directory, {}) if directory.is_dir() else qpunet.Client()
+
+
+def estimate_sweep(
+    source: Annotated[
+        str, typer.Argument(metavar="ID", help="Or the output directory of `run`, to update it.")
+    ],
+    precision: Annotated[
+        float, typer.Option(help="The 95% interval reaches this factor on each side.")
+    ] = 1.3,
+    wait: Annotated[bool, typer.Option(help="Wait until the estimates have ended.")] = True,
+    output_format: ResultsFormatOption = ResultsFormat.TEXT,
+) -> None:
+    """Estimate each error rate whose sampled interval is wider than the precision."""
+    sweep_id, connection = _find_sweep(source)
+    with connection as client:
+        reply = client.estimate(sweep_id, precision=precision)
+        count, total = len(reply["estimate_indices"]), reply["configuration_count"]
+        print_message(f"Estimating {count:,} of the {total:,} configurations of sweep {sweep_id}")
+        if wait:
+            results = client.wait_for_results(sweep_id, show_progress=True)
+        else:
+            results = client.get_results(sweep_id)
+    if Path(source).is_dir():
+        results.write_files(source)
+        print_message(f"Updated results.json, results.csv and report.html in {source}")
+    print_results(results, output_format)
+    estimates = filter(None, (result["estimate"] for result in results.configurations))
+    exit_with_verdict(estimates, ("failed", "cancelled"))
