@@ -14,7 +14,8 @@ groups in which only `[plan]` varies.
 
 Expected faults break ties at zero errors, and are a weak proxy. In one run of the distance-5 example, the cut
 with the lowest error rate had 4.5 expected faults, and one with 2.8 had a rate 1.4 times higher. So they never
-outrank a measured difference, and the table says when it has used them.
+outrank a measured difference, and the table says when it has used them. That was not enough: see `ranking.md`,
+which also replaces the `strong_id` below.
 
 ## Size
 
@@ -47,3 +48,16 @@ therefore covers every parameter, and equal configurations in one sweep give one
 - The uncut reference, drawn as a shape, sat on the plot's edge. As a trace it gets a margin.
 - Logarithmic axes over one to three decades had overlapping labels.
 - At 80 columns the table split `5.13e-3` over two lines. It now leaves out optional columns.
+
+## Refreshing a page
+
+Each refresh replaced the tables, which lost focus and selected text, and each control had its own update code.
+Now every view builds its elements from the data and the URL's fragment, and one function of 25 lines patches the
+page. Links that restore a view then needed no further code. Saving and restoring the focus around a replacement
+would not have kept selected text, and a framework would have needed a build step or a vendored file.
+
+The dashboard does not fail over by itself. That needs cross-origin requests to addresses that change, and so a
+looser content security policy on a page that holds a token. It offers the other hosts as buttons.
+
+Plotly scrolls a long legend and cuts long titles, in exports too. The figure's height therefore grows with its
+legend, and text is wrapped before Plotly sees it.

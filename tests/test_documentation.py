@@ -10,8 +10,9 @@ import nbclient
 import nbformat
 import pytest
 
-from qpunet import Sweep
+from qpunet import Results, Sweep
 from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, SWEEP_WIDE_KEYS
+from tests.support.browser import download_file, open_page
 from tests.support.commands import read_json_output
 
 ROOT = Path(__file__).parents[1]
@@ -33,9 +34,15 @@ def test_tutorial(shared_cluster, tmp_path):
     output = subprocess.check_output(
         ["sh", "-ec", script], cwd=tmp_path, env=environment, text=True
     )
-    assert "#0 refused" in output
-    for name in ("cuts/report.html", "cuts.png", "my_cut.csv", "distributed.dem"):
-        assert (tmp_path / name).stat().st_size
+    assert "Threshold of the rate per shot" in output
+    *_, fit = Results.from_file(tmp_path / "threshold").fit()["fits"]
+    assert 0.85 < fit["threshold"]["value"] < 0.99
+    assert fit["suppression_factors"][-1]["distances"] == [5, 7, 9]
+    with open_page("file:") as page:
+        page.goto((tmp_path / "threshold" / "report.html").as_uri())
+        page.get_by_label("circuit", exact=True).select_option(label=fit["parameters"]["circuit"])
+        _, figure = download_file(page, page.locator("#curves").get_by_text("SVG"))
+    assert all(text in figure for text in (b"x+z", b"d5.plan.json", b"estimated"))
 
 
 def test_python_api_page_in_jupyter(tmp_path):
