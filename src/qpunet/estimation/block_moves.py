@@ -3,6 +3,7 @@
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.estimation.random_numbers import Generator
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.shots import Noise, Shots, change_shots
 
@@ -21,7 +22,9 @@ def lower_scale(sampler: Sampler, noise: Noise, shots: Shots, low: float) -> tup
         The new shots, and weights whose sum estimates that ratio times `shots.shot_count`.
     """
     generator, high = sampler.generator, noise.scale
-    shots = _mix_shots(sampler, noise, shots, 1 - low / high)
+    for _ in range(_MOVE_COUNT):
+        moved = propose_moves(generator, noise, shots, 1 - low / high)
+        shots = shots.replace_rows(np.flatnonzero(sampler.find_failures(moved)), moved)
     copies = shots.select(np.repeat(np.arange(shots.shot_count), _THINNING_COUNT))
     thinned = change_shots(generator, noise, copies, (high, low, low))
     survivors = thinned.select(np.flatnonzero(sampler.find_failures(thinned)))
@@ -33,12 +36,7 @@ def lower_scale(sampler: Sampler, noise: Noise, shots: Shots, low: float) -> tup
     return survivors, weights
 
 
-def _mix_shots(sampler: Sampler, noise: Noise, shots: Shots, fraction: float) -> Shots:
-    """Repeatedly replace or move `fraction` of each shot's faults, if it still fails then."""
+def propose_moves(generator: Generator, noise: Noise, shots: Shots, fraction: float) -> Shots:
+    """Replace or move `fraction` of each shot's faults, reversibly for `noise`."""
     scales = (noise.scale, noise.scale * (1 - fraction * (1 - _HOP_SHARE)), noise.scale)
-    indices = np.arange(shots.shot_count)
-    for _ in range(_MOVE_COUNT):
-        moved = change_shots(sampler.generator, noise, shots, scales, fraction * _HOP_SHARE)
-        choices = indices + len(indices) * sampler.find_failures(moved)
-        shots = Shots.from_parts([shots, moved]).select(choices)
-    return shots
+    return change_shots(generator, noise, shots, scales, fraction * _HOP_SHARE)

@@ -81,10 +81,14 @@ def build_path_graph(model: FaultModel) -> PathGraph:
     sources, targets, arc_edges = np.hstack(arcs)
     order = np.argsort(sources, kind="stable")
     degrees = np.bincount(sources, minlength=vertex_count + 1)
+    # Edges are numbered in the order of their first arcs, so that path sums read them sequentially.
+    used, firsts, inverse = np.unique(arc_edges[order], return_index=True, return_inverse=True)
+    edge_order = np.argsort(firsts)
+    edge_faults = SetTable.from_sizes(np.concatenate(sizes), np.concatenate(faults))
     return PathGraph(
         *SetTable.from_sizes(degrees, targets[order] % len(degrees)),
-        arc_edges[order].astype(np.int32),
-        *SetTable.from_sizes(np.concatenate(sizes), np.concatenate(faults)),
+        np.argsort(edge_order).astype(np.int32)[inverse],
+        *edge_faults.select(used[edge_order]),
     )
 
 

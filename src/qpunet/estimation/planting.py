@@ -13,6 +13,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
+from qpunet.engine.simd import _create_constructors, store
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.random_numbers import Generator, draw_uniform
@@ -34,6 +35,7 @@ _PLANTED_FRACTIONS = np.array([0.5] * len(_LENGTH_FACTORS) + [1.0])
 _PROPOSAL_COUNT = len(_PLANTED_FRACTIONS)
 _MAX_PATH_SUM = 1e250
 _MIN_TOTAL, _MAX_TOTAL = 1e-200, 1e30
+_load, _broadcast, _ = _create_constructors(_PROPOSAL_COUNT)
 
 
 class _Proposals(NamedTuple):
@@ -64,6 +66,7 @@ class PathPlanter:
         self._proposals = _Proposals(
             graph, model.intensities, fault_edges, fault_weights, edge_weights, path_sums, usable
         )
+        self._empty_weights = edge_weights * (1 - _PLANTED_FRACTIONS)
         self.has_paths = len(usable) > 0
 
     def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> Shots:
@@ -73,23 +76,18 @@ class PathPlanter:
 
     def compute_weights(self, noise: Noise, shots: Shots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
-        empty_weights = self._proposals.edge_weights * (1 - _PLANTED_FRACTIONS)
-        return _compute_weights(self._proposals, noise, shots, empty_weights)
+        return _compute_weights(self._proposals, noise, shots, self._empty_weights)
 
 
 @leaf_kernel
 def _sum_paths(graph: PathGraph, edge_weights: Array, sums: Array) -> None:
     """Fill all but the last row of `sums` with the sums of products of `edge_weights`."""
     for vertex in range(len(sums) - 2, -1, -1):
-        row = sums[vertex]
-        for proposal in range(_PROPOSAL_COUNT):
-            row[proposal] = 0
+        total = _broadcast(0.0)
         for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
-            weights, later = edge_weights[graph.arc_edges[arc]], sums[graph.arc_targets[arc]]
-            for proposal in range(_PROPOSAL_COUNT):
-                row[proposal] += weights[proposal] * later[proposal]
-        for proposal in range(_PROPOSAL_COUNT):
-            row[proposal] = min(row[proposal], _MAX_PATH_SUM)
+            weights = _load(edge_weights, graph.arc_edges[arc] * _PROPOSAL_COUNT)
+            total += weights * _load(sums, graph.arc_targets[arc] * _PROPOSAL_COUNT)
+        store(sums, vertex * _PROPOSAL_COUNT, min(total, _MAX_PATH_SUM))
 
 
 @kernel
@@ -119,7 +117,7 @@ def _plant_paths(generator: Generator, proposals: _Proposals, background: SetTab
 
 @kernel
 def _compute_weights(proposals: _Proposals, noise: Noise, shots: Shots, factors: Array) -> Array:
-    """`factors` starts as the edge weights times the probability that nothing is planted."""
+    """Between calls, `factors` are the edge weights times the probability of no planted fault."""
     graph, edges, edge_weights = proposals.graph, proposals.fault_edges, proposals.edge_weights
     weights, sums = np.empty(len(shots.timelines)), proposals.path_sums.copy()
     for shot, timeline in enumerate(shots.timelines):

@@ -40,6 +40,14 @@ def draw_integers(generator: Generator, count: int, stop: int) -> Array:
     return (draw_uniforms(generator, count) * stop).astype(np.int64)
 
 
+def resample_indices(generator: Generator, weights: Array, count: int) -> Array:
+    """Return `count` indices in proportion to `weights`, evenly spaced for the least variance."""
+    totals = np.cumsum(weights)
+    positions = (np.arange(count) + draw_uniforms(generator, 1)) / count
+    indices: Array = np.searchsorted(totals, positions * totals[-1])
+    return indices
+
+
 @inline_kernel
 def _compute_log_ratio(x: float) -> float:
     """Return ln((1 + x) / (1 - x)) for |x| < 0.18, to double precision."""

@@ -6,12 +6,11 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from qpunet.arrays import Array, map_arrays
-from qpunet.estimation.path_graph import PathGraph
-from qpunet.estimation.planting import PathPlanter
+from qpunet.arrays import map_arrays
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.settings import RunSettings
+from qpunet.estimation.settings import BAND_RATIO, RunSettings
 from qpunet.estimation.splitting import sample_failures
+from qpunet.estimation.weight_bands import compute_band_fractions, estimate_band_rates
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
@@ -26,46 +25,31 @@ class Estimator:
         arrays = map_arrays(directory / ESTIMATION_FILE)
         self.sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
         self.settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
-        graph = PathGraph._make(arrays[name] for name in PathGraph._fields)
-        self._planter = PathPlanter(self.sampler.model, graph)
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
         sampler = self.sampler
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        population = sample_failures(sampler, self.settings)
-        split_terms, path_terms = population.weights, np.zeros(0)
-        if self._planter.has_paths:
-            halves = [self._sample_path_weights() for _ in range(2)]
-            # Each half's limit comes from the other, since its own would bias it.
-            limits = np.array([[math.fsum(half) / 2] for half in reversed(halves)])
-            path_terms = np.minimum(halves, limits).ravel() / (2 * self.settings.planted_count)
-            weights = self._planter.compute_weights(population.noise, population.shots)
-            shares = np.minimum(limits / np.maximum(weights, 1e-300), 1)
-            split_terms = split_terms * (1 - (shares[0] + shares[1]) / 2)
+        noise, shots, split_terms = sample_failures(sampler, self.settings)
+        path_terms, band_rates, missed_rate = np.zeros(0), [0.0], 0.0
+        if self.settings.planted_count:
+            path_terms, band_rates = estimate_band_rates(sampler, self.settings)
+            weights, limit = sampler.planter.compute_weights(noise, shots), self.settings.last_weight_limit
+            last_band = split_terms * compute_band_fractions(weights, limit / BAND_RATIO, limit)
+            missed_rate = band_rates[-1] - math.fsum(last_band)
+            split_terms = split_terms * (1 - compute_band_fractions(weights, 0.0, limit))
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
-        terms = factor * np.append(split_terms, path_terms)
+        path_rate = math.fsum([*path_terms, *band_rates])
         return RunResult(
-            math.fsum(terms),
-            factor * math.fsum(path_terms),
-            math.fsum(terms * terms),
-            sampler.decode_count,
+            rate=factor * (math.fsum(split_terms) + path_rate),
+            path_rate=factor * path_rate,
+            variance=math.fsum(np.square(factor * np.append(split_terms, path_terms))),
+            decode_count=sampler.decode_count,
+            missed_rate=factor * missed_rate,
         )
-
-    def _sample_path_weights(self) -> Array:
-        """Return the weights of new planted shots, with 0 for those that do not fail."""
-        sampler, count = self.sampler, self.settings.planted_count
-        sampler.replace_timelines()
-        noise = sampler.build_noise(1.0)
-        shots = self._planter.draw_shots(
-            sampler.generator, noise, sampler.draw_timeline_indices(count)
-        )
-        failures, weights = np.flatnonzero(sampler.find_failures(shots)), np.zeros(count)
-        weights[failures] = self._planter.compute_weights(noise, shots.select(failures))
-        return weights
 
     def _estimate_shots_per_kept_shot(self) -> float:
         noise = self.sampler.build_noise(1.0)

@@ -5,6 +5,8 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.decoders import load_decoder
 from qpunet.estimation.fault_model import FaultModel
+from qpunet.estimation.path_graph import PathGraph
+from qpunet.estimation.planting import PathPlanter
 from qpunet.estimation.random_numbers import create_generator, draw_integers
 from qpunet.estimation.shots import (
     Noise,
@@ -33,6 +35,8 @@ class Sampler:
         """Load the arrays of `estimation.bin` and `decoder.bin`. Call `restart` next."""
         self.model, self.decoder_model = FaultModel.from_arrays(arrays), decoder_model
         self.timeline_sampler = TimelineSampler(arrays)
+        graph = PathGraph._make(arrays[name] for name in PathGraph._fields)
+        self.planter = PathPlanter(self.model, graph)
         self._hops = build_hop_table(self.model)
         self._predict = load_decoder(decoder_model, self.model.observable_count)
         self._node_words = -(-self.model.node_count // 64)
@@ -61,6 +65,13 @@ class Sampler:
 
     def draw_shots(self, noise: Noise, count: int) -> Shots:
         return draw_shots(self.generator, noise, self.draw_timeline_indices(count))
+
+    def sample_planted_failures(self, count: int) -> tuple[Shots, Array]:
+        """Return the failing ones of `count` shots with a planted path, and their weights."""
+        noise = self.build_noise(1.0)
+        shots = self.planter.draw_shots(self.generator, noise, self.draw_timeline_indices(count))
+        failures = shots.select(np.flatnonzero(self.find_failures(shots)))
+        return failures, self.planter.compute_weights(noise, failures)
 
     def classify_shots(self, shots: Shots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""

@@ -1,9 +1,10 @@
 """Chooses where splitting starts and how large a run is, from a pilot with a fixed seed.
 
 Runs never adapt to their own shots, which would bias them. Seconds are predicted, never measured,
-so that all machines choose alike.
+so that all machines choose alike. The sizes are explained in journal/estimator-splitting.md.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -11,24 +12,29 @@ import numpy as np
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
-from qpunet.estimation.random_numbers import compute_log, draw_integers
+from qpunet.estimation.random_numbers import compute_log
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.shots import Noise, Shots, change_shots
 
 MAX_RUN_S = 60.0
-"""A model whose smallest run would take longer is refused."""
+"""A model whose decoder would take longer for the smallest run is refused."""
+BAND_RATIO = 4.0
+"""The ratio of consecutive limits on the weight of planted shots."""
+
 _MIN_RUN_S = 0.4
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
+_MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
+_LAST_LIMIT_FACTOR = 32
+"""The last limit, relative to the sum of the weights of a run's planted shots."""
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
-_PILOT_SHOT_COUNT = 128
-_MAX_PILOT_SHOT_COUNT = 1 << 15
+_PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
 _LEVEL_LOG_RATIO = 1.2
 _DECODES_PER_LEVEL = 14
 _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
-_DECODE_S_PER_FAULT, _SWEEP_S_PER_FAULT = 4e-7, 2e-5
+_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 2e-5
 
 
 class RunSettings(NamedTuple):
@@ -36,21 +42,26 @@ class RunSettings(NamedTuple):
 
     Attributes:
         start_scale: the noise scale at which failing shots are sampled directly.
-        level_factor: the ratio of the scales of consecutive levels, below 1.
-        particle_count: the number of failing shots that splitting keeps.
-        start_failure_count: the number of failing shots to sample at `start_scale`.
+        start_failure_count: the number of failing shots to sample there.
         max_start_count: the most shots that are sampled to find them.
-        planted_count: the number of shots with a planted path, in each of two halves.
-        timeline_move_count: the moves of each shot's timeline at each level.
+        level_factor: the ratio of the scales of consecutive levels, below 1.
+        particle_count: the number of failing shots at each level.
+        timeline_move_count: the moves of each shot's timeline at each level and band.
+        planted_count: the number of shots with a planted path, which may be 0.
+        band_particle_count: the number of failing shots in each band of weights.
+        first_weight_limit, last_weight_limit: where the bands start and end.
     """
 
     start_scale: float
-    level_factor: float
-    particle_count: int
     start_failure_count: int
     max_start_count: int
-    planted_count: int
+    level_factor: float
+    particle_count: int
     timeline_move_count: int
+    planted_count: int
+    band_particle_count: int
+    first_weight_limit: float
+    last_weight_limit: float
 
 
 def can_move_single_faults(sampler: Sampler) -> bool:
@@ -68,42 +79,33 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     sampler.restart(_PILOT_KEY)
     cost = estimate_decoder_cost(sampler.decoder_model)
     decoder_s = _PLUGIN_SHOT_S if cost.is_upper_bound else cost.shot_s
-    _check_run_seconds(sampler, decoder_s * _MIN_PARTICLE_COUNT * _DECODES_PER_LEVEL)
-    shot_count = min(int(0.1 / (decoder_s + 1e-9)) + 8, _PILOT_SHOT_COUNT)
-    while (pilot := _raise_noise(sampler, shot_count)) is None:
-        shot_count *= 16
-        if not sampler.has_discards:
-            raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
-        if shot_count > _MAX_PILOT_SHOT_COUNT or shot_count * decoder_s > 1:
-            raise RefusalError(
-                "nearly every shot is discarded at the noise that failures need; "
-                "postselect fewer detectors"
-            )
-    noise, failures = pilot
-    parents = failures.select(draw_integers(sampler.generator, 64, failures.shot_count))
-    scales = (noise.scale, 0.9 * noise.scale, 0.9 * noise.scale)
-    survivors = sampler.find_failures(change_shots(sampler.generator, noise, parents, scales))
-    exponent = max(compute_log((int(survivors.sum()) + 1) / 65) / compute_log(0.9), 3.0)
-    level_count = compute_log(noise.scale) * exponent / _LEVEL_LOG_RATIO
+    _check_run_seconds(sampler, decoder_s * _MIN_PLANTED_COUNT)
+    noise, failures, shot_count = _find_start(sampler, decoder_s)
+    exponent = _measure_exponent(sampler, noise, failures)
 
     fault_count = noise.total + 2
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s = _DECODES_PER_LEVEL * decode_s
     if can_move_single_faults(sampler):
-        level_s = _SWEEP_S_PER_FAULT * fault_count
+        level_s = _SINGLE_MOVES_S_PER_FAULT * fault_count
+    level_count = compute_log(noise.scale) * exponent / _LEVEL_LOG_RATIO
     particle_s = level_count * level_s + shot_count * decode_s
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * _MIN_PARTICLE_COUNT)
-    particle_count = min(
-        max(int(_MIN_RUN_S / particle_s), _MIN_PARTICLE_COUNT), _MAX_PARTICLE_COUNT
-    )
+    particle_count = int(np.clip(_MIN_RUN_S / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
+    planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
+    first_limit, last_limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
+    timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
-        noise.scale,
-        1 - _LEVEL_LOG_RATIO / exponent,
-        particle_count,
-        2 * particle_count,
-        32 * shot_count * particle_count,
-        min(max(int(_MIN_RUN_S / 16 / decode_s), 128), 4096),
-        min(int(level_s / 2 / (1e-9 * sampler.timeline_sampler.size + 2e-6)) + 1, 32),
+        start_scale=noise.scale,
+        start_failure_count=2 * particle_count,
+        max_start_count=32 * shot_count * particle_count,
+        level_factor=1 - _LEVEL_LOG_RATIO / exponent,
+        particle_count=particle_count,
+        timeline_move_count=int(np.clip(min(level_s / 2, 2e-3) / timeline_s, 1, 32)),
+        planted_count=planted_count if first_limit else 0,
+        band_particle_count=2 * particle_count,
+        first_weight_limit=first_limit,
+        last_weight_limit=last_limit,
     )
 
 
@@ -113,6 +115,21 @@ def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
             f'decoder "{get_decoder_name(sampler.decoder_model)}" would take at least '
             f"{seconds:,.0f} s for each run, and the limit is {MAX_RUN_S:g} s; use a faster decoder"
         )
+
+
+def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, Shots, int]:
+    """Return the result of `_raise_noise`, and the `shot_count` that it needed."""
+    shot_count = min(int(0.1 / (decoder_s + 1e-9)) + 8, _PILOT_SHOT_COUNT)
+    while (start := _raise_noise(sampler, shot_count)) is None:
+        shot_count *= 16
+        if not sampler.has_discards:
+            raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
+        if shot_count > _MAX_PILOT_SHOT_COUNT or shot_count * decoder_s > 1:
+            raise RefusalError(
+                "nearly every shot is discarded at the noise that failures need; "
+                "postselect fewer detectors"
+            )
+    return *start, shot_count
 
 
 def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, Shots] | None:
@@ -130,3 +147,30 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, Shots] | Non
             return None
         is_sparse = noise.total * shot_count < 1
         noise = sampler.build_noise(noise.scale * (2.0 if is_sparse else 1.025))
+
+
+def _measure_exponent(sampler: Sampler, noise: Noise, failures: Shots) -> float:
+    """Return roughly the power of the scale with which the failure rate grows."""
+    parents = failures.select(np.arange(_PILOT_SHOT_COUNT) % failures.shot_count)
+    scales = (noise.scale, 0.9 * noise.scale, 0.9 * noise.scale)
+    survivors = sampler.find_failures(change_shots(sampler.generator, noise, parents, scales))
+    fraction = (int(survivors.sum()) + 1) / (len(survivors) + 1)
+    return max(compute_log(fraction) / compute_log(0.9), 3.0)
+
+
+def _choose_weight_limits(sampler: Sampler, planted_count: int, particle_count: int) -> tuple[float, float]:
+    """Return a limit that about `particle_count` planted failures exceed, and the last limit.
+
+    Both are 0 if planting gives no failures.
+    """
+    if not sampler.planter.has_paths:
+        return 0.0, 0.0
+    weights = -np.sort(-sampler.sample_planted_failures(2 * planted_count)[1])
+    weights = weights[weights > 0][1:]  # The largest is erratic.
+    if not len(weights):
+        return 0.0, 0.0
+    first_limit = float(weights[min(2 * particle_count, len(weights) // 2)])
+    last_limit = first_limit * BAND_RATIO
+    while last_limit * 2 < _LAST_LIMIT_FACTOR * math.fsum(weights) / 2:
+        last_limit *= BAND_RATIO
+    return first_limit, last_limit

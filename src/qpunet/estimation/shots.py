@@ -43,6 +43,12 @@ class Shots(NamedTuple):
     def select(self, indices: Array) -> "Shots":
         return Shots(self.faults.select(indices), self.timelines[indices])
 
+    def replace_rows(self, indices: Array, others: "Shots") -> "Shots":
+        """Return these shots, with those of `others` at `indices`."""
+        choices = np.arange(self.shot_count)
+        choices[indices] += self.shot_count
+        return Shots.from_parts([self, others]).select(choices)
+
 
 class HopTable(NamedTuple):
     """For each node, the faults that flip it (a `SetTable`) and their cumulative weights."""

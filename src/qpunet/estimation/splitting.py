@@ -6,6 +6,7 @@ estimate of its mean over all shots, where shots that do not fail count as 0.
 
 import contextlib
 import functools
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.estimation import block_moves
-from qpunet.estimation.random_numbers import draw_uniforms
+from qpunet.estimation.random_numbers import resample_indices
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import RunSettings, can_move_single_faults
 from qpunet.estimation.shots import Noise, Shots
@@ -52,9 +53,7 @@ def _run_levels(
     noise, shots, weights = start
     timelines, scale, count = sampler.timelines, noise.scale, settings.particle_count
     while scale > 1 and shots.shot_count:
-        positions = (np.arange(count) + draw_uniforms(sampler.generator, 1)) / count
-        totals = np.cumsum(weights)
-        shots = shots.select(np.searchsorted(totals, positions * totals[-1]))
+        shots = shots.select(resample_indices(sampler.generator, weights, count))
         timelines, shots = sampler.timeline_sampler.move_timelines(
             sampler.generator, timelines, shots, scale, settings.timeline_move_count
         )
@@ -63,7 +62,7 @@ def _run_levels(
             max(scale * settings.level_factor, 1.0),
         )
         shots, ratios = lower_scale(noise, shots, scale)
-        weights = ratios * (totals[-1] / count)
+        weights = ratios * (math.fsum(weights) / count)
     return Population(noise, shots, weights)
 
 

@@ -50,6 +50,9 @@ class Timelines(NamedTuple):
     def from_parts(cls, parts: "list[Timelines]") -> "Timelines":
         return cls._make(map(np.concatenate, zip(*parts, strict=True)))
 
+    def select(self, indices: Array) -> "Timelines":
+        return Timelines(self.draws[indices], self.intensities[indices])
+
 
 class LinkNoise(NamedTuple):
     """How the faults' intensities follow from a timeline."""
@@ -95,7 +98,7 @@ class TimelineSampler:
         """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
         if not self.size:
             return timelines, shots
-        timelines = Timelines._make(array[shots.timelines] for array in timelines)
+        timelines = timelines.select(shots.timelines)
         shots = shots._replace(timelines=np.arange(shots.shot_count))
         likelihoods = _compute_log_likelihoods(timelines.intensities, shots, scale)
         for _ in range(move_count):

@@ -5,6 +5,7 @@ comes from libm, so that every host finds the same prefix.
 """
 
 import math
+import statistics
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -41,12 +42,15 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
         path_rate: the part of `rate` that came from shots with a planted logical path.
         variance: a lower estimate of the variance of `rate`, from within the run.
         decode_count: the shots that the run decoded.
+        missed_rate: planting's less splitting's estimate of the failures where their shares meet.
+            Its mean is 0 unless splitting misses a failure mode that extends into its share.
     """
 
     rate: float
     path_rate: float
     variance: float
     decode_count: int
+    missed_rate: float = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -124,7 +128,7 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
         state, reason = _choose_state(interval, run_count, inputs.precision)
         if state != RUNNING:
             break
-    if state != RUNNING and (conflict := _find_conflict(interval, inputs)):
+    if state != RUNNING and (conflict := _find_conflict(interval, runs[:run_count], inputs)):
         state, reason = CONFLICT, conflict
     document = build_empty_estimate(state, reason, inputs.precision) | {"run_count": run_count}
     if state != CONFLICT and interval.factor < math.inf:
@@ -191,7 +195,7 @@ def _choose_target(interval: _Interval, run_count: int, precision: float) -> int
     return min(int(run_count * min(ratio * ratio, 2.0)) + 1, MAX_RUN_COUNT)
 
 
-def _find_conflict(interval: _Interval, inputs: EstimateInputs) -> str | None:
+def _find_conflict(interval: _Interval, runs: Sequence[RunResult], inputs: EstimateInputs) -> str | None:
     low, high = interval.bounds if interval.rate else (0.0, 0.0)
     tails = (
         pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
@@ -201,6 +205,13 @@ def _find_conflict(interval: _Interval, inputs: EstimateInputs) -> str | None:
         return (
             f"the runs give {interval.rate:.2e}, which conflicts with {inputs.errors:,} errors in "
             f"{inputs.kept_shots:,} sampled shots"
+        )
+    missed_rates = [run.missed_rate for run in runs]
+    missed_rate = statistics.fmean(missed_rates) - 2 * statistics.stdev(missed_rates) / math.sqrt(len(runs))
+    if missed_rate > interval.rate * (1 - 1 / inputs.precision) / 2:
+        return (
+            f"the runs give {interval.rate:.2e}, but planted paths show failures that splitting "
+            "misses, so the rate is higher"
         )
     prediction = inputs.predicted_error_rate or 0.0
     # The prediction's logarithm is reliable only to a factor of 2.

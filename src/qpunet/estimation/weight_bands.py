@@ -1,0 +1,80 @@
+"""Estimates the share of the rate that belongs to planted paths.
+
+Planting counts the fraction `min(1, limit / weight)` of each failing shot. Its samples cover that
+only for a low limit. The limit is then raised in *bands*: a population of failing shots follows the
+fraction that each band adds, and Metropolis moves at the real noise take it to higher weights.
+
+A failure mode cannot hide here as it does at raised noise. Under planting, weights above w have a
+probability of at most rate / w, and a mode with part of the rate has about that part of it.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.estimation.block_moves import propose_moves
+from qpunet.estimation.random_numbers import draw_uniforms, resample_indices
+from qpunet.estimation.sampler import Sampler
+from qpunet.estimation.settings import BAND_RATIO, RunSettings
+from qpunet.estimation.shots import Noise, Shots
+from qpunet.estimation.timelines import Timelines
+
+_MOVE_COUNT = 10
+
+
+class _Population(NamedTuple):
+    timelines: Timelines
+    shots: Shots
+    weights: Array
+
+
+def compute_band_fractions(weights: Array, low: float, high: float) -> Array:
+    """Return the fraction of each shot that raising the limit from `low` to `high` adds."""
+    fractions: Array = (np.clip(weights, low, high) - low) / np.maximum(weights, 1e-300)
+    return fractions
+
+
+def estimate_band_rates(sampler: Sampler, settings: RunSettings) -> tuple[Array, list[float]]:
+    """Return each planted shot's part of the rate up to the first limit, and that of each band."""
+    sampler.replace_timelines()
+    population = _Population(sampler.timelines, *sampler.sample_planted_failures(settings.planted_count))
+    limit, rates = settings.first_weight_limit, []
+    first_terms = np.minimum(population.weights, limit) / settings.planted_count
+    masses = population.weights / settings.planted_count
+    while True:
+        band = (limit, limit := limit * BAND_RATIO)
+        masses *= compute_band_fractions(population.weights, *band)
+        rates.append(math.fsum(masses))
+        if not rates[-1] or limit >= settings.last_weight_limit:
+            return first_terms, rates
+        indices = resample_indices(sampler.generator, masses, settings.band_particle_count)
+        timelines, shots, weights = population
+        population = _move_population(sampler, settings, _Population(timelines, shots.select(indices), weights[indices]), band)
+        masses = rates[-1] / len(indices) / compute_band_fractions(population.weights, *band)
+
+
+def _move_population(
+    sampler: Sampler, settings: RunSettings, population: _Population, band: tuple[float, float]
+) -> _Population:
+    """Apply moves that keep the real distribution times the band's fraction."""
+    generator, (timelines, shots, weights) = sampler.generator, population
+
+    def accept_moves(noise: Noise, current: Shots, moved: Shots) -> Shots:
+        proposed = sampler.planter.compute_weights(noise, moved)
+        thresholds = draw_uniforms(generator, len(weights)) * compute_band_fractions(weights, *band)
+        accepted = np.flatnonzero(thresholds < compute_band_fractions(proposed, *band))
+        accepted = accepted[sampler.find_failures(moved.select(accepted))]
+        weights[accepted] = proposed[accepted]
+        return current.replace_rows(accepted, moved)
+
+    moved_timelines, moved = sampler.timeline_sampler.move_timelines(
+        generator, timelines, shots, 1.0, settings.timeline_move_count
+    )
+    timelines = Timelines.from_parts([timelines.select(shots.timelines), moved_timelines.select(moved.timelines)])
+    noise, indices = sampler.build_noise(1.0, timelines), np.arange(len(weights))
+    shots = accept_moves(noise, Shots(shots.faults, indices), Shots(shots.faults, indices + len(indices)))
+    for _ in range(_MOVE_COUNT):
+        shots = accept_moves(noise, shots, propose_moves(generator, noise, shots, 1 - settings.level_factor))
+    return _Population(timelines, shots, weights)
