@@ -8,13 +8,20 @@ import xxhash
 
 from qpunet.arrays import map_arrays
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.settings import BAND_RATIO, RunSettings
+from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.splitting import sample_failures
-from qpunet.estimation.weight_bands import compute_band_fractions, estimate_band_rates
+from qpunet.estimation.weight_bands import (
+    BAND_RANGE,
+    PlantedFailures,
+    compute_band_fractions,
+    estimate_band_rate,
+)
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
 _KEPT_SHOT_COUNT = 256
+_MIN_CHECKED_SHARE = 0.04
+"""If planting finds less than this share of what splitting does, it has seen no hidden mode."""
 
 
 class Estimator:
@@ -28,21 +35,28 @@ class Estimator:
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
-        sampler = self.sampler
+        sampler, settings = self.sampler, self.settings
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        noise, shots, split_terms = sample_failures(sampler, self.settings)
-        path_terms, band_rates, missed_rate = np.zeros(0), [0.0], 0.0
-        if self.settings.planted_count:
-            path_terms, band_rates = estimate_band_rates(sampler, self.settings)
-            weights, limit = sampler.planter.compute_weights(noise, shots), self.settings.last_weight_limit
-            last_band = split_terms * compute_band_fractions(weights, limit / BAND_RATIO, limit)
-            missed_rate = band_rates[-1] - math.fsum(last_band)
+        noise, shots, split_terms = sample_failures(sampler, settings)
+        path_terms, missed_rate = np.zeros(0), 0.0
+        if settings.planted_count:
+            weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
+            sampler.replace_timelines()
+            planted = PlantedFailures(
+                sampler.timelines, *sampler.sample_planted_failures(settings.planted_count)
+            )
+            path_terms = np.minimum(planted.weights, limit) / settings.planted_count
+            if math.fsum(path_terms) > _MIN_CHECKED_SHARE * math.fsum(split_terms):
+                band_terms = split_terms * compute_band_fractions(
+                    weights, limit, BAND_RANGE * limit
+                )
+                missed_rate = estimate_band_rate(sampler, settings, planted) - math.fsum(band_terms)
             split_terms = split_terms * (1 - compute_band_fractions(weights, 0.0, limit))
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
-        path_rate = math.fsum([*path_terms, *band_rates])
+        path_rate = math.fsum(path_terms)
         return RunResult(
             rate=factor * (math.fsum(split_terms) + path_rate),
             path_rate=factor * path_rate,

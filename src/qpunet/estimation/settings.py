@@ -24,8 +24,6 @@ BAND_RATIO = 4.0
 _MIN_RUN_S = 0.4
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
-_LAST_LIMIT_FACTOR = 32
-"""The last limit, relative to the sum of the weights of a run's planted shots."""
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
@@ -49,7 +47,8 @@ class RunSettings(NamedTuple):
         timeline_move_count: the moves of each shot's timeline at each level and band.
         planted_count: the number of shots with a planted path, which may be 0.
         band_particle_count: the number of failing shots in each band of weights.
-        first_weight_limit, last_weight_limit: where the bands start and end.
+        first_band_limit: the weight at which the first band starts.
+        weight_limit: the most that a planted shot counts. A band starts there too.
     """
 
     start_scale: float
@@ -60,8 +59,8 @@ class RunSettings(NamedTuple):
     timeline_move_count: int
     planted_count: int
     band_particle_count: int
-    first_weight_limit: float
-    last_weight_limit: float
+    first_band_limit: float
+    weight_limit: float
 
 
 def can_move_single_faults(sampler: Sampler) -> bool:
@@ -93,7 +92,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * _MIN_PARTICLE_COUNT)
     particle_count = int(np.clip(_MIN_RUN_S / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
     planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
-    first_limit, last_limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
+    first_limit, limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
         start_scale=noise.scale,
@@ -104,8 +103,8 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         timeline_move_count=int(np.clip(min(level_s / 2, 2e-3) / timeline_s, 1, 32)),
         planted_count=planted_count if first_limit else 0,
         band_particle_count=2 * particle_count,
-        first_weight_limit=first_limit,
-        last_weight_limit=last_limit,
+        first_band_limit=first_limit,
+        weight_limit=limit,
     )
 
 
@@ -158,8 +157,10 @@ def _measure_exponent(sampler: Sampler, noise: Noise, failures: Shots) -> float:
     return max(compute_log(fraction) / compute_log(0.9), 3.0)
 
 
-def _choose_weight_limits(sampler: Sampler, planted_count: int, particle_count: int) -> tuple[float, float]:
-    """Return a limit that about `particle_count` planted failures exceed, and the last limit.
+def _choose_weight_limits(
+    sampler: Sampler, planted_count: int, particle_count: int
+) -> tuple[float, float]:
+    """Return a limit that about `particle_count` planted failures exceed, and `weight_limit`.
 
     Both are 0 if planting gives no failures.
     """
@@ -170,7 +171,8 @@ def _choose_weight_limits(sampler: Sampler, planted_count: int, particle_count: 
     if not len(weights):
         return 0.0, 0.0
     first_limit = float(weights[min(2 * particle_count, len(weights) // 2)])
-    last_limit = first_limit * BAND_RATIO
-    while last_limit * 2 < _LAST_LIMIT_FACTOR * math.fsum(weights) / 2:
-        last_limit *= BAND_RATIO
-    return first_limit, last_limit
+    # One shot then counts for about a quarter of what all planted shots of a run do.
+    limit = first_limit
+    while limit < math.fsum(weights) / 16:
+        limit *= BAND_RATIO
+    return first_limit, limit

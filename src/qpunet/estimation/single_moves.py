@@ -74,7 +74,10 @@ class PerturbedMatcher:
     def __init__(self, generator: Generator, noise: Noise, decoder_model: ArrayBundle) -> None:
         model = noise.model
         edge_flips = np.unpackbits(
-            decoder_model["edge_observables"].view(np.uint8), axis=1, count=model.observable_count, bitorder="little"
+            decoder_model["edge_observables"].view(np.uint8),
+            axis=1,
+            count=model.observable_count,
+            bitorder="little",
         )
         labels = 1 + draw_integers(generator, model.observable_count + LABEL_BITS, LABEL_MASK)
         labels[:LABEL_BITS] = 1 << np.arange(LABEL_BITS)

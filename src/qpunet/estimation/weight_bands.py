@@ -1,8 +1,9 @@
-"""Estimates the share of the rate that belongs to planted paths.
+"""Follows planted failures to higher weights, to find what splitting misses.
 
 Planting counts the fraction `min(1, limit / weight)` of each failing shot. Its samples cover that
-only for a low limit. The limit is then raised in *bands*: a population of failing shots follows the
+only for a low limit. Here the limit rises in *bands*: a population of failing shots follows the
 fraction that each band adds, and Metropolis moves at the real noise take it to higher weights.
+This is noisier than splitting, so it counts only where the two disagree.
 
 A failure mode cannot hide here as it does at raised noise. Under planting, weights above w have a
 probability of at most rate / w, and a mode with part of the rate has about that part of it.
@@ -21,10 +22,13 @@ from qpunet.estimation.settings import BAND_RATIO, RunSettings
 from qpunet.estimation.shots import Noise, Shots
 from qpunet.estimation.timelines import Timelines
 
-_MOVE_COUNT = 10
+BAND_RANGE = BAND_RATIO**3
+_MOVE_COUNT = 12
 
 
-class _Population(NamedTuple):
+class PlantedFailures(NamedTuple):
+    """Failing shots, the timelines that they refer to, and their weights."""
+
     timelines: Timelines
     shots: Shots
     weights: Array
@@ -36,28 +40,31 @@ def compute_band_fractions(weights: Array, low: float, high: float) -> Array:
     return fractions
 
 
-def estimate_band_rates(sampler: Sampler, settings: RunSettings) -> tuple[Array, list[float]]:
-    """Return each planted shot's part of the rate up to the first limit, and that of each band."""
-    sampler.replace_timelines()
-    population = _Population(sampler.timelines, *sampler.sample_planted_failures(settings.planted_count))
-    limit, rates = settings.first_weight_limit, []
-    first_terms = np.minimum(population.weights, limit) / settings.planted_count
+def estimate_band_rate(
+    sampler: Sampler, settings: RunSettings, population: PlantedFailures
+) -> float:
+    """Return the rate that `BAND_RANGE` times `settings.weight_limit` would add to planting."""
+    low, total = settings.first_band_limit, 0.0
     masses = population.weights / settings.planted_count
     while True:
-        band = (limit, limit := limit * BAND_RATIO)
+        band = (low, low * BAND_RATIO)
         masses *= compute_band_fractions(population.weights, *band)
-        rates.append(math.fsum(masses))
-        if not rates[-1] or limit >= settings.last_weight_limit:
-            return first_terms, rates
+        rate = math.fsum(masses)
+        total += rate * (low >= settings.weight_limit)
+        low *= BAND_RATIO
+        if not rate or low >= BAND_RANGE * settings.weight_limit:
+            return total
         indices = resample_indices(sampler.generator, masses, settings.band_particle_count)
-        timelines, shots, weights = population
-        population = _move_population(sampler, settings, _Population(timelines, shots.select(indices), weights[indices]), band)
-        masses = rates[-1] / len(indices) / compute_band_fractions(population.weights, *band)
+        population = population._replace(
+            shots=population.shots.select(indices), weights=population.weights[indices]
+        )
+        population = _move_population(sampler, settings, population, band)
+        masses = rate / len(indices) / compute_band_fractions(population.weights, *band)
 
 
 def _move_population(
-    sampler: Sampler, settings: RunSettings, population: _Population, band: tuple[float, float]
-) -> _Population:
+    sampler: Sampler, settings: RunSettings, population: PlantedFailures, band: tuple[float, float]
+) -> PlantedFailures:
     """Apply moves that keep the real distribution times the band's fraction."""
     generator, (timelines, shots, weights) = sampler.generator, population
 
@@ -72,9 +79,15 @@ def _move_population(
     moved_timelines, moved = sampler.timeline_sampler.move_timelines(
         generator, timelines, shots, 1.0, settings.timeline_move_count
     )
-    timelines = Timelines.from_parts([timelines.select(shots.timelines), moved_timelines.select(moved.timelines)])
+    timelines = Timelines.from_parts(
+        [timelines.select(shots.timelines), moved_timelines.select(moved.timelines)]
+    )
     noise, indices = sampler.build_noise(1.0, timelines), np.arange(len(weights))
-    shots = accept_moves(noise, Shots(shots.faults, indices), Shots(shots.faults, indices + len(indices)))
+    shots = accept_moves(
+        noise, Shots(shots.faults, indices), Shots(shots.faults, indices + len(indices))
+    )
     for _ in range(_MOVE_COUNT):
-        shots = accept_moves(noise, shots, propose_moves(generator, noise, shots, 1 - settings.level_factor))
-    return _Population(timelines, shots, weights)
+        shots = accept_moves(
+            noise, shots, propose_moves(generator, noise, shots, 1 - settings.level_factor)
+        )
+    return PlantedFailures(timelines, shots, weights)

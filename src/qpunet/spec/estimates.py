@@ -42,8 +42,8 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
         path_rate: the part of `rate` that came from shots with a planted logical path.
         variance: a lower estimate of the variance of `rate`, from within the run.
         decode_count: the shots that the run decoded.
-        missed_rate: planting's less splitting's estimate of the failures where their shares meet.
-            Its mean is 0 unless splitting misses a failure mode that extends into its share.
+        missed_rate: what a noisier estimate, in which planted paths have a larger share, adds to
+            `rate`. Its mean is 0 unless raised noise hides a failure mode.
     """
 
     rate: float
@@ -117,11 +117,13 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
     if not runs:
         document = build_empty_estimate(QUEUED, None, inputs.precision)
         return EstimateDecision(False, MIN_RUN_COUNT, document)
+    has_hidden_mode = _has_hidden_mode(runs[:MIN_RUN_COUNT])
     mean = square_sum = variance_sum = 0.0
     for run_count, run in enumerate(runs, 1):
-        deviation = run.rate - mean
+        rate = run.rate + run.missed_rate * has_hidden_mode
+        deviation = rate - mean
         mean += deviation / run_count
-        square_sum += deviation * (run.rate - mean)
+        square_sum += deviation * (rate - mean)
         variance_sum += run.variance
         variance = max(square_sum / max(run_count - 1, 1), variance_sum / run_count)
         interval = _compute_interval(mean, variance, run_count)
@@ -154,6 +156,12 @@ def predict_estimate_cpu_seconds(
     relative_variance = decades * decades / 400 * min(fault_count / 1000, 1.0)
     run_count = relative_variance * (_NORMAL_QUANTILE / math.log(precision)) ** 2
     return run_seconds * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
+
+
+def _has_hidden_mode(runs: Sequence[RunResult]) -> bool:
+    """Without one, `missed_rate` is skewed so that its median is at most 0."""
+    missed_rate = statistics.median(run.missed_rate for run in runs)
+    return missed_rate > 0.05 * statistics.fmean(run.rate for run in runs)
 
 
 def _compute_student_quantile(degrees: int) -> float:
@@ -195,7 +203,9 @@ def _choose_target(interval: _Interval, run_count: int, precision: float) -> int
     return min(int(run_count * min(ratio * ratio, 2.0)) + 1, MAX_RUN_COUNT)
 
 
-def _find_conflict(interval: _Interval, runs: Sequence[RunResult], inputs: EstimateInputs) -> str | None:
+def _find_conflict(
+    interval: _Interval, runs: Sequence[RunResult], inputs: EstimateInputs
+) -> str | None:
     low, high = interval.bounds if interval.rate else (0.0, 0.0)
     tails = (
         pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
@@ -206,12 +216,15 @@ def _find_conflict(interval: _Interval, runs: Sequence[RunResult], inputs: Estim
             f"the runs give {interval.rate:.2e}, which conflicts with {inputs.errors:,} errors in "
             f"{inputs.kept_shots:,} sampled shots"
         )
-    missed_rates = [run.missed_rate for run in runs]
-    missed_rate = statistics.fmean(missed_rates) - 2 * statistics.stdev(missed_rates) / math.sqrt(len(runs))
-    if missed_rate > interval.rate * (1 - 1 / inputs.precision) / 2:
+    missed_rate = statistics.fmean(run.missed_rate for run in runs)
+    path_rate = statistics.fmean(run.path_rate for run in runs)
+    # A mode that lies mostly in the larger share of planted paths continues beyond that too.
+    if _has_hidden_mode(runs[:MIN_RUN_COUNT]) and missed_rate > max(
+        3 * path_rate, interval.rate / 2
+    ):
         return (
-            f"the runs give {interval.rate:.2e}, but planted paths show failures that splitting "
-            "misses, so the rate is higher"
+            f"the runs give {interval.rate:.2e}, but that covers only part of a failure mode "
+            "which raised noise hides"
         )
     prediction = inputs.predicted_error_rate or 0.0
     # The prediction's logarithm is reliable only to a factor of 2.
