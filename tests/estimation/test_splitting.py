@@ -47,6 +47,29 @@ def test_splitting_alone_misses_the_short_chain_that_a_run_finds(tmp_path):
     assert estimator.execute_run(1, 0).path_rate / expected_rate == pytest.approx(1, abs=0.15)
 
 
+def test_bands_recover_a_hidden_mode_beyond_the_weight_limit(tmp_path):
+    text, expected_rate = build_repetition_codes((15, 0.002), (5, 1e-4), has_one_observable=True)
+    write_uncut_model(parse_circuit(text), "matching", tmp_path)
+    estimator = Estimator(tmp_path)
+    limit = expected_rate / 4
+    estimator.settings = estimator.settings._replace(first_band_limit=limit / 4, weight_limit=limit)
+    run = estimator.execute_run(1, 0)
+    assert run.rate < expected_rate / 4
+    assert (run.rate + run.missed_rate) / expected_rate == pytest.approx(1, abs=0.15)
+
+
+def test_bands_agree_with_splitting_on_a_surface_code(tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 1e-3)
+    write_uncut_model(parse_circuit(text), "matching", tmp_path)
+    estimator = Estimator(tmp_path)
+    limit = estimator.execute_run(0, 0).rate
+    estimator.settings = estimator.settings._replace(first_band_limit=limit / 4, weight_limit=limit)
+    runs = [estimator.execute_run(1, index) for index in range(12)]
+    total = sum(run.rate for run in runs)
+    assert sum(run.path_rate for run in runs) < total / 3
+    assert 0 < abs(sum(run.missed_rate for run in runs)) < 0.15 * total
+
+
 def test_timeline_moves_reach_waits_that_are_never_sampled(tmp_path):
     """The failures come from waits near 13 times the mean, which have probability 2e-6."""
     text, sections, expected_rate = build_waiting_code(25, 5)

@@ -81,6 +81,18 @@ def test_conflict_withholds_the_interval(rate, evidence, expected_reason):
         assert document["confidence_interval"] is document["logical_error_rate"] is None
 
 
+@pytest.mark.parametrize(
+    ("missed_rates", "expected_rate"),
+    [((-1e-10, -1e-10, 8e-10), 1e-9), ((4e-10, 5e-10, 6e-10), 1.5e-9), ((9e-9,) * 3, None)],
+    ids=["noise", "hidden mode", "partly covered mode"],
+)
+def test_missed_rate_counts_only_if_most_runs_have_one(missed_rates, expected_rate):
+    runs = [RunResult(1e-9, 5e-10, 0.0, 1, missed_rate) for missed_rate in missed_rates * 4]
+    document = decide_estimate(runs, INPUTS).document
+    assert document["state"] == ("completed" if expected_rate else "conflict")
+    assert document["logical_error_rate"] == pytest.approx(expected_rate, abs=1e-15)
+
+
 @pytest.mark.parametrize(("errors", "expected"), [(0, True), (55, True), (70, False)])
 def test_only_wide_sampled_intervals_need_an_estimate(errors, expected):
     assert needs_estimate(errors, 10**6, 1.3) == expected

@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.simd import broadcast, convert, load, store
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
 from qpunet.estimation.random_numbers import (
@@ -142,16 +143,15 @@ def _add_link_noise(
 ) -> None:
     """Add the noise of each lane to the row of `intensities` with its index."""
     terms, sums, values = noise.wait_terms, np.zeros(LANE_COUNT, np.float32), np.empty(3)
+    total = broadcast(np.float32(0))
     for index, term in enumerate(terms):
-        starts, stops, offset, rate = clocks[term.start], clocks[term.stop], term.offset, term.rate
-        for lane in range(LANE_COUNT):
-            sums[lane] += rate * np.float32(
-                max(np.int32(stops[lane] + offset - starts[lane]), np.int32(0))
-            )
+        elapsed = load(clocks, term.stop * LANE_COUNT) - load(clocks, term.start * LANE_COUNT)
+        total += convert(max(elapsed + term.offset, 0), np.float32) * term.rate
         if index + 1 == len(terms) or terms[index + 1].fault != term.fault:
+            store(sums, 0, total)
+            total = broadcast(np.float32(0))
             for lane in range(len(intensities)):
                 intensities[lane, term.fault] += sums[lane]
-                sums[lane] = 0
     for pair, faults in enumerate(noise.pair_faults):
         for lane in range(len(intensities)):
             for case in range(3):

@@ -56,6 +56,7 @@ from qpunet.engine.hints import keep_code_compact
 from qpunet.jit import inline_int64_kernel, int64_kernel
 
 _NO_VERTEX = -1
+_CONTINUE, _AUGMENT, _SUSPEND = range(3)
 _INFINITE_REACH = 2 * INFINITE_DISTANCE
 _SPARE_VERTEX_COUNT = 64
 _PROGRESS = np.dtype(
@@ -277,55 +278,68 @@ def _augment_matching(matching: IncrementalMatching, edge: Edge) -> None:
 
 
 @inline_int64_kernel
-def _follow_edge(state: State, edge: Edge, time: int) -> bool:
-    """Extend the tree along `edge` if it is tight. Returns whether it ends an augmenting path."""
+def _get_size(state: State, index: int) -> int:
+    return 1 if index < state.counters.vertex_count else int(state.nesting[index].size)
+
+
+@inline_int64_kernel
+def _follow_edge(state: State, edge: Edge, time: int, max_members: int) -> int:
+    """Extend the tree along `edge` if it is tight, and return what to do next."""
     source, target = state.regions[edge[0]], state.regions[edge[1]]
     radii = source.radius + target.radius + (OUTER + target.rate) * time
     if radii != get_length(edge[2]) or target.rate == INNER or source.leader == target.leader:
-        return False
-    top = get_top(state, edge[1])
+        return _CONTINUE
     if target.rate == OUTER:
         form_blossom(state, edge, time)
-    elif state.regions[top].match.target < 0:
-        return True
-    else:
-        store_edge(state.regions[top].parent, reverse_edge(edge))
-        label_region(state, top, INNER, time)
-        label_region(state, get_top(state, state.regions[top].match.target), OUTER, time)
-    return False
+        return _CONTINUE
+    inner = get_top(state, edge[1])
+    if state.regions[inner].match.target < 0:
+        return _AUGMENT
+    outer = get_top(state, state.regions[inner].match.target)
+    if (
+        state.counters.member_count + _get_size(state, inner) + _get_size(state, outer)
+        > max_members
+    ):
+        return _SUSPEND
+    store_edge(state.regions[inner].parent, reverse_edge(edge))
+    label_region(state, inner, INNER, time)
+    label_region(state, outer, OUTER, time)
+    return _CONTINUE
 
 
 @inline_int64_kernel
 def _grow_tree(matching: IncrementalMatching, root: int, pass_index: int) -> None:
-    """Grow a tree until its root is matched, or it exceeds the limits of the pass."""
+    """Grow a tree until its root is matched, or it would exceed the limits of the pass."""
     state, counters = matching.state, matching.state.counters
+    time, action, max_members = 0, _CONTINUE, 8 << 2 * pass_index
+    if _get_size(state, root) > max_members:
+        return
     start_tree(state)
     label_region(state, root, OUTER, 0)
-    time = 0
-    while counters.member_count >> 2 * pass_index < 8 and counters.search_budget >= 0:
+    while action == _CONTINUE and counters.search_budget >= 0:
         time, index = state.events[1] >> 32, state.events[1] & LOW_HALF
         if index >= counters.vertex_count:
             expand_blossom(state, index, time)
             continue
-        region, is_augmenting = state.regions[index], False
+        region = state.regions[index]
         edge = (index, BOUNDARY, region.boundary_path)
         if region.event >= 0:
             candidate = state.candidates[region.event]
             edge = (index, candidate & LOW_HALF, candidate >> 32)
-            is_augmenting = _follow_edge(state, edge, time)
+            action = _follow_edge(state, edge, time, max_members)
         elif region.event == MAX_RADIUS_EVENT:
             if get_max_radius(region) == _INFINITE_REACH:
                 counters.search_budget = -1
             elif get_length(region.boundary_path) <= region.reach:
-                is_augmenting = True
+                action = _AUGMENT
             elif region.level > pass_index:
-                break
+                action = _SUSPEND
             else:
                 extend_ball(state, matching.balls, index)
-        if is_augmenting:
+        if action == _AUGMENT:
             _augment_matching(matching, edge)
-            break
-        schedule_vertex(state, index)
+        elif action == _CONTINUE:
+            schedule_vertex(state, index)
     finish_tree(state, time)
 
 
