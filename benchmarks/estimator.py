@@ -6,7 +6,7 @@
 Each index is an independent single-core job that prints one JSON line. Indices beyond a suite's
 cases repeat them with other random streams, and the summary pools their sampled shots.
 
-    exact      14 closed forms
+    exact      17 closed forms and enumerations
     sampled    70 small cases, each sampled directly for --seconds
     large      the reference circuit at each --fidelity, sampled directly for --seconds
     reference  the 300 configurations of the reference sweep
@@ -24,6 +24,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from benchmarks import estimator_cases as cases
+from benchmarks.exact_rates import enumerate_error_rate
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
 from qpunet.compiler.pipeline import compile_configuration
@@ -100,6 +101,10 @@ def run_job(options, index):
             sweep = Sweep.from_file(Path(__file__).parents[1] / "examples" / "reference_sweep.toml")
             name, compiled = f"#{index}", compile_configuration(sweep.configurations[index], None)
         row |= {"name": name, **measure_estimate(compiled, directory, key)}
+        if options.suite == "exact" and row["exact_rate"] is None:
+            row["exact_rate"] = enumerate_error_rate(
+                compiled, map_arrays(directory / "decoder.bin")
+            )
         if options.suite in ("sampled", "large") and options.seconds:
             row |= sample_directly(compiled, directory, key, options.seconds)
     return row

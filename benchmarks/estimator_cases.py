@@ -87,7 +87,7 @@ def compile_large_case(seed, fidelity):
 
 
 def list_exact_cases():
-    """Return Stim text, sweep-file sections and the exact rate, by name."""
+    """Return Stim text, sweep-file sections and the exact rate or None to enumerate it, by name."""
     joined = {"has_one_observable": True}
     codes = {
         "repetition 31": build_repetition_codes((31, 0.04)),
@@ -102,7 +102,13 @@ def list_exact_cases():
         "7 observables": build_repetition_codes(*[(15, 0.004)] * 6, (3, 1e-7)),
     }
     sections = merge_sections(IDEAL_NETWORK, {"network": {"qpu_count": 3}})
+    noisy = merge_sections(
+        sections, {"network": {"data_qubits": 6}, "link": {"fidelity": 1 - 1e-7}}
+    )
     return {name: (text, sections, rate) for name, (text, rate) in codes.items()} | {
+        "repetition circuit": (_generate("repetition_code:memory", 7, 2)(3e-5), noisy, None),
+        "surface circuit": (_generate("surface_code:rotated_memory_x", 3, 3)(1e-8), noisy, None),
+        "colour circuit": (generate_code_memory(build_color_code(3), 2, 1e-8), noisy, None),
         "one wait, 5": build_waiting_code(5, 2000),
         "one wait, 15": build_waiting_code(15, 7),
         "eight waits, 11": build_waiting_code(11, 60, pair_count=8),

@@ -1,10 +1,13 @@
-"""Circuits whose logical error rates under minimum-weight decoding have closed forms."""
+"""Circuits whose logical error rates are known exactly."""
 
 import functools
 import itertools
 import math
 
 import numpy as np
+import stim
+
+from qpunet.decoding.decoders import load_decoder
 
 
 def compute_majority_failure(distance, probability):
@@ -74,3 +77,22 @@ def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
     probabilities = functools.reduce(np.convolve, [one_pair] * pair_count)[: len(attempts)]
     failures = compute_majority_failure(distance, -np.expm1(-attempts * attempt_s / t2) / 2)
     return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections, probabilities @ failures
+
+
+def enumerate_error_rate(compiled, decoder_model):
+    """Decode every syndrome of a configuration with one observable and no waiting noise.
+
+    The probabilities come from Stim's error model of the export.
+    """
+    nodes = decoder_model["node_detectors"].tolist()
+    bits = {f"D{node}": 1 << index for index, node in enumerate(nodes)} | {"L0": 1 << len(nodes)}
+    outcomes = np.arange(2 << len(nodes), dtype=np.uint64)
+    probabilities = (outcomes == 0) * 1.0
+    for line in stim.Circuit(compiled.export()).detector_error_model().flattened():
+        if line.type == "error":
+            mask = sum(bits.get(str(target), 0) for target in line.targets_copy())
+            probabilities += line.args_copy()[0] * (probabilities[outcomes ^ mask] - probabilities)
+    syndromes = outcomes[: bits["L0"], None]
+    return probabilities[
+        syndromes | (1 - load_decoder(decoder_model, 1)(syndromes)) * bits["L0"]
+    ].sum()
