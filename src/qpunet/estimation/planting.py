@@ -13,7 +13,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import _create_constructors, store
+from qpunet.engine.simd import create_constructors, store
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.random_numbers import Generator, draw_uniform
@@ -35,7 +35,7 @@ _PLANTED_FRACTIONS = np.array([0.5] * len(_LENGTH_FACTORS) + [1.0])
 _PROPOSAL_COUNT = len(_PLANTED_FRACTIONS)
 _MAX_PATH_SUM = 1e250
 _MIN_TOTAL, _MAX_TOTAL = 1e-200, 1e30
-_load, _broadcast, _ = _create_constructors(_PROPOSAL_COUNT)
+_load, _broadcast, _ = create_constructors(_PROPOSAL_COUNT)
 
 
 class _Proposals(NamedTuple):

@@ -34,6 +34,8 @@ TIMELINE_PREFIX = "timeline_"
 _MAX_DRAW = 21.487
 """The largest exponential sample of the link kernel."""
 _MAX_STEP = 4.0
+_REPEATED_DRAW_COUNT = 8
+"""The samples that a shot keeps for a swapped or purified pair. Each move redraws any others."""
 
 
 class Timelines(NamedTuple):
@@ -73,7 +75,8 @@ class TimelineSampler:
     def __init__(self, arrays: ArrayBundle) -> None:
         self._noise = noise = LinkNoise._make(arrays[name] for name in LinkNoise._fields)
         term_count = len(noise.wait_terms) + 30 * noise.pair_faults.size
-        self._draw_count = term_count and len(arrays[TIMELINE_PREFIX + "requests"])
+        self._depth = _REPEATED_DRAW_COUNT if len(noise.pair_faults) else 1
+        self._draw_count = term_count and self._depth * len(arrays[TIMELINE_PREFIX + "requests"])
         self.size = (
             term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
         )
@@ -119,7 +122,8 @@ class TimelineSampler:
         for start in range(0, len(draws) if self.size else 0, LANE_COUNT):
             sampler, rows = self._clock_sampler, draws[start : start + LANE_COUNT]
             lane_draws[:, : len(rows)] = rows.T
-            sampler.run(int(draw_integers(generator, 1, 1 << 52)[0]), lane_draws)
+            key = int(draw_integers(generator, 1, 1 << 52)[0])
+            sampler.run(key, lane_draws.reshape(-1, self._depth, LANE_COUNT))
             _add_link_noise(
                 self._noise,
                 sampler.clocks,
