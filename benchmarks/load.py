@@ -1,9 +1,9 @@
 """Puts a group's traffic on a new local cluster through the public client, and checks every answer.
 
 Each user keeps a large sweep queued and watches it. With Zipf weights, users also read results, run
-small jobs, and submit and cancel further large sweeps, while guests wait for the first results of
-small and large jobs. The history checker of faults/ then checks all answers. A violation gives
-exit code 1.
+small and large jobs, and submit and cancel further large sweeps, while guests wait for the first
+results of small and large jobs. The history checker of faults/ then checks all answers. A violation
+gives exit code 1.
 
     python benchmarks/load.py --phases healthy follower leader
     python benchmarks/load.py --distance 5 --seconds 3600 --recompute-seconds 120  # a soak

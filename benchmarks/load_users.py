@@ -82,11 +82,17 @@ class User:
         self._generator = random.Random(f"{traffic.seed} {account.name}")
         self._backlog_key = self._submit_large_sweep() if account.has_backlog else ""
         self._backlog_lock = threading.Lock()
+        self._reference_keys: list[str] = []
 
     def list_actions(self) -> list[tuple[Callable[[float], None], float]]:
         """Return each action, with its rate a second summed over all users of this kind."""
         if self.account.has_backlog:
-            return [(self._read_backlog, 10), (self._try_sweep, 1), (self._run_small_job, 0.5)]
+            return [
+                (self._read_backlog, 10),
+                (self._try_sweep, 1),
+                (self._run_small_job, 0.5),
+                (self._add_reference_job, 0.1),
+            ]
         return [(self._run_small_job, 1), (self._start_reference_job, 0.15)]
 
     def iterate_arrivals(self) -> Iterator[tuple[float, Callable[[float], None]]]:
@@ -113,6 +119,11 @@ class User:
         """Cancel the backlog, which ends `watch_backlog` once the traffic has ended."""
         with self._backlog_lock:
             self.client.cancel(self._backlog_key)
+
+    def cancel_reference_jobs(self) -> None:
+        """Cancel the reference jobs that have joined the backlog."""
+        for key in self._reference_keys:
+            self.client.cancel(key)
 
     def _create_sweep(self, kind: str) -> Sweep:
         number = next(self._sweep_numbers)
@@ -152,6 +163,9 @@ class User:
     def _run_small_job(self, arrival_s: float) -> None:
         self.client.get_results(self._wait_for_first_result("small", arrival_s))
 
+    def _add_reference_job(self, arrival_s: float) -> None:
+        self._reference_keys.append(self._wait_for_first_result("reference", arrival_s))
+
     def _start_reference_job(self, arrival_s: float) -> None:
         self.client.cancel(self._wait_for_first_result("reference", arrival_s))
 
@@ -182,5 +196,7 @@ def run_users(
             user.cancel_backlog()
     for future in futures:
         future.result()
+    for user in owners:
+        user.cancel_reference_jobs()
     observations.calls = [call for user in users for call in user.client.calls]
     return observations
