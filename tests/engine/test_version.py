@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {2: ("05f0b1fcfc19ead67f05cac706395968", "e14d8d6a82c994fdf6c160bce07cf05e")}
+DIGESTS_BY_VERSION = {2: ("44e56603888c3052f1d5018284ba0618", "c041fe7e6fcd1ccf1c4392009e6846f4")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -11,18 +11,19 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.engine.links import Constants, summarize_totals
-from qpunet.engine.simd import convert, load, sum_lanes
+from qpunet.engine.simd import convert, load, prefetch, sum_lanes
 from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
 from qpunet.errors import RefusalError
 from qpunet.jit import leaf_kernel
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
 
 _MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
-_TARGET_STEP_COUNT = 1 << 21
+_TARGET_STEP_COUNT = 1 << 19
 """A circuit with few steps runs more shots, because they cost little."""
 _MAX_RETRY_FACTOR = 400
 """A request that needs this many times its minimum of random draws makes no practical progress."""
 _CLOCK_HEADROOM = 8
+_PREFETCH_DISTANCE = 8
 
 
 @dataclass(frozen=True)
@@ -96,11 +97,14 @@ def _add_idle_probabilities(
     groups: Array, offsets: Array, decay_classes: Array, clocks: Array, sums: Array
 ) -> None:
     for index, group in enumerate(groups):
+        upcoming = groups[min(index + _PREFETCH_DISTANCE, len(groups) - 1)]
+        for lane in range(0, LANE_COUNT, 16):
+            prefetch(clocks, upcoming.stop * LANE_COUNT + lane)
         start, stop = load(clocks, group.start * LANE_COUNT), load(clocks, group.stop * LANE_COUNT)
         elapsed = max(convert(stop - start, np.float32) + offsets[index], 0)
         decay = decay_classes[group.decay_class]
         x, z = compute_error_probabilities(elapsed, decay.relaxation, decay.dephasing)
-        sums[index, 0] += sum_lanes(x)
+        sums[index, 0] += sum_lanes(x) if decay.relaxation > 0 else 0
         sums[index, 1] += sum_lanes(z)
 
 

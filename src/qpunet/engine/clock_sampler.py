@@ -3,6 +3,7 @@
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.engine.decoherence import create_error_sampler
 from qpunet.engine.timeline import create_workspace, simulate_shots
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals
 
@@ -25,7 +26,7 @@ class ClockSampler:
     def __init__(self, timeline: Timeline, max_draw_count: int = 1 << 62) -> None:
         self._timeline, self._workspace = (
             timeline,
-            create_workspace(timeline, np.int32, 0, max_draw_count),
+            create_workspace(timeline, np.int32, create_error_sampler(), max_draw_count),
         )
         traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
         self.totals = create_totals(timeline, traced_lane_count)

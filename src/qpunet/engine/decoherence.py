@@ -32,9 +32,9 @@ from qpunet.jit import inline_kernel, leaf_kernel
 
 PROCESS_STATE = np.dtype(
     [("sparse_key", "u8"), ("packed_key", "u8")]
-    + [(name, "i8") for name in ("shot_in_tile", "draw_count", "event_count")]
+    + [(name, "i8") for name in ("tile", "shot_in_tile", "draw_count", "event_count")]
 )
-"""`shot_in_tile` is the first shot of the lane group."""
+"""`tile` is the row of the sampler's output, and `shot_in_tile` starts the lane group."""
 
 
 class ErrorSampler(NamedTuple):
@@ -48,9 +48,11 @@ class ErrorSampler(NamedTuple):
         exposures: float32, by lane: the expected number of candidates in the current segment.
         gaps: float32, `LANE_COUNT` exponential samples, which the lanes use up in order.
         choices: int32, two rows of 31 random bits for each gap, for the site and for the Pauli.
-        events: int64, the sparse output: `site << 16 | pauli << TILE_BITS | shot in tile`. Events
-            that reach its last element are counted and dropped.
-        masks: uint64, shape (packed sites, 2, TILE_WORDS): the X bits and the Z bits of a tile.
+        events: int64, the current tile's sparse errors: `site << 16 | pauli << TILE_BITS | shot`.
+            Those that reach its last element are counted and dropped.
+        masks: uint64, shape (tiles, packed sites, 2, TILE_WORDS): the X bits and the Z bits.
+        site_offsets: int32, shape (tiles, sparse sites + 2): where each site's events start.
+        site_events: uint16, shape (tiles, capacity): the low bits of `events`, by site.
     """
 
     state: Array
@@ -60,10 +62,14 @@ class ErrorSampler(NamedTuple):
     choices: Array
     events: Array
     masks: Array
+    site_offsets: Array
+    site_events: Array
 
 
-def create_error_sampler(event_capacity: int) -> ErrorSampler:
-    """Allocate a sampler without packed sites."""
+def create_error_sampler(
+    tile_count: int = 0, site_counts: tuple[int, int] = (0, 0), event_capacity: int = 0
+) -> ErrorSampler:
+    """Allocate a sampler for (packed, sparse) `site_counts`, with `event_capacity` a tile."""
     budgets, exposures, gaps = allocate_aligned(3 * LANE_COUNT, np.float32).reshape(3, -1)
     return ErrorSampler(
         np.zeros(1, PROCESS_STATE),
@@ -72,7 +78,9 @@ def create_error_sampler(event_capacity: int) -> ErrorSampler:
         gaps,
         allocate_aligned(2 * LANE_COUNT, np.int32),
         np.empty(event_capacity + 1, np.int64),
-        np.empty((0, 2, TILE_WORDS), np.uint64),
+        np.zeros((tile_count, site_counts[0], 2, TILE_WORDS), np.uint64),
+        np.zeros((tile_count, site_counts[1] + 2), np.int32),
+        np.empty((tile_count, event_capacity), np.uint16),
     )
 
 
@@ -95,8 +103,8 @@ def draw_packed_errors(
     state, (x, z, y) = sampler.state[0], probabilities
     uniform = to_uniform(draw_words(state.packed_key, site))
     row, word = np.uint64(site), np.uint64(state.shot_in_tile // LANE_COUNT % TILE_WORDS)
-    sampler.masks[row, 0, word] = pack_mask(uniform < x + y)
-    sampler.masks[row, 1, word] = pack_mask((uniform >= x) & (uniform < x + y + z))
+    sampler.masks[state.tile, row, 0, word] = pack_mask(uniform < x + y)
+    sampler.masks[state.tile, row, 1, word] = pack_mask((uniform >= x) & (uniform < x + y + z))
 
 
 @leaf_kernel
@@ -131,6 +139,26 @@ def start_processes(sampler: ErrorSampler, batch_key: int, first_shot: int) -> N
     state.packed_key = derive_key(batch_key, IDLE_STREAMS + first_shot + 1)
     state.shot_in_tile, state.draw_count = first_shot % TILE_SHOTS, LANE_COUNT
     _draw_gaps(sampler.budgets, sampler.choices, state.sparse_key, 0)
+
+
+@leaf_kernel
+def finish_tile(sampler: ErrorSampler) -> bool:
+    """Sort the current tile's events by site. Returns False if some of them were dropped."""
+    keep_code_compact()
+    state = sampler.state[0]
+    if state.event_count >= len(sampler.events):
+        return False
+    offsets, events = sampler.site_offsets[state.tile], sampler.events[: state.event_count]
+    for event in events:
+        offsets[np.uint64((event >> 16) + 2)] += 1
+    for index in range(2, len(offsets)):
+        offsets[index] += offsets[index - 1]
+    for event in events:
+        row = np.uint64((event >> 16) + 1)
+        sampler.site_events[state.tile, np.uint64(offsets[row])] = event
+        offsets[row] += 1
+    state.tile, state.event_count = state.tile + 1, 0
+    return True
 
 
 @leaf_kernel

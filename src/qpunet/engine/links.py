@@ -15,6 +15,8 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import can_use_window
+from qpunet.engine.decoherence import ErrorSampler, create_error_sampler, finish_tile
+from qpunet.engine.simd import load, store
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
 from qpunet.engine.timeline import Workspace, create_workspace, simulate_shots
 from qpunet.engine.timeline_format import (
@@ -64,32 +66,34 @@ def read_tiles(buffers: Sequence[Array], packed_count: int, sparse_count: int) -
     return tiles
 
 
-def _serialize_tiles(tiles: list[TileErrors]) -> Array:
-    parts = [part for tile in tiles for part in tile]
-    buffer = np.empty(sum(part.nbytes + -part.nbytes % 8 for part in parts), np.uint8)
-    position = 0
-    for part in parts:
-        np.ndarray(part.shape, part.dtype, buffer, position)[...] = part
-        position += part.nbytes
-        buffer[position : position + -position % 8] = 0
-        position += -position % 8
-    return buffer
-
-
 @kernel
-def _sort_events(events: Array, site_count: int) -> tuple[Array, Array]:
-    """Return where each site's events start, and the low 16 bits of `events` by site."""
-    offsets = np.zeros(site_count + 2, np.int32)
-    for event in events:
-        offsets[np.uint64((event >> 16) + 2)] += 1
-    for index in range(2, len(offsets)):
-        offsets[index] += offsets[index - 1]
-    ordered = np.empty(len(events), np.uint16)
-    for event in events:
-        row = np.uint64((event >> 16) + 1)
-        ordered[np.uint64(offsets[row])] = event
-        offsets[row] += 1
-    return offsets[:-1], ordered
+def _serialize_tiles(
+    sampler: ErrorSampler, packed: tuple[int, int], sparse: tuple[int, int]
+) -> Array:
+    """Return the buffer of the QPU that has the given ranges of `packed` and `sparse` sites."""
+    mask_words, offset_count = (packed[1] - packed[0]) * 2 * TILE_WORDS, sparse[1] - sparse[0] + 1
+    offset_words, word_count = (offset_count + 1) // 2, 0
+    for offsets in sampler.site_offsets:
+        word_count += mask_words + offset_words + (offsets[sparse[1]] - offsets[sparse[0]] + 3) // 4
+    buffer, position = np.zeros(word_count, np.uint64), 0
+    for tile, offsets in enumerate(sampler.site_offsets):
+        first_word = (tile * sampler.masks.shape[1] + packed[0]) * 2 * TILE_WORDS
+        for word in range(0, mask_words, TILE_WORDS):
+            store(buffer, position + word, load(sampler.masks, first_word + word))
+        position += mask_words
+        start, stop, target = (
+            offsets[sparse[0]],
+            offsets[sparse[1]],
+            buffer[position:].view(np.int32),
+        )
+        for index, offset in enumerate(offsets[sparse[0] : sparse[1] + 1]):
+            target[index] = offset - start
+        position += offset_words
+        events = buffer[position:].view(np.uint16)
+        for index, event in enumerate(sampler.site_events[tile, start:stop]):
+            events[index] = event
+        position += (stop - start + 3) // 4
+    return buffer.view(np.uint8)
 
 
 class Constants(NamedTuple):
@@ -164,7 +168,7 @@ class LinkProgram:
         """Simulate `shot_count` shots from `first_shot`, a multiple of `TILE_SHOTS`."""
         run = LinkRun(self, batch_key, first_shot, shot_count)
         while not run.is_finished:
-            run.advance(GROUPS_PER_TILE)
+            run.advance(shot_count)
         buffers = [run.serialize_events(qpu) for qpu in range(len(self.packed_offsets) - 1)]
         return LinkOutput(buffers, run.summarize_statistics())
 
@@ -197,33 +201,32 @@ class LinkRun:
 
     def advance(self, max_group_count: int) -> int:
         """Simulate the next lane groups, and return their number."""
-        first_shot, workspace = self._next_shot, self._workspace
-        stop = min(first_shot + max_group_count * LANE_COUNT, self.first_shot + self.shot_count)
-        while self._next_shot < stop:
-            start = self._next_shot
-            if start % TILE_SHOTS == 0:
-                masks = np.zeros((self._program.packed_offsets[-1], 2, TILE_WORDS), np.uint64)
-                self._workspace = workspace._replace(
-                    sampler=workspace.sampler._replace(masks=masks)
-                )
-            self._next_shot = min(start - start % TILE_SHOTS + TILE_SHOTS, stop)
-            shots = (self._batch_key, start, self._next_shot - start)
-            simulate_shots(self._program.timeline, self._workspace, shots, self._totals)
-            if self._totals.scalars[columns.ABANDONED]:
-                raise QpunetError("a swapped or purified pair took longer than the clock's range")
-            is_tile_end = self._next_shot % TILE_SHOTS == 0 or self.is_finished
-            if is_out_of_window := self._totals.scalars[columns.OUT_OF_WINDOW]:
-                self._uses_window = False
-                self._program.window_credit -= _WINDOW_FAILURE_COST
-            if is_out_of_window or (is_tile_end and not self._store_tile()):
-                self._restart()
-                break
-            self._program.window_credit += self._uses_window and self.is_finished
-        return -((first_shot - stop) // LANE_COUNT)
+        program, start, sampler = self._program, self._next_shot, self._workspace.sampler
+        shot_count = min(max_group_count * LANE_COUNT, self.first_shot + self.shot_count - start)
+        simulate_shots(
+            program.timeline, self._workspace, (self._batch_key, start, shot_count), self._totals
+        )
+        self._next_shot += shot_count
+        if self._totals.scalars[columns.OUT_OF_WINDOW]:
+            self._uses_window = False
+            program.window_credit -= _WINDOW_FAILURE_COST
+            self._restart()
+        elif self._totals.scalars[columns.ABANDONED]:
+            raise QpunetError("a swapped or purified pair took longer than the clock's range")
+        elif (event_count := int(sampler.state["event_count"][0])) >= len(sampler.events):
+            program.event_capacity = 2 * event_count
+            self._restart()
+        elif self.is_finished:
+            program.window_credit += self._uses_window
+            if self._next_shot % TILE_SHOTS:
+                finish_tile(sampler)
+        return -(-shot_count // LANE_COUNT)
 
     def serialize_events(self, qpu: int) -> Array:
         """Return the buffer of `qpu`, once the run has finished."""
-        return _serialize_tiles([self._select_qpu(tile, qpu) for tile in self._tiles])
+        packed, sparse = self._program.packed_offsets, self._program.sparse_offsets
+        ranges = (packed[qpu], packed[qpu + 1]), (sparse[qpu], sparse[qpu + 1])
+        return _serialize_tiles(self._workspace.sampler, *ranges)
 
     def summarize_statistics(self) -> LinkStatistics:
         program = self._program
@@ -232,34 +235,13 @@ class LinkRun:
     def _restart(self) -> None:
         program = self._program
         self._totals = create_totals(program.timeline)
-        self._workspace = create_workspace(
-            program.timeline,
-            np.int16 if self._uses_window else np.int32,
-            program.event_capacity,
-            _NO_DRAW_LIMIT,
+        site_counts = (program.packed_offsets[-1], program.sparse_offsets[-1])
+        sampler = create_error_sampler(
+            -(-self.shot_count // TILE_SHOTS), site_counts, program.event_capacity
         )
-        self._tiles: list[TileErrors] = []
+        register_type = np.int16 if self._uses_window else np.int32
+        self._workspace = create_workspace(program.timeline, register_type, sampler, _NO_DRAW_LIMIT)
         self._next_shot = self.first_shot
-
-    def _store_tile(self) -> bool:
-        """Return False, and raise the program's capacity, if the tile's events did not fit."""
-        sampler = self._workspace.sampler
-        event_count, sampler.state["event_count"] = int(sampler.state["event_count"][0]), 0
-        if event_count >= len(sampler.events):
-            self._program.event_capacity = 2 * event_count
-            return False
-        events = _sort_events(sampler.events[:event_count], self._program.sparse_offsets[-1])
-        self._tiles.append(TileErrors(sampler.masks, *events))
-        return True
-
-    def _select_qpu(self, tile: TileErrors, qpu: int) -> TileErrors:
-        packed_offsets, sparse_offsets = self._program.packed_offsets, self._program.sparse_offsets
-        offsets = tile.offsets[sparse_offsets[qpu] : sparse_offsets[qpu + 1] + 1]
-        return TileErrors(
-            tile.masks[packed_offsets[qpu] : packed_offsets[qpu + 1]],
-            offsets - offsets[0],
-            tile.events[offsets[0] : offsets[-1]],
-        )
 
 
 def load_kernels() -> None:
@@ -272,8 +254,9 @@ def load_kernels() -> None:
         *(np.zeros(0, dtype) for dtype in (*dtypes, columns.HOP, columns.IDLE_SITE)),
     ]
     rows += [np.zeros(2, columns.DECAY_CLASS), np.zeros(0, np.int32), np.zeros(1, columns.INPUT)]
-    timeline = Timeline(*rows)
+    timeline, sampler = Timeline(*rows), create_error_sampler(1)
     for register_type in (np.int16, np.int32):
-        workspace = create_workspace(timeline, register_type, 0, _NO_DRAW_LIMIT)
+        workspace = create_workspace(timeline, register_type, sampler, _NO_DRAW_LIMIT)
         simulate_shots(timeline, workspace, (0, 0, 1), create_totals(timeline))
-    _sort_events(workspace.sampler.events[:0], 0)
+    finish_tile(sampler)
+    _serialize_tiles(sampler, (0, 0), (0, 0))

@@ -5,10 +5,8 @@ outcome so far, and is drawn once on delivery. That gives the same joint distrib
 errors as drawing it at the start.
 """
 
-import numpy as np
-
 from qpunet.arrays import Row
-from qpunet.engine.simd import Vector, convert
+from qpunet.engine.simd import Vector
 from qpunet.engine.streams import compute_decay
 from qpunet.jit import inline_kernel
 
@@ -24,9 +22,9 @@ def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
 
 
 @inline_kernel
-def age_pair(pair: Eigenvalues, age: Vector, decay: Row) -> Eigenvalues:
-    """Return the pair after int32 `age` ticks. `decay` is the `PAIR_CLASS` row."""
-    (x, z, y), ticks = pair, convert(age, np.float32)
+def age_pair(pair: Eigenvalues, ticks: Vector | float, decay: Row) -> Eigenvalues:
+    """Return the pair after float32 `ticks`. `decay` is the `PAIR_CLASS` row."""
+    x, z, y = pair
     dephasing = 1 - compute_decay(ticks * decay.dephasing)
     if decay.relaxation > 0:
         z = z * (1 - compute_decay(ticks * decay.relaxation))

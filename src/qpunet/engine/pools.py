@@ -64,7 +64,7 @@ def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
 
 
 @inline_int64_kernel
-def _replace_earliest(registers: Array, address: int, count: int, time: Vector) -> None:
+def replace_earliest(registers: Array, address: int, count: int, time: Vector) -> None:
     """Insert `time` into `count` ascending registers, and drop the earliest of all."""
     entry = load(registers, address)
     for _ in range(count - 1):
@@ -80,9 +80,9 @@ def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vect
     for claim in claims:
         end = consume + claim.hold_time if claim.hold_time >= 0 else get_never(registers)
         end_count = claim.size + claim.depth
-        _replace_earliest(registers, claim.address, end_count, end)
+        replace_earliest(registers, claim.address, end_count, end)
         if claim.depth:
-            _replace_earliest(registers, claim.address + end_count * LANE_COUNT, claim.depth, start)
+            replace_earliest(registers, claim.address + end_count * LANE_COUNT, claim.depth, start)
 
 
 @inline_kernel

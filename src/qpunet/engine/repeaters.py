@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.engine.heralding import count_attempts, to_ticks
 from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.link_totals import mask_lanes
@@ -23,6 +23,7 @@ from qpunet.engine.simd import (
     Vector,
     allocate_aligned,
     broadcast,
+    convert,
     load,
     pack_mask,
     reinterpret,
@@ -139,6 +140,11 @@ def _store_pair(route: Route, slot: int, mask: Vector, time: Vector, pair: Eigen
 
 
 @inline_kernel
+def _age_pair(pair: Eigenvalues, ticks: Vector, state: Row) -> Eigenvalues:
+    return age_pair(pair, convert(ticks, np.float32), state)
+
+
+@inline_kernel
 def _select_pair(mask: Vector, first: Eigenvalues, second: Eigenvalues) -> Eigenvalues:
     x, z, y = first
     return select(mask, x, second[0]), select(mask, z, second[1]), select(mask, y, second[2])
@@ -200,9 +206,9 @@ def _purify_fresh_pair(
             mask &= ~is_stored
             if not pack_mask(mask):
                 break
-        kept = age_pair(_load_pair(route, slot), time - stored_time, state)
+        kept = _age_pair(_load_pair(route, slot), time - stored_time, state)
         success, pair = purify_pairs(kept, pair, link)
-        pair = age_pair(pair, _repeat(state.protocol_time), state)
+        pair = age_pair(pair, float(state.protocol_time), state)
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_field(route, slot, _TIME, mask, _repeat(-1))
         time = select(mask, time + state.protocol_time, time)
@@ -279,7 +285,7 @@ def _take_segment(
             error = select(is_taken, route.hops[hop].protocol_errors[0], error)
             if route.hops[hop].purification_rounds == 0:
                 _add_count(route, hop, EBITS, is_taken & (stop == hop + 1), 1.0)
-    return age_pair(pair, time - stored_time, route.state[0]), stop, error
+    return _age_pair(pair, time - stored_time, route.state[0]), stop, error
 
 
 @inline_kernel
@@ -319,15 +325,15 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
             _replace_segment(route, is_expired, oldest, oldest_time + max(cutoff, 1))
         if pack_mask(mask & ~is_expired):
             _swap_segments(route, mask & ~is_expired, swap)
-    latency = _repeat(state.protocol_time)
-    return time + latency, age_pair(_load_pair(route, 0), latency, state)
+    latency = state.protocol_time
+    return time + latency, age_pair(_load_pair(route, 0), float(latency), state)
 
 
 @inline_kernel
 def _is_usable(route: Route, pair: Eigenvalues, age: Vector) -> Vector:
     is_usable, state = age <= route.hops[0].cutoff, route.state[0]
     if state.min_pair_fidelity > 0:
-        x, z, y = age_pair(pair, age, state)
+        x, z, y = _age_pair(pair, age, state)
         is_usable &= (1 + x + z + y) / 4 >= state.min_pair_fidelity
     return is_usable
 
@@ -363,5 +369,5 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Ei
         _add_count(route, 0, EXPIRED, mask, 1.0)
         start = time + max(_find_usable_age(route, mask, pair, age), 1)
     if pack_mask(herald < ready):
-        delivered = age_pair(delivered, max(ready - herald, 0), route.state[0])
+        delivered = _age_pair(delivered, max(ready - herald, 0), route.state[0])
     return herald, delivered

@@ -10,7 +10,7 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_never, is_behind_window
 from qpunet.engine.decoherence import (
     ErrorSampler,
-    create_error_sampler,
+    finish_tile,
     sample_packed_sites,
     sample_sparse_sites,
     start_processes,
@@ -38,10 +38,12 @@ from qpunet.engine.simd import (
     store,
 )
 from qpunet.engine.stored_pairs import START, PairScratch
-from qpunet.engine.streams import PAIR_STREAMS, derive_key, fill_exponentials
+from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, SEGMENT_STEPS, Timeline, Totals
 from qpunet.jit import inline_kernel, leaf_kernel
 
+_CACHED_REGISTER_BYTES = 1 << 19
+"""Beyond this size, the registers of upcoming steps are prefetched."""
 _DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
 
@@ -75,9 +77,9 @@ class Workspace(NamedTuple):
 
 
 def create_workspace(
-    timeline: Timeline, register_type: type, event_capacity: int, max_draw_count: int
+    timeline: Timeline, register_type: type, sampler: ErrorSampler, max_draw_count: int
 ) -> Workspace:
-    """Allocate scratch space without packed sites.
+    """Allocate scratch space.
 
     A swapped or purified request stops after `max_draw_count` draws.
     """
@@ -86,7 +88,7 @@ def create_workspace(
         allocate_aligned(LANE_COUNT, np.int32),
         allocate_aligned(_DRAW_BLOCK * LANE_COUNT, np.float32),
         np.empty(0, np.float32),
-        create_error_sampler(event_capacity),
+        sampler,
         stored_pairs.create_pair_scratch(timeline),
         create_route(timeline, max_draw_count),
     )
@@ -251,6 +253,24 @@ def _read_inputs(registers: Array, inputs: Array, index: int) -> tuple[Vector, V
 
 
 @inline_kernel
+def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int) -> None:
+    for index in range(start + 24, min(stop + 24, len(timeline.inputs))):
+        address = timeline.inputs[np.uint64(index)].address & -LANE_COUNT
+        for offset in range(0, LANE_COUNT, 512 // np.iinfo(registers.dtype).bits):
+            prefetch(registers, address + offset)
+
+
+@inline_kernel
+def _prefetch_link(timeline: Timeline, sums: Array, request_index: int) -> None:
+    link = timeline.requests[
+        np.uint64(min(request_index + 2, len(timeline.requests) - 1))
+    ].hop_start
+    prefetch(timeline.hops, link)
+    for offset in range(0, LANE_COUNT, 16):
+        prefetch(sums, get_link_row(link, ATTEMPT_SUM) * LANE_COUNT + offset)
+
+
+@inline_kernel
 def _sample_segment(
     timeline: Timeline, workspace: Workspace, segment: Row, site_start: int, envelope: Vector
 ) -> None:
@@ -280,6 +300,7 @@ def _run_steps(
         clock_window.get_window_end(registers, parameters),
         totals.trace.shape[2],
     )
+    is_large = registers.nbytes > _CACHED_REGISTER_BYTES
     input_index = site_start = claim_start = request_index = release_index = 0
     for segment_index, segment in enumerate(timeline.segments):
         earliest_read, prefetched_site = get_never(registers), site_start
@@ -288,10 +309,15 @@ def _run_steps(
             step = timeline.steps[np.uint64(step_index)]
             prefetch(timeline.idle_sites, prefetched_site)
             prefetched_site += 3
-            time, earliest, input_index = _read_inputs(registers, timeline.inputs, input_index)
+            time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
+            if is_large:
+                _prefetch_inputs(timeline, registers, input_index, input_stop)
+            input_index = input_stop
             if step.kind >= columns.PLAIN_REQUEST:
                 request, stream = timeline.requests[np.uint64(request_index)], (key, request_index)
                 claims = get_rows(timeline.claims, claim_start, request.claim_count)
+                if is_large:
+                    _prefetch_link(timeline, workspace.pairs.sums, request_index)
                 if request_index & _DRAW_BLOCK - 1 == 0:
                     _prepare_draws(workspace, len(timeline.requests), stream)
                 if step.kind == columns.PLAIN_REQUEST:
@@ -355,8 +381,8 @@ def simulate_shots(
 ) -> None:
     """Simulate `shots` = (batch key, first shot, shot count), which start a lane group.
 
-    Errors go to the workspace's sampler, so the shots lie in one tile. An abandoned request sets
-    `ABANDONED` to its index plus 1. The results are also invalid if `OUT_OF_WINDOW` is set.
+    Errors go to the workspace's sampler. An abandoned request sets `ABANDONED` to its index plus 1.
+    The results are also invalid if `OUT_OF_WINDOW` is set, or if the sampler dropped events.
     """
     batch_key, first_shot, total_shot_count = shots
     for shot in range(first_shot, first_shot + total_shot_count, LANE_COUNT):
@@ -370,3 +396,6 @@ def simulate_shots(
             return
         _add_durations(timeline, workspace, shot_count, totals)
         flush_sums(workspace.pairs.sums, timeline.hops, shot_count, totals.scalars, totals.links)
+        is_tile_end = (shot + shot_count) % TILE_SHOTS == 0
+        if is_tile_end and not finish_tile(workspace.sampler):
+            return

@@ -40,9 +40,9 @@ SEGMENT = np.dtype(
     [("site_stop", "i4"), ("is_packed", "i4"), ("margin", "f4"), ("error_rate", "f4")]
 )
 """No site waits longer than the segment's envelope plus `margin`. The envelope is the longest time
-from a step's earliest measured input to its clock. If `is_packed`, errors are drawn for each site and shot.
-Otherwise candidates arrive at `error_rate` per tick of that bound, and each is kept with the
-probability that it is an error of a uniformly chosen site."""
+from a step's earliest measured input to its clock. If `is_packed`, errors are drawn for each site
+and shot. Otherwise candidates arrive at `error_rate` per tick of that bound, and each is kept with
+the probability that it is an error of a uniformly chosen site."""
 
 INPUT = np.dtype([("address", "i4"), ("offset", "i4")])
 """A time: a register plus a constant. A step first lists its measured inputs, from which waits

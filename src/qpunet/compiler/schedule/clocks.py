@@ -16,8 +16,9 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.schedule.order import RequestOrder
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
+from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.sorting import sort_by_key
-from qpunet.jit import int64_kernel, kernel, leaf_kernel
+from qpunet.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
 
 CLOCK = np.dtype([("input_stop", "i4"), ("request", "i4"), ("released_task", "i4")])
 """A clock's inputs start at the previous clock's stop. `request` is the one that it consumes, and
@@ -87,7 +88,7 @@ class _Builder(NamedTuple):
     stack: Array
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_input(builder: _Builder, clock: int, offset: int, has_state: bool) -> None:
     """Make the next clock wait for a time."""
     state, inputs = builder.state[0], builder.schedule.inputs
@@ -102,7 +103,7 @@ def _add_input(builder: _Builder, clock: int, offset: int, has_state: bool) -> N
     state.input_count += 1
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_clock(builder: _Builder, request: int, released_task: int) -> int:
     state = builder.state[0]
     row = builder.schedule.clocks[state.clock_count]
@@ -111,7 +112,7 @@ def _add_clock(builder: _Builder, request: int, released_task: int) -> int:
     return int(state.clock_count - 1)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _find_input(builder: _Builder, earlier: int, later: int) -> int:
     """Return the input through which clock `later` waits for `earlier`, or -1."""
     clocks, index = builder.schedule.clocks, int(builder.last_reads[earlier])
@@ -120,7 +121,7 @@ def _find_input(builder: _Builder, earlier: int, later: int) -> int:
     return index if index >= clocks[later - 1].input_stop else -1
 
 
-@int64_kernel
+@inline_int64_kernel
 def _collect_block(builder: _Builder, root: int) -> int:
     """Put `root` and its pending ancestors in `block` in dependency order. Returns their count."""
     graph, stack, progress = builder.graph, builder.stack, builder.progress
@@ -140,12 +141,12 @@ def _collect_block(builder: _Builder, root: int) -> int:
     return count
 
 
-@int64_kernel
+@inline_int64_kernel
 def _get_rows(graph: TaskGraph, task: int) -> slice:
     return slice(graph.dependency_offsets[task], graph.dependency_offsets[task + 1])
 
 
-@int64_kernel
+@inline_int64_kernel
 def _find_covering_clock(builder: _Builder, block: Array) -> int:
     """Return the clock of a predecessor of `block` that waits for those of all others, or -1."""
     times, latest = builder.schedule.task_times, 0
@@ -160,7 +161,7 @@ def _find_covering_clock(builder: _Builder, block: Array) -> int:
     return latest
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_block_inputs(builder: _Builder, block: Array) -> None:
     """Make the next clock wait for the predecessors of `block`, as far as its tasks need them."""
     times, protocol_time = builder.schedule.task_times, builder.state[0].protocol_time
@@ -178,7 +179,7 @@ def _add_block_inputs(builder: _Builder, block: Array) -> None:
                 _add_input(builder, before.clock, max(end - start, min(end, protocol_time)), False)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _start_block(builder: _Builder, block: Array, clock: int) -> None:
     """Start each task of `block` as soon after `clock` as its predecessors allow."""
     graph, times = builder.graph, builder.schedule.task_times
@@ -199,9 +200,8 @@ def _start_block(builder: _Builder, block: Array, clock: int) -> None:
 
 @int64_kernel
 def _place_task(builder: _Builder, task: int) -> None:
-    """Give a time to `task` and its ancestors, if they are pending."""
-    if builder.schedule.task_times[task].clock != _PENDING:
-        return
+    """Give a time to the pending `task` and to its pending ancestors."""
+    keep_code_compact()
     block = builder.block[: _collect_block(builder, task)]
     clock = _find_covering_clock(builder, block)
     if clock < 0:
@@ -210,7 +210,7 @@ def _place_task(builder: _Builder, task: int) -> None:
     _start_block(builder, block, clock)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _visit_local_task(builder: _Builder, task: int, rough_time: float) -> None:
     row, own, times = builder.graph.tasks[task], builder.progress[task], builder.schedule.task_times
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
@@ -230,11 +230,12 @@ def _visit_local_task(builder: _Builder, task: int, rough_time: float) -> None:
         _place_task(builder, task)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _visit_remote_task(builder: _Builder, task: int, request: int) -> None:
     has_input = False
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
-        _place_task(builder, dependency.before)
+        if builder.schedule.task_times[dependency.before].clock == _PENDING:
+            _place_task(builder, dependency.before)
         has_input |= dependency.offset != ORDER_ONLY
     builder.block[0] = task
     _add_block_inputs(builder, builder.block[:1])

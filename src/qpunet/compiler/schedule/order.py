@@ -1,7 +1,7 @@
 """Chooses the order in which requests reserve their slots.
 
-The order comes from list scheduling with every pair at its mean time. Those times only rank the
-requests: the simulated ones are drawn for every shot.
+The order comes from list scheduling over `LANE_COUNT` fixed samples of the slots' free times. Those
+only rank the requests: every shot draws its own.
 """
 
 import heapq
@@ -13,10 +13,14 @@ from qpunet.arrays import Array
 from qpunet.compiler.link_resources import Routes
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
+from qpunet.engine.pools import replace_earliest
+from qpunet.engine.simd import Vector, broadcast, convert, load, sum_lanes
 from qpunet.engine.sorting import sort_by_key
-from qpunet.jit import int64_kernel, kernel
+from qpunet.engine.streams import draw_words, to_coarse_exponential
+from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.jit import inline_int64_kernel, kernel
 
-_URGENCY_WEIGHT = 2.0
+_URGENCY_WEIGHT = 1 / 3
 """How much a request's depth in the circuit counts against its start time; see
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
@@ -35,10 +39,9 @@ class RequestOrder(NamedTuple):
 
 
 class _Slots(NamedTuple):
-    """QPU q's slots are a ring, `free_times[offsets[q]:offsets[q + 1]]`, used `counts[q]` times."""
+    """QPU q has the rows `offsets[q]:offsets[q + 1]` of `free_times`, ascending in each lane."""
 
     offsets: Array
-    counts: Array
     free_times: Array
     route_offsets: Array
     route_qpus: Array
@@ -55,18 +58,25 @@ def _count_remaining_layers(tasks: Array, dependencies: Array) -> Array:
     return counts
 
 
-@int64_kernel
-def _visit_slots(slots: _Slots, pair: int, end: float) -> float:
-    """Return when the pair's next slots are free. Take them until `end`, unless it is -1."""
-    start = 0.0
+@inline_int64_kernel
+def _find_start(slots: _Slots, pair: int, ready: float) -> Vector:
+    """Return when the pair's slots are free in each sample, from `ready` on."""
+    start = broadcast(ready)
     for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-        qpu, count = slots.route_qpus[entry], slots.route_slot_counts[entry]
-        for use in range(slots.counts[qpu], slots.counts[qpu] + count):
-            slot = slots.offsets[qpu] + use % (slots.offsets[qpu + 1] - slots.offsets[qpu])
-            start = max(start, slots.free_times[slot])
-            slots.free_times[slot] = max(slots.free_times[slot], end)
-        slots.counts[qpu] += count * (end >= 0)
+        row = slots.offsets[slots.route_qpus[entry]] + slots.route_slot_counts[entry] - 1
+        start = max(start, load(slots.free_times, row * LANE_COUNT))
     return start
+
+
+@inline_int64_kernel
+def _take_slots(slots: _Slots, pair: int, end: Vector) -> None:
+    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
+        first, stop = (
+            slots.offsets[slots.route_qpus[entry]],
+            slots.offsets[slots.route_qpus[entry] + 1],
+        )
+        for _ in range(slots.route_slot_counts[entry]):
+            replace_earliest(slots.free_times, first * LANE_COUNT, stop - first, end)
 
 
 @kernel
@@ -97,14 +107,16 @@ def _list_schedule(
         else:
             rank, task, deferral_count = heapq.heappop(queue)
             pair = tasks[task].pair
-            start = max(times[task], _visit_slots(slots, pair, -1.0))
+            starts = _find_start(slots, pair, times[task])
+            start = sum_lanes(starts) / LANE_COUNT
             if start - urgencies[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
                 heapq.heappush(queue, (start - urgencies[task], task, deferral_count + 1))
                 continue
             queueing_time += start - times[task]
             times[task], order[request_count] = start + pair_times[pair], task
             request_count += 1
-            _visit_slots(slots, pair, times[task] + tasks[task].durations[0])
+            draws = convert(to_coarse_exponential(draw_words(np.uint64(0), pair)), np.float64)
+            _take_slots(slots, pair, starts + draws * pair_times[pair] + tasks[task].durations[0])
         for index in successor_rows[successor_offsets[task] : successor_offsets[task + 1]]:
             row = graph.dependencies[index]
             if row.offset != ORDER_ONLY:
@@ -125,8 +137,7 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
     layer_time = (loads / sizes).max() / (layer_counts.max() + 1)
     slots = _Slots(
         np.append(0, np.cumsum(sizes)),
-        np.zeros(len(sizes), np.int64),
-        np.zeros(sizes.sum()),
+        np.zeros(sizes.sum() * LANE_COUNT),
         routes.offsets,
         routes.qpus,
         routes.slot_counts,
