@@ -61,3 +61,6 @@ looser content security policy on a page that holds a token. It offers the other
 
 Plotly scrolls a long legend and cuts long titles, in exports too. The figure's height therefore grows with its
 legend, and text is wrapped before Plotly sees it.
+
+A threshold sweep of 3,000 configurations took 28 s to open on a loaded machine, with 600 series in each plot of cost.
+Those plots compare cuts, so such a sweep now draws them only for a chosen group. With empty traces left out too, it takes 6 s.

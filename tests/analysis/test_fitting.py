@@ -69,6 +69,12 @@ def test_each_cut_is_fitted_in_each_basis_and_in_their_sum():
     assert "lowest" not in text
 
 
+def test_configuration_outside_every_curve_is_still_printed():
+    other = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, qpu={"t2": 77})
+    merged = sample_results(build_sweep(), compute_power_law).merge(build_results(other, [(5,)]))
+    assert "77 s" in str(merged)
+
+
 def test_distances_with_different_grids_are_interpolated():
     cases = [
         {**size, "link.fidelity": fidelity + index / 200}

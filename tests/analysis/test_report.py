@@ -1,3 +1,4 @@
+import re
 from xml.etree import ElementTree
 
 import pytest
@@ -84,6 +85,8 @@ def test_curves_follow_the_chosen_keys_and_export_what_is_visible(page, open_rep
 
     page.locator("#curves .legendtoggle").first.click()
     expect(page.locator("#curves .legend .traces").first).to_have_css("opacity", "0.5")
+    page.set_viewport_size({"width": 1000, "height": 900})
+    expect(page.locator("#curves .main-svg").first).to_have_attribute("width", re.compile(r"^9"))
     text = export_svg_text(page, "curves")
     for part in ("per shot against circuit.distance", "x+z", "fidelity=0.97", "10,000 committed"):
         assert part in text

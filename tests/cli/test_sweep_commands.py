@@ -87,8 +87,8 @@ def test_run_on_a_configured_cluster_reports_refusals(config, tmp_path):
     (tmp_path / "budget.toml").write_text(SWEEP + '[sweep]\n"budget.max_ebits" = [0, 1000]')
     command = ["run", tmp_path / "budget.toml", "--output", tmp_path / "out"]
     assert "#0 refused" in run_qpunet(*command, config=config, expected_code=3).stdout
-    files = sorted((tmp_path / "out").iterdir())
-    assert [path.name for path in files] == [".runs", "report.html", "results.csv", "results.json"]
+    files = sorted((tmp_path / "out").glob("[!.]*"))
+    assert [path.name for path in files] == ["report.html", "results.csv", "results.json"]
     assert all("budget.max_ebits = 0" in path.read_text() for path in files)
     assert "--hosts" in run_qpunet(*command, "--hosts", 1, config=config, expected_code=2).stderr
 

@@ -54,7 +54,7 @@ def _describe_shots(rows: Sequence[Row]) -> str:
 def _build_family(family: CurveFamily) -> Iterator[RenderableType]:
     fit = fit_family(family)
     factors = {factor["x"]: factor for factor in fit["suppression_factors"]}
-    rows = [row for by_distance in family.rows.values() for row in by_distance.values()]
+    rows = family.list_rows()
     has_rounds = all(result["rounds"] for row in rows for result in row.results)
     metric, unit = ("round_rate", "round") if has_rounds else ("rate", "shot")
 

@@ -30,6 +30,9 @@ class CurveFamily:
     def distances(self) -> list[int]:
         return sorted({distance for rows in self.rows.values() for distance in rows})
 
+    def list_rows(self) -> list[Row]:
+        return [row for rows in self.rows.values() for row in rows.values()]
+
 
 def _choose_x_key(space: ParameterSpace, rows: Sequence[Row], x_key: str | None) -> str | None:
     if x_key is None:

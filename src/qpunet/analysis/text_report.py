@@ -42,7 +42,7 @@ def build_text_report(
     """Return the rankings of the cuts, and the curves by distance if there are several distances.
 
     Args:
-        with_rankings: also rank a threshold sweep, which otherwise shows only its curves.
+        with_rankings: also rank a threshold sweep, whose curves hold every configuration.
         sweep_argument: what names the sweep in `qpunet estimate`, if not its ID.
     """
     configurations = results["configurations"]
@@ -54,7 +54,9 @@ def build_text_report(
         parts += _describe_costs(configurations)
     if families:
         parts += [build_curve_tables(families), Text()]
-    if with_rankings or not any(family.x_key for family in families):
+    shown = {row.index for family in families if family.x_key for row in family.list_rows()}
+    sampled = {result["index"] for result in configurations if result["committed_shots"]}
+    if with_rankings or not shown or sampled - shown:
         comparison = compare_configurations(results, sweep_argument)
         return Group(*parts, build_rankings(comparison, configurations))
     parts += [note for result in configurations for note in list_notes(result)]

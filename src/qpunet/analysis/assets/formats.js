@@ -3,6 +3,7 @@
 "use strict";
 
 const MISSING = "\u2013";
+const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const TIME_UNITS = [[1, "s"], [1e-3, "ms"], [1e-6, "\u00b5s"], [1e-9, "ns"]];
 const WAIT_UNITS = [[86400, "days"], [3600, "h"], [60, "min"], [1, "s"]];
 
@@ -16,7 +17,7 @@ function listDistinct(values) {
 
 function formatNumber(value) {
   if (value == null) return MISSING;
-  return value >= 1000 ? Math.round(value).toLocaleString("en-US") : String(Number(value.toPrecision(4)));
+  return value >= 1000 ? INTEGER_FORMAT.format(value) : String(Number(value.toPrecision(4)));
 }
 
 function formatRate(rate) {

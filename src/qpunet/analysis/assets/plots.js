@@ -53,7 +53,7 @@ function layOutFigure({ title, fixed, note, traces, layout }, width) {
       legend: { orientation: "h", yref: "container", y: 0, yanchor: "bottom", maxheight: 1, tracegroupgap: 0 },
       colorway: COLORS,
       hovermode: "closest",
-      uirevision: `${title} ${fixed} ${names}`, // New counts keep the zoom and the hidden series.
+      uirevision: `${title} ${fixed} ${listDistinct(names.flat())}`, // New counts keep the zoom and the hidden series.
       ...structuredClone(layout),
     },
   };

@@ -64,7 +64,7 @@ function createMarkerSizer() {
 }
 
 /**
- * Returns three traces for each of the [name, rows] `series`: its values, its upper bounds, which no
+ * Returns the traces for each of the [name, rows] `series`: its values, its upper bounds, which no
  * line joins, and its rejected rows along the bottom edge.
  */
 function buildSeriesTraces(series, getX, metric, mode) {
@@ -99,8 +99,10 @@ function buildSeriesTraces(series, getX, metric, mode) {
       buildTrace(selectHeights(true), () => "triangle-down-open"),
       buildTrace((row) => (isRejected(row) ? 0.03 : null), () => "x-thin", { yaxis: "y2" }),
     ];
-    const legendTrace = traces.find((trace) => trace.y.some((y) => y != null));
-    return traces.map((trace) => ({ ...trace, showlegend: trace === legendTrace }));
+    const hasPoints = (trace) => trace.y.some((y) => y != null);
+    return traces
+      .map((trace, kind) => ({ ...trace, uid: `series-${index}-${kind}`, showlegend: trace === traces.find(hasPoints) }))
+      .filter((trace, kind) => kind === 0 || hasPoints(trace));
   });
 }
 

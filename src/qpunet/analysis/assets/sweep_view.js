@@ -108,7 +108,7 @@ class SweepView {
       createElement("p", { className: "muted" }, describeOrigin(this.overview.results)),
       actions,
       sweep.fits.length ? [curves, createFitTable(sweep), ranking] : [ranking, curves],
-      createGroupCharts(sweep, groups),
+      (sweep.isRanked || groups.length === 1) && createGroupCharts(sweep, groups),
       details && createDetailView(sweep, details),
     ];
   }
