@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from qpunet import Sweep
+from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.errors import InvalidInputError, RefusalError
@@ -73,6 +74,16 @@ def test_saved_plan_applies_to_the_other_basis_and_other_links(plan, saved_noise
     fields = ["kind", "qubit", "qpu"]
     expected = saved.plan.routing.actions[fields]
     np.testing.assert_array_equal(applied.plan.routing.actions[fields], expected)
+
+
+def test_saved_plan_that_moves_patches_replays():
+    layers = [[(0, 1), (2, 3)]] * 6 + [[(0, 2), (3, 1)]] * 6
+    text = generate_transversal_circuit(build_surface_code(3), layers, 1, 0.001)
+    sections = {"network": {"qpu_count": 2, "data_qubits": 36}}
+    compiled = compile_text(text, sections, {"plan": {"objective": "ebits"}})
+    plan_text = compiled.export_plan()
+    assert json.loads(plan_text)["resets"]
+    assert compile_plan_file(text, plan_text, sections).program_digest == compiled.program_digest
 
 
 def edit_plan(plan, rng):
