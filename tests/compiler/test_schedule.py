@@ -1,7 +1,22 @@
+import numpy as np
 import pytest
 
-from qpunet.compiler.evaluation import ScheduleOptions, change_options
-from tests.support.simulation import compile_text
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.model import PAULI_Z
+from qpunet.circuit.parser import parse_circuit
+from qpunet.compiler.evaluation import change_options, evaluate_routing
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.recipe import encode_recipe
+from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
+from qpunet.compiler.schedule import ScheduleOptions
+from tests.support.distributions import assert_rate
+from tests.support.simulation import (
+    IDEAL_NETWORK,
+    build_configuration,
+    compile_text,
+    simulate_batch,
+)
 from tests.support.timelines import CERTAIN_LINKS, INSTANT_OPERATIONS
 
 
@@ -64,3 +79,46 @@ def test_reset_waits_until_its_qubit_is_needed():
     without_qubit = evaluate_text(remote_gates, [0, 1]).expected_faults["data_waiting"]
     assert early == pytest.approx(late)
     assert early < 1.1 * without_qubit
+
+
+def test_independent_chains_overlap_although_written_one_after_the_other():
+    chains = "".join(
+        f"CX {qubit} {qubit + 1}\nH {qubit} {qubit + 1}\n" * 6 for qubit in (0, 2, 4, 6)
+    )
+    layers = (INSTANT_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 2}})
+    evaluation = change_options(evaluate_text(chains, [0, 1] * 4, *layers), ScheduleOptions(False))
+    assert evaluation.pilot.mean_duration_s == pytest.approx(0.12)
+
+
+def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0)
+    sections = {
+        "network": {"qpu_count": 16},
+        "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
+    }
+    plan = compile_text(text, sections).plan
+    ratios = []
+    for link in ({"borrow_depth": 0}, {}):
+        hardware = Hardware.from_configuration(build_configuration(text, sections, {"link": link}))
+        evaluation = evaluate_routing(
+            parse_circuit(text), plan.routing, hardware, ScheduleOptions(False)
+        )
+        bound = np.bincount(evaluation.routes.qpus).max() * 0.02 / 4
+        ratios.append(evaluation.pilot.mean_duration_s / bound)
+    assert 1 < ratios[1] < min(1.3, 0.93 * ratios[0])
+    assert len(evaluation.schedule.clocks) < 4 * len(evaluation.request_pairs)
+
+
+def test_recipe_purifies_only_the_links_that_it_names():
+    text, link = "CX 0 1 2 3\nM 1 3", {"fidelity": 0.7, "pair_bias": [1, 0, 0]}
+    rows = [(0, OPEN_COPY, PAULI_Z, 0, 1), (1, CLOSE_COPY, 0, 0, 1)]
+    rows += [(1, OPEN_COPY, PAULI_Z, 2, 2), (2, CLOSE_COPY, 0, 2, 2)]
+    routing = Routing(np.int32([0, 1, 1, 2]), np.array(rows, ACTION), np.int32([[2, 1, 1]]))
+    sections = {"network": {"qpu_count": 3}, "link": link | {"purification_rounds": "auto"}}
+    configuration = build_configuration(text, IDEAL_NETWORK, sections)
+    compiled = compile_configuration(
+        configuration, text, recipe=encode_recipe(routing, ScheduleOptions())
+    )
+    flips = simulate_batch(compiled, 100_000).get_samples("measurements")
+    assert_rate(flips[:, 0], 0.3)
+    assert_rate(flips[:, 1], 0.3**2 / (0.3**2 + 0.7**2))

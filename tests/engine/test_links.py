@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 import stim
 
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.link_sites import lower_link_program
+from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.links import LinkProgram, LinkRun, read_tiles
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
@@ -105,3 +108,41 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
         # The pilot's means come from one draw per shot and interval, without envelopes.
         assert (np.abs(counts - expected) < 5 * np.sqrt(expected + 1) + 0.1 * expected).all()
         assert counts.sum() == pytest.approx(expected.sum(), rel=0.05)
+
+
+def simulate_in_both_widths(text, *layers, prefetch=False):
+    """Assert that int16 and int32 clocks agree. Returns whether the int16 run was valid."""
+    evaluation = change_options(
+        compile_text(text, *layers).plan.evaluation, ScheduleOptions(prefetch)
+    )
+    assert evaluation.pilot.mean_duration_s > 2**15 * evaluation.pilot.tick_s
+    narrow, wide = (LinkProgram(lower_link_program(evaluation)[0]) for _ in range(2))
+    assert narrow.window_credit > 0
+    wide.window_credit = 0
+    actual, expected = narrow.simulate(1, 0, 500), wide.simulate(1, 0, 500)
+    assert all(map(np.array_equal, actual.events, expected.events))
+    assert actual.statistics == expected.statistics
+    return narrow.window_credit > 0
+
+
+@pytest.mark.parametrize("prefetch", [False, True])
+@pytest.mark.parametrize(
+    "layer",
+    [
+        {},
+        {"plan": {"remote_gate": "state"}, "network": {"data_qubits": 6}},
+        {"network": {"topology": "line"}, "qpu": {"t2": 0.05}},
+    ],
+)
+def test_moving_window_of_16_bit_clocks_changes_no_result(layer, prefetch):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 3, 100, 0)
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    sections = {"network": {"qpu_count": 3}, "plan": plan}
+    assert simulate_in_both_widths(text, sections, layer, prefetch=prefetch)
+
+
+@pytest.mark.parametrize("ending", ["CX 2 0\nM 2", "M 2 3"])
+def test_clock_that_falls_behind_the_window_is_computed_in_32_bits(ending):
+    text = f"CX 2 3\nREPEAT 300 {{\nCX 0 1\n}}\n{ending}"
+    plan = {"partition": [0, 1, 0, 2], "remote_gate": "gate", "packing": "none"}
+    assert not simulate_in_both_widths(text, {"network": {"qpu_count": 3}, "plan": plan})

@@ -9,6 +9,7 @@ from qpunet.engine.streams import (
     derive_batch_key,
     derive_key,
     draw_bits,
+    fill_exponentials,
     to_exponential,
     to_uniform,
 )
@@ -84,3 +85,21 @@ def test_batch_keys_are_distinct_and_fit_int64():
     keys = {derive_batch_key(stream_key, batch) for stream_key in range(50) for batch in range(50)}
     assert len(keys) == 2500
     assert max(keys) < 1 << 63
+
+
+def test_block_of_exponentials_follows_xoshiro128_plus():
+    """The reference is the generator's published recurrence and NumPy's logarithm."""
+    samples, seed = np.empty(1 << 16, np.float32), np.empty(VECTOR_LANES, np.uint64)
+    fill_exponentials(samples, np.uint64(7), 1)
+    fill_bits(np.uint64(7), seed)
+    state, outputs = seed[VECTOR_LANES // 2 :].view(np.uint32).reshape(4, -1), []
+    for _ in range(len(samples) // state.shape[1]):
+        outputs.append(state[0] + state[3])
+        shifted = state[1] << 9
+        for target, source in ((2, 0), (3, 1), (1, 2), (0, 3)):
+            state[target] ^= state[source]
+        state[2] ^= shifted
+        state[3] = state[3] << 11 | state[3] >> 21
+    expected = -np.log((np.concatenate(outputs) >> 1 | 1) / 2**31)
+    np.testing.assert_allclose(samples, expected, rtol=2e-7, atol=2e-6)
+    assert stats.kstest(samples, "expon").pvalue > 1e-4

@@ -299,3 +299,46 @@ def test_noisy_link_protocol_matches_its_explicit_circuit(protocol, hop_count, r
     flips = np.random.default_rng(0).random((2, *errors.shape))
     expected = errors ^ (flips[0] < 0.05) ^ (flips[1] < 0.05 * 8 / 15)
     assert_same_rates(np.column_stack(get_protocol_errors(batch)[:2]), expected)
+
+
+@pytest.mark.parametrize("hop_count", [1, 2])
+def test_pair_bias_sets_the_share_of_each_pauli(hop_count):
+    """Only the override's link is noisy, so a swap passes its error on unchanged."""
+    override = {"qpus": [0, 1], "fidelity": 0.7, "pair_bias": [1, 2, 7]}
+    batch = simulate_choi_circuit(
+        hop_count, network={"topology": "line"}, link={"override": [override]}
+    )
+    z_errors, x_errors, _, _ = get_protocol_errors(batch)
+    assert_rate(x_errors & ~z_errors, 0.03)
+    assert_rate(x_errors & z_errors, 0.06)
+    assert_rate(z_errors & ~x_errors, 0.21)
+    assert batch.mean_pair_fidelity == pytest.approx(0.7, abs=1e-6)
+    estimate = batch.compiled.plan.evaluation.hardware.pair_errors[0, hop_count]
+    assert estimate == pytest.approx([0.03, 0.21, 0.06])
+
+
+def test_purification_detects_flips_of_a_biased_pair():
+    link = {"fidelity": 0.8, "pair_bias": [1, 0, 0], "purification_rounds": 1}
+    z_errors, x_errors, _, _ = get_protocol_errors(simulate_choi_circuit(link=link))
+    assert_rate(x_errors, 0.2**2 / (0.2**2 + 0.8**2))
+    assert not z_errors.any()
+
+
+def test_qpu_override_sets_the_coherence_of_its_qpus_only():
+    qpu = {"t2": 2, "override": [{"qpus": [1], "t2": 0.1}, {"qpus": [2], "t2": "inf"}]}
+    text = "RX 2 3 4\nCX 0 1\nI[barrier] 0 2 3 4\nMX 2 3 4"
+    flips = simulate_cut(text, [0, 1, 0, 1, 2], qpu=qpu).get_samples("measurements")
+    for qubit, t2 in enumerate([2, 0.1, math.inf]):
+        assert_rate(flips[:, qubit], max(1 - compute_mean_decay(0.05, t2), 0) / 2)
+
+
+@pytest.mark.parametrize("noisy_qpu", [0, 1, 2])
+def test_qpu_override_sets_the_protocol_error_of_its_qpus_only(noisy_qpu):
+    error = 0.06
+    both = (1 - (1 - 16 / 15 * error) * (1 - 2 * error)) / 2  # A gate and a measurement.
+    qpu = {"override": [{"qpus": [noisy_qpu], "protocol_error": error}]}
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, qpu=qpu)
+    source, repeater, destination = batch.compiled.plan.evaluation.routes.qpus.tolist()
+    expected = {source: (8 / 15 * error, both), repeater: (both, both), destination: (error, 0)}
+    for errors, rate in zip(get_protocol_errors(batch), expected[noisy_qpu], strict=False):
+        assert_rate(errors, rate)
