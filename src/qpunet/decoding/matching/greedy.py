@@ -1,6 +1,5 @@
 """Matches most vertices without a tree. Radii only grow here, so a tight edge stays tight."""
 
-import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.matching.intrinsics import hide_value, prefetch_item, select_value
@@ -80,7 +79,7 @@ def match_short_paths(state: State, roots: Array, root_count: int) -> int:
                 store_edge(region.match, (root, BOUNDARY, region.boundary_path))
             continue
         candidate = state.candidates[first & LOW_HALF]
-        edge = np.int64(root), candidate & LOW_HALF, candidate >> 32
+        edge = root, candidate & LOW_HALF, candidate >> 32
         other = regions[edge[1]]
         if other.match.target >= 0:  # A match to the boundary can simply be given up.
             mate = regions[other.match.target]
