@@ -48,7 +48,7 @@ CASES = {
     "bicycle-144-saturated": (lambda: _MEMORY(codes.build_bicycle_code(12), 12, 0.003), 8, 0.85),
     "cnot-5-saturated": (lambda: _CNOT(codes.build_surface_code(5), 5, 0.03), 3, 0.85),
 }
-"""The circuit, the number of QPUs and the links' fidelity. Nearly every saturated shot fails."""
+"""The circuit, the number of QPUs and the links' fidelity. Most saturated shots fail."""
 
 _LIBRARIES = ("bposd", "bplsd", "relay-bp", "tesseract")
 ROWS = [

@@ -3,7 +3,9 @@
 import itertools
 
 import pytest
+import stim
 
+from qpunet.circuit.codes import build_color_code, generate_code_memory
 from tests.support.cluster import RunningCluster, create_sweep
 from tests.support.decoder_plugins import install_plugins
 
@@ -56,3 +58,14 @@ def test_max_errors_stops_a_slow_decoder_at_the_default_batch_size(cluster, deco
     (result,) = cluster.client.run(sweep).configurations
     assert result["state"] == "completed"
     assert 20 <= result["errors"] < result["committed_shots"] < 20_000
+
+
+def test_hypergraph_decoders_and_their_options_run_on_the_nodes(cluster):
+    cases = [{"decoder": name} for name in ("auto", "chromobius", "bplsd", "relay-bp", "tesseract")]
+    cases.append({"decoder": "tesseract", "decoder_options.pqlimit": 1})
+    circuit = stim.Circuit(generate_code_memory(build_color_code(5), 1, 0.004))
+    network = {"qpu_count": 2}
+    sweep = create_sweep(circuit=circuit, network=network, shots=3000, sweep={"case": cases})
+    *results, truncated = cluster.client.run(sweep).configurations
+    assert results[0]["decoder"] == "bp-ensemble"
+    assert all(0 < result["errors"] < truncated["errors"] / 3 for result in results)

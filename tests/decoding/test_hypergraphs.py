@@ -44,6 +44,24 @@ def test_other_basis_lowers_the_errors_of_a_bicycle_code():
     assert 0 < tally_shots(BICYCLE, "auto", shots).errors < connected / 1.5 < 80
 
 
+def test_observables_of_both_bases_are_decoded_by_sector():
+    code = codes.build_color_code(5)
+    products = " ".join("*".join(f"{c.basis}{qubit}" for qubit in c.support) for c in code.checks)
+    detectors = "".join(f"DETECTOR rec[-{index}] rec[-{index + 18}]\n" for index in range(1, 19))
+    observables = "".join(
+        f"MPP {'*'.join(f'{basis}{qubit}' for qubit in [*range(19), 99])}\n"
+        f"OBSERVABLE_INCLUDE({index}) rec[-1]\n"
+        for index, basis in enumerate("XZ")
+    )
+    lines = re.sub("(DETECTOR|OBS).*\n", "", codes.generate_code_memory(code, 1, 0.006)).split("\n")
+    rounds = 2 * "\n".join([*lines[2:-2], detectors])
+    text = f"{observables}MPP {products}\n{rounds}MPP {products}\n{detectors}{observables}"
+    shots = sample_shots(text, 3000)
+    assert create_model(text, "auto")["sector_count"] == 3
+    whole = tally_shots(text, "bp-ensemble", shots, detectors="all").observable_errors
+    assert tally_shots(text, "auto", shots).observable_errors == pytest.approx(whole, rel=0.5)
+
+
 def test_heralds_lower_the_errors_of_a_color_code():
     shots = sample_shots(ERASURE, 3000)
     undeclared = re.sub(r"DETECTOR rec.*\n", "", ERASURE)

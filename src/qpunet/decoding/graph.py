@@ -80,15 +80,22 @@ def build_check_matrix(model: ErrorModel) -> dict[str, Array]:
     }
 
 
-def find_connected_detectors(model: ErrorModel) -> Array:
-    """Return, by detector, whether a chain of faults joins it to an observable flip."""
-    detectors = model.list_detectors()
-    first_detectors = detectors.elements[detectors.offsets[:-1]]
-    links = (np.repeat(first_detectors, detectors.sizes), detectors.elements)
-    shape = (model.detector_count, model.detector_count)
+def label_components(model: ErrorModel) -> Array:
+    """Return a label for each target. Targets that a chain of faults joins share theirs."""
+    faults, target_count = model.faults, model.detector_count + model.observable_count
+    links = (np.repeat(faults.elements[faults.offsets[:-1]], faults.sizes), faults.elements)
+    shape = (target_count, target_count)
     adjacency = scipy.sparse.coo_matrix((np.ones(len(links[0]), np.bool_), links), shape)
-    _, labels = connected_components(adjacency, directed=False)
-    return np.isin(labels, labels[first_detectors[model.faults.sizes > detectors.sizes]])
+    labels: Array = connected_components(adjacency, directed=False)[1]
+    return labels
+
+
+def keep_connected_faults(model: ErrorModel) -> tuple[ErrorModel, Array]:
+    """Return the faults that are joined to an observable, and the mask of their detectors."""
+    labels = label_components(model)
+    is_kept = np.isin(labels[: model.detector_count], labels[model.detector_count :])
+    first_detectors = model.faults.elements[model.faults.offsets[:-1]]
+    return model.select(np.flatnonzero(is_kept[first_detectors])), is_kept
 
 
 def _prune_faults(model: ErrorModel) -> tuple[ErrorModel, Array, SetTable]:
@@ -97,8 +104,7 @@ def _prune_faults(model: ErrorModel) -> tuple[ErrorModel, Array, SetTable]:
     Returns:
         Their model, the detectors that they flip, and each one's indices into those detectors.
     """
-    is_kept = find_connected_detectors(model)
-    model = model.select(np.flatnonzero(is_kept[model.faults.elements[model.faults.offsets[:-1]]]))
+    model, is_kept = keep_connected_faults(model)
     detectors = model.list_detectors()
     node_indices = np.cumsum(is_kept, dtype=np.int32) - 1
     nodes = SetTable(detectors.offsets, node_indices[detectors.elements])

@@ -3,14 +3,20 @@
 import dataclasses
 
 import numpy as np
+import scipy.sparse
 
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.detector_selection import clear_detectors, remove_redundant_detectors
-from qpunet.decoding.ensemble.sectors import build_sectors
+from qpunet.decoding.ensemble.sectors import build_sectors, project_faults
 from qpunet.decoding.error_model import ErrorModel, build_error_model
-from qpunet.decoding.graph import build_check_matrix, find_connected_detectors, remove_likely_faults
+from qpunet.decoding.graph import (
+    build_check_matrix,
+    keep_connected_faults,
+    label_components,
+    remove_likely_faults,
+)
 from qpunet.errors import RefusalError
 
 MAX_ENTRY_COUNT = 1 << 22
@@ -18,7 +24,7 @@ MAX_ENTRY_COUNT = 1 << 22
 
 _MIN_SIZE_RATIO = 5
 """Under code-capacity or Y-biased noise, all detectors have at most 4 times the entries of the
-connected ones, and the others hold much of the information. Under circuit noise it is over 10."""
+connected ones, and the others hold much of the information. Under circuit noise it is about 10."""
 
 _MAX_UNSPLIT_ENTRY_COUNT = 1 << 11
 _MAX_UNRESTRICTED_ENTRY_COUNT = 1 << 15
@@ -31,7 +37,7 @@ def build_hypergraph_model(
     """Return `target_flips` and the result of `build_sectors` or `build_check_matrix`.
 
     Args:
-        detectors: "all", "connected" (see `_find_observable_sector`; heralds stay too) or "auto".
+        detectors: "all", "connected" (heralds, and the components of observables) or "auto".
             Where "auto" finds the other detectors costly, it makes them a sector of their own if
             `has_sectors`, and drops them otherwise.
 
@@ -40,34 +46,50 @@ def build_hypergraph_model(
     """
     circuit, parts = remove_redundant_detectors(circuit, keeps_global_sums=True)
     _check_size(parts)
-    is_connected = _find_observable_sector(circuit, is_herald)
-    whole, restricted = (
-        build_error_model(variant, should_decompose=False)
-        for variant in (circuit, clear_detectors(circuit, ~(is_connected | is_herald)))
-    )
+    labels = _label_parts(circuit, is_herald)
+    is_connected = np.isin(labels, labels[parts.detector_count :])
+    whole = build_error_model(circuit, should_decompose=False)
+    groups = _group_observables(whole, labels) if has_sectors else [is_connected]
+    sector, _ = project_faults(whole, groups[0], whole.probabilities)
     max_entry_count = max(
         _MAX_UNSPLIT_ENTRY_COUNT if has_sectors else _MAX_UNRESTRICTED_ENTRY_COUNT,
-        _MIN_SIZE_RATIO * _count_unheralded_entries(restricted, is_herald),
+        _MIN_SIZE_RATIO * len(sector.list_detectors().elements),
     )
-    is_costly = detectors == "auto" and len(whole.faults.elements) > max_entry_count
+    is_costly = detectors == "auto" and len(whole.list_detectors().elements) > max_entry_count
     if detectors == "connected" or (is_costly and not has_sectors):
-        whole = restricted
-    _check_size(restricted if is_costly else whole)
+        circuit = clear_detectors(circuit, ~(is_connected[: parts.detector_count] | is_herald))
+        whole = build_error_model(circuit, should_decompose=False)
+    _check_size(sector if is_costly else whole)
     faults, flips = remove_likely_faults(whole)
     if not has_sectors:
         return {"target_flips": flips, **build_check_matrix(faults)}
-    is_needed = find_connected_detectors(faults)
-    faults = faults.select(
-        np.flatnonzero(is_needed[faults.faults.elements[faults.faults.offsets[:-1]]])
+    if not is_costly:
+        groups = [~np.pad(is_herald, (0, faults.observable_count))]
+    faults, _ = keep_connected_faults(faults)
+    return {"target_flips": flips, **build_sectors(faults, groups, is_herald)}
+
+
+def _group_observables(whole: ErrorModel, labels: Array) -> list[Array]:
+    """Return masks of targets: components with observables that share no fault, then the others."""
+    faults = whole.faults
+    incidence = scipy.sparse.csr_matrix(
+        (np.ones(len(faults.elements)), labels[faults.elements], faults.offsets),
+        (faults.set_count, len(labels)),
     )
-    is_last = is_connected if is_costly else ~is_herald
-    return {"target_flips": flips, **build_sectors(faults, is_last, is_herald)}
+    neighbours = (incidence.T @ incidence).tolil().rows
+    first_labels: set[int] = set()
+    for label in labels[whole.detector_count :].tolist():
+        if first_labels.isdisjoint(neighbours[label]):
+            first_labels.add(label)
+    is_first = np.isin(labels, list(first_labels))
+    is_second = np.isin(labels, labels[whole.detector_count :]) & ~is_first
+    return [is_first, is_second] if is_second.any() else [is_first]
 
 
-def _find_observable_sector(circuit: Circuit, is_herald: Array) -> Array:
-    """Return, by detector, whether the X and Z parts of faults join it to an observable flip.
+def _label_parts(circuit: Circuit, is_herald: Array) -> Array:
+    """Return each target's component when the X and Z parts of faults count apart.
 
-    In a CSS code these are the detectors of the observables' basis.
+    In a CSS code a component has the detectors and observables of one basis.
     """
     # Each target of a correlated error counts as a channel, whose Y error then splits.
     operations = circuit.operations.copy()
@@ -81,13 +103,7 @@ def _find_observable_sector(circuit: Circuit, is_herald: Array) -> Array:
         channels1=np.vstack((circuit.channels1, np.eye(4)[1:] / 4)),
     )
     parts, _ = remove_likely_faults(build_error_model(circuit, should_decompose=True))
-    return find_connected_detectors(parts)
-
-
-def _count_unheralded_entries(error_model: ErrorModel, is_herald: Array) -> int:
-    detectors = error_model.list_detectors()
-    is_unheralded = detectors.count_marked(is_herald[detectors.elements]) == 0
-    return int(error_model.faults.sizes[is_unheralded].sum())
+    return label_components(parts)
 
 
 def _check_size(error_model: ErrorModel) -> None:

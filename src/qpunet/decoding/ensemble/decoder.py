@@ -1,7 +1,7 @@
 """Decodes the sectors of a model in turn.
 
-Groups of shots first share a few iterations, with one shot a lane. In the last sector, a shot that
-they leave unsolved then gets every lane, each with its own random memory strengths.
+Groups of shots first share a few iterations, with one shot a lane. In a sector with observables, a
+shot that they leave unsolved then gets every lane, each with its own random memory strengths.
 """
 
 from typing import Any
@@ -25,12 +25,10 @@ class BpEnsemble:
     """Decodes the arrays of `sectors.build_sectors`. Each thread needs its own instance."""
 
     def __init__(self, model: ArrayBundle, options: dict[str, Any]) -> None:
-        last_index = int(model["sector_count"][0]) - 1
-        sectors = [load_sector(model, i, options | {"num_sets": 0}) for i in range(last_index)]
-        sectors.append(load_sector(model, last_index, options))
+        indices = range(int(model["sector_count"][0]))
+        sectors = [load_sector(model, index, options) for index in indices]
         self._passes = [(sector, allocate_lanes(sector)) for sector in sectors]
-        padding = ((sectors[-1].first_column, 0), (0, 0))
-        self._observables = np.pad(model["column_observables"], padding)
+        self._observables = np.vstack([model[f"sector{index}_observables"] for index in indices])
 
     def predict(self, syndromes: Array) -> Array:
         """Implement `bundles.Predict`."""

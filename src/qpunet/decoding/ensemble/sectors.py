@@ -22,16 +22,18 @@ class _Projection(NamedTuple):
     """The distinct restrictions of a model's faults to a sector.
 
     Attributes:
+        is_kept: by target, whether it is in the sector.
         fault_columns: each fault's index in `model`, or -1.
         is_implied: by fault, whether its column here makes its columns in later sectors likelier.
     """
 
+    is_kept: Array
     model: ErrorModel
     fault_columns: Array
     is_implied: Array
 
 
-def _project_faults(
+def project_faults(
     model: ErrorModel, is_kept: Array, probabilities: Array
 ) -> tuple[ErrorModel, Array]:
     """Restrict `model` to the targets of `is_kept`. A column sums its faults' `probabilities`."""
@@ -65,7 +67,9 @@ def _build_sector(
     tables = []
     for source_index, source in enumerate(projections):
         is_shared = (source.fault_columns >= 0) & (target.fault_columns >= 0) & source.is_implied
-        faults = np.flatnonzero(is_shared & (source_index < index))
+        # A first pass over the same detectors would only confirm itself.
+        is_first_pass = source.is_kept[row_detectors].all()
+        faults = np.flatnonzero(is_shared & (source_index < index and not is_first_pass))
         keys = source.fault_columns[faults] * columns.set_count + target.fault_columns[faults]
         keys, groups = np.unique(keys, return_inverse=True)
         sources, targets = np.divmod(keys, columns.set_count)
@@ -76,6 +80,7 @@ def _build_sector(
     implications = SetTable.from_sizes(sizes, targets)
     return {
         "detectors": row_detectors,
+        "observables": target.model.pack_observables(),
         "column_offsets": columns.offsets,
         "column_rows": rows.astype(np.int32),
         "weights": _compute_weights(target.model.probabilities),
@@ -85,14 +90,27 @@ def _build_sector(
     }
 
 
-def build_sectors(model: ErrorModel, is_last: Array, is_herald: Array) -> dict[str, Array]:
+def _add_unseen_detectors(model: ErrorModel, group: Array) -> Array:
+    """Add the detectors of each fault that flips observables of `group` but no detector of it."""
+    detectors = model.list_detectors()
+    is_unseen = detectors.count_marked(group[detectors.elements]) == 0
+    is_unseen &= model.faults.count_marked(group[model.faults.elements]) > 0
+    extended = group.copy()
+    extended[detectors.select(np.flatnonzero(is_unseen)).elements] = True
+    return extended
+
+
+def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> dict[str, Array]:
     """Return the arrays of decoder `bp-ensemble`, for a model after `remove_likely_faults`.
 
-    The sectors are the heralds, the other detectors outside `is_last`, and those inside.
+    The sectors are the heralds, the other detectors outside the first group, and then each group.
+
+    Args:
+        groups: masks of targets: some observables, and the detectors that predict them.
 
     Returns:
         sector_count: shape (1,): the number of nonempty sectors.
-        column_observables: as in `graph.build_check_matrix`, for the last sector.
+        sector<i>_observables: as `column_observables` of `graph.build_check_matrix`.
         sector<i>_detectors: int32: the detector of each row.
         sector<i>_column_offsets, sector<i>_column_rows: a `SetTable` of each column's rows.
         sector<i>_weights: int16, by column: its weight while no herald announces it.
@@ -100,30 +118,19 @@ def build_sectors(model: ErrorModel, is_last: Array, is_herald: Array) -> dict[s
             column of each sector: the columns of this sector that it makes likelier.
         sector<i>_implied_weights: int16: their weights in that case.
     """
-    detectors = model.list_detectors()
-    # Only the last sector predicts observables, so it must see every fault that flips one.
-    is_missed = detectors.count_marked(is_last[detectors.elements]) == 0
-    is_unseen = is_missed & (model.faults.sizes > detectors.sizes)
-    unseen_detectors = detectors.select(np.flatnonzero(is_unseen)).elements
-    is_last = is_last | np.isin(np.arange(model.detector_count), unseen_detectors)
-    is_herald = is_herald & ~is_last
-    is_unheralded = detectors.count_marked(is_herald[detectors.elements]) == 0
+    groups = [_add_unseen_detectors(model, group) for group in groups]
+    is_detector = np.arange(len(groups[0])) < model.detector_count
+    is_herald = np.pad(is_herald, (0, model.observable_count)) & ~np.any(groups, axis=0)
+    is_unheralded = model.faults.count_marked(is_herald[model.faults.elements]) == 0
     projections = []
-    for is_kept, has_observables, is_implied in (
-        (is_herald, False, ~is_unheralded),
-        (~(is_herald | is_last), False, is_unheralded),
-        (is_last, True, is_unheralded),
-    ):
-        is_kept = np.append(is_kept, np.full(model.observable_count, has_observables))
-        columns, fault_columns = _project_faults(
-            model, is_kept, model.probabilities * is_unheralded
-        )
+    for is_kept in (is_herald, is_detector & ~is_herald & ~groups[0], *groups):
+        columns, indices = project_faults(model, is_kept, model.probabilities * is_unheralded)
         if columns.faults.set_count:
-            projections.append(_Projection(columns, fault_columns, is_implied))
+            is_implied = ~is_unheralded if is_kept is is_herald else is_unheralded
+            projections.append(_Projection(is_kept, columns, indices, is_implied))
     arrays = {
-        "node_detectors": np.unique(detectors.elements),
+        "node_detectors": np.unique(model.list_detectors().elements),
         "sector_count": np.array([len(projections)]),
-        "column_observables": columns.pack_observables(),
     }
     for index in range(len(projections)):
         sector = _build_sector(projections, index, model.probabilities)

@@ -104,7 +104,7 @@ def load_sector(model: ArrayBundle, index: int, options: dict[str, Any]) -> Sect
         strength_range=int((high - low) * 2**STRENGTH_BITS),
         first_iteration_count=options["pre_iter"],
         leg_iteration_count=options["set_max_iter"],
-        leg_count=options["num_sets"],
+        leg_count=options["num_sets"] if arrays["observables"].any() else 0,
         solution_count=int(solution_count),
     )
 
