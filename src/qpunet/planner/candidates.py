@@ -1,7 +1,6 @@
 """Builds, refines and pilots the candidates of one planning circuit on one network."""
 
 import dataclasses
-import itertools
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -15,9 +14,9 @@ from qpunet.compiler.evaluation import Evaluation, change_options, evaluate_rout
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.planner.generators import Generator, Placer, create_solution, list_modes
+from qpunet.planner.generators import MODES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
-from qpunet.planner.network import Network, build_network, compute_qubit_limits
+from qpunet.planner.network import Network, build_network
 from qpunet.planner.objective import compute_objective
 from qpunet.planner.placement.partitions import enforce_load_limits
 from qpunet.planner.placement.phases import Phases
@@ -96,7 +95,6 @@ class CandidateBuilder:
         )
         self._links: dict[bytes, _Links] = {}
         self._timing = Timing()
-        self._seeds = itertools.count()
         network = self._get_links(np.zeros((0, 3), np.int32)).network
         self.placer = Placer(problem, configuration, network, cache)
 
@@ -116,43 +114,48 @@ class CandidateBuilder:
             purification,
         )
 
-    def refine_candidate(self, candidate: Candidate, temperature: float, work: int) -> Candidate:
-        """Anneal at each level, with `work` for all together. The first time keeps the mode."""
+    def refine_candidate(
+        self, candidate: Candidate, temperature: float, work: int, *, is_final: bool
+    ) -> Candidate:
+        """Anneal at each level, with `work` for all together.
+
+        The first refinement keeps the generator's mode, and only the final one mixes gate and state
+        teleportation. Until then, a generator gives the same candidates as under restricted options.
+        Where gates repeat, the final one is also the first to move qubits within a phase, because
+        the coarser levels gain more and cannot start from such a solution.
+        """
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
-        is_fixed, may_move = options.partition != "auto", options.remote_gate != "gate"
-        passes = [(is_fixed, may_move)]
-        if not is_fixed and self.problem.sort_products(solution.placement) is not self.problem:
-            passes.append((True, may_move))  # Another placement gives the products other gates.
-        limits = compute_qubit_limits(
-            self._hardware.data_qubits,
-            self.placer.load_limits,
-            solution.placement,
-            self.placer.is_spread,
+        problem = self.problem.sort_products(solution.placement)
+        is_fine = is_final or not problem.has_repetitions
+        # Another placement gives the products other gates, so it is settled before their choices.
+        has_products = problem is not self.problem
+        is_fixed = options.partition != "auto" or (has_products and is_fine)
+        levels = problem.list_levels(
+            phases, is_fixed=is_fixed, may_move=options.remote_gate != "gate", is_fine=is_fine
         )
-        for index, (is_fixed, may_move) in enumerate(passes):
-            problem = self.problem.sort_products(solution.placement)
-            if index:
-                if len(phases.placements) == 1:
-                    phases = Phases(phases.gate_phases, solution.placement[None])
-                solution = create_solution(problem.interactions, phases, solution.placement, mode)
-            costs = self._build_costs(problem, candidate.purification)
-            levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move)
-            levels = [level for level in levels if level.encode_solution(solution) is not None]
-            for level in levels:
-                solution = anneal_level(
-                    level,
-                    solution,
-                    costs,
-                    limits,
-                    modes=list_modes(options) if candidate.refinement_count else (mode,),
-                    temperature=temperature,
-                    work=work // (len(levels) * len(passes)),
-                    seed=next(self._seeds),
-                )
-            placement = enforce_load_limits(solution.placement, limits.initial_maximum)
-            solution = solution._replace(placement=placement)
-        count = candidate.refinement_count + 1
+        levels = [level for level in levels if level.encode_solution(solution) is not None]
+        costs = self._build_costs(problem, candidate.purification)
+        limits = self.placer.compute_limits(solution.placement)
+        modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
+        for level in levels:
+            solution = anneal_level(
+                level,
+                solution,
+                costs,
+                limits,
+                modes=modes if candidate.refinement_count or is_final else (mode,),
+                temperature=temperature,
+                work=work // len(levels),
+                seed=xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode()),
+            )
+        placement = enforce_load_limits(solution.placement, limits.initial_maximum)
+        if (resorted := self.problem.sort_products(placement)) is not problem:
+            placements = phases.placements.copy()
+            placements[np.repeat(phases.gate_phases, 2), problem.interactions.qubits] = solution.qpus
+            phases = Phases(phases.gate_phases, placements)
+            solution = create_solution(resorted.interactions, phases, placement, mode)
+        solution, count = solution._replace(placement=placement), candidate.refinement_count + 1
         return dataclasses.replace(candidate, solution=solution, refinement_count=count)
 
     def estimate_objective(self, candidate: Candidate) -> float:

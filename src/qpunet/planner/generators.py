@@ -9,7 +9,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.cache import StageCache
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
-from qpunet.planner.network import Network, compute_load_limits
+from qpunet.planner.network import Network, QubitLimits, compute_load_limits
 from qpunet.planner.placement import partitions
 from qpunet.planner.placement.mapping import map_onto_network
 from qpunet.planner.placement.phases import Phases, find_phases
@@ -98,10 +98,9 @@ class Placer:
             problem.planning.circuit.qubit_count,
             configuration.plan.max_imbalance,
         )
-        self.load_limits = compute_load_limits(network.data_slots, qubit_count, imbalance)
-        self.is_spread = not math.isinf(imbalance)
+        self._load_limits = compute_load_limits(network.data_slots, qubit_count, imbalance)
         self.first_partition = list_generators(configuration)[0].partition
-        self._shape = (self.load_limits, qubit_count, self.is_spread)
+        self._shape = (self._load_limits, qubit_count, not math.isinf(imbalance))
 
     def get_placement(self, partition: str) -> Array:
         """Return the placement of a static partition.
@@ -128,7 +127,7 @@ class Placer:
             return {"placement": map_onto_network(blocks, interactions.qubits, *network)}
 
         blocks = self._cache.get_arrays((partition, *self._shape), cut_circuit)["blocks"]
-        network = self._network.pair_costs, self.load_limits
+        network = self._network.pair_costs, self._load_limits
         return self._cache.get_arrays(("placement", blocks, *network), map_blocks)["placement"]
 
     def get_phases(self, partition: str) -> Phases:
@@ -142,13 +141,21 @@ class Placer:
         sizes += np.multiply(_WINDOW_COUNTS, _CUT_OVERHEAD)
         is_affordable = np.cumsum(sizes) <= _PHASE_WORK * self._configuration.plan.effort
         counts = list(itertools.compress(_WINDOW_COUNTS, is_affordable))
-        arguments = (problem.interactions, problem.layers, placement, self.load_limits)
+        arguments = (problem.interactions, problem.layers, placement, self._load_limits)
         return Phases(
             **self._cache.get_arrays(
                 (PHASES, placement, counts, *self._shape),
                 lambda: find_phases(*arguments, self._cut_gates, counts)._asdict(),
             )
         )
+
+    def compute_limits(self, placement: Array) -> QubitLimits:
+        """Return refinement's limits: one guest may exceed the load limit, and no QPU is emptied."""
+        (load_limits, _, is_spread), data_slots = self._shape, self._network.data_slots
+        loads = np.bincount(placement, minlength=len(data_slots))
+        initial_maximum = np.maximum(load_limits, loads)
+        minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
+        return QubitLimits(minimum, initial_maximum, np.minimum(data_slots, initial_maximum + 1))
 
     def _cut_gates(self, pin_qubits: Array) -> Array:
         return partitions.partition_hypergraph(

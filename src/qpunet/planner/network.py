@@ -122,13 +122,3 @@ def compute_load_limits(data_slots: Array, qubit_count: int, max_imbalance: floa
     shares = -(-data_slots.astype(np.int64) * qubit_count // slot_count)
     limits = [min(int(int(share) * factor), qubit_count) for share in shares]
     return np.minimum(data_slots, limits).astype(np.int32)
-
-
-def compute_qubit_limits(
-    data_slots: Array, load_limits: Array, placement: Array, is_spread: bool
-) -> QubitLimits:
-    """Return refinement's limits: a guest may exceed `load_limits`, and no QPU is emptied."""
-    loads = np.bincount(placement, minlength=len(data_slots))
-    initial_maximum = np.maximum(load_limits, loads)
-    minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
-    return QubitLimits(minimum, initial_maximum, np.minimum(data_slots, initial_maximum + 1))

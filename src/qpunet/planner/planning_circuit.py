@@ -142,7 +142,8 @@ def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
     )
     sets, input_sets, _ = propagate_to_inputs(circuit)
     detectors = SetTable(circuit.detectors.offsets.astype(np.int32), circuit.detectors.records)
-    written = circuit.operations["argument"][circuit.operations["kind"] == model.MEASURE]
+    operations = circuit.operations[np.argmax(circuit.operations["kind"] == model.GATE2) :]
+    written = operations["argument"][operations["kind"] == model.MEASURE]
     is_kept = detectors.count_marked(~np.isin(detectors.elements, written)) == 0
     is_kept[sets.select(input_sets).elements] = False
     offsets, records = detectors.select(np.flatnonzero(is_kept))

@@ -92,9 +92,9 @@ class Search:
             if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
                 break
             survivors = list_best_of_generators(ranked)[:size]
-            work = self._rung_work // (len(survivors) * len(_TEMPERATURES))
+            work = self._rung_work // (size * len(_TEMPERATURES))
             refined = [
-                self.builder.refine_candidate(candidate, temperature, work)
+                self.builder.refine_candidate(candidate, temperature, work, is_final=size == 1)
                 for candidate, temperature in itertools.product(survivors, _TEMPERATURES)
             ]
             ranked = self.rank_candidates(list_best_of_generators(ranked) + refined, 1 + size // 2)

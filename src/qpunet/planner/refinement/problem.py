@@ -15,7 +15,9 @@ from qpunet.planner.layers import (
     bin_by_phase,
     bin_by_window,
     bin_periodically,
+    describe_gates,
     find_layers,
+    sort_distinct,
 )
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.planning_circuit import PlanningCircuit
@@ -24,7 +26,7 @@ from qpunet.planner.refinement.levels import Level, Nets, Solution, list_nets
 _MAX_TABLE_SIZE = 4_000_000
 """The most bins times qubits of a level."""
 _WINDOW_GATES_PER_QUBIT = (16, 4, 1)
-_MAX_SORTED_COUNT = 4
+_MAX_CACHED_OPERATION_COUNT = 2_000_000
 
 
 class Problem:
@@ -35,7 +37,8 @@ class Problem:
         self.interactions = extract_interactions(planning.circuit)
         self.layers = find_layers(self.interactions)
         self._levels: dict[tuple[object, ...], Level] = {}
-        self._sort_products = lru_cache(_MAX_SORTED_COUNT)(self._build_sorted)
+        cached_count = 2 + _MAX_CACHED_OPERATION_COUNT // (len(planning.circuit.operations) + 1)
+        self._sort_products = lru_cache(cached_count)(self._build_sorted)
         self._has_products = True
 
     def sort_products(self, placement: Array) -> "Problem":
@@ -52,6 +55,12 @@ class Problem:
         return build_fault_model(self.planning, self.interactions, self.layers)
 
     @cached_property
+    def has_repetitions(self) -> bool:
+        """Whether the mean gate occurs at least twice."""
+        gates = describe_gates(self.interactions)
+        return 2 * len(sort_distinct(gates)) <= len(gates)
+
+    @cached_property
     def pin_nets(self) -> Nets:
         """The nets whose variables are the concatenated arrays of a `Solution`."""
         qubit_count, pin_count = len(self.interactions.first_pins), len(self.interactions.qubits)
@@ -59,12 +68,13 @@ class Problem:
         variables = Solution(*np.split(indices, [qubit_count, qubit_count + pin_count]))
         return list_nets(self.interactions, self.faults, variables, pin_count)
 
-    def list_levels(self, phases: Phases, *, is_fixed: bool, may_move: bool) -> list[Level]:
+    def list_levels(self, phases: Phases, *, is_fixed: bool, may_move: bool, is_fine: bool) -> list[Level]:
         """Return the levels from the coarsest. Qubits may move in groups between phases, then
         singly between phases, and then alike in equal layers or in ever shorter windows.
 
         Args:
             is_fixed: whether the initial placement must stay as it is.
+            is_fine: whether to include the levels within a phase.
         """
         interactions, layers, gate_phases = self.interactions, self.layers, phases.gate_phases
         qubits, gate_bins = (
@@ -76,9 +86,9 @@ class Problem:
             groups = np.unique(phases.placements, axis=1, return_inverse=True)[1]
             binnings[groups.tobytes()] = partial(bin_by_phase, interactions, gate_bins, groups)
         binnings["phase"] = partial(bin_by_phase, interactions, gate_bins, qubits)
-        if may_move:
+        if may_move and is_fine:
             binnings["layer"] = partial(bin_periodically, interactions, layers, gate_phases)
-        if may_move and not self.planning.skipped_gate_count:
+        if may_move and is_fine and not self.planning.skipped_gate_count:
             cell_count = (int(layers.indices[-1]) + 1) * len(qubits)
             unit = max(
                 cell_count // len(interactions.qubits), 1 + 2 * cell_count // _MAX_TABLE_SIZE

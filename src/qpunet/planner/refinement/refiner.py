@@ -16,6 +16,7 @@ from qpunet.planner.refinement.levels import Level, Solution
 
 _MIN_STAGE_WORK = 30_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
+CL = 1
 _PRICE_MEMORY = 4
 """Prices are averaged over this many stages; otherwise faults oscillate between walks."""
 _LAST_TEMPERATURE = 1 / 8
@@ -72,7 +73,7 @@ def anneal_level(
         frozen_count=level.frozen_count,
         modes=np.array(modes, np.int32),
         defaults=values.copy(),
-        nets=nets,
+        nets=nets,cluster=CL,
         proposals=level.proposals,
         bin_variables=level.bin_variables,
         variable_bins=level.variable_bins,
@@ -80,7 +81,7 @@ def anneal_level(
         occupancies=occupancies,
         changes=np.zeros((len(values), 2), np.int32),
         changed_nets=np.zeros((len(nets), 2), np.int32),
-        search=np.array([(seed << 40, 0, 0, 0)], SEARCH),
+        search=np.array([(seed << 30, 0, 0, 0)], SEARCH),
     )
     best_rating = _count_violations(occupancies), costs.linearize(usage.resources)
     best_values, prices = None, usage.resources["price"]
