@@ -152,7 +152,9 @@ class CandidateBuilder:
         placement = enforce_load_limits(solution.placement, limits.initial_maximum)
         if (resorted := self.problem.sort_products(placement)) is not problem:
             placements = phases.placements.copy()
-            placements[np.repeat(phases.gate_phases, 2), problem.interactions.qubits] = solution.qpus
+            placements[np.repeat(phases.gate_phases, 2), problem.interactions.qubits] = (
+                solution.qpus
+            )
             phases = Phases(phases.gate_phases, placements)
             solution = create_solution(resorted.interactions, phases, placement, mode)
         solution, count = solution._replace(placement=placement), candidate.refinement_count + 1

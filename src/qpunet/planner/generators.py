@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -13,13 +14,14 @@ from qpunet.planner.network import Network, QubitLimits, compute_load_limits
 from qpunet.planner.placement import partitions
 from qpunet.planner.placement.mapping import map_onto_network
 from qpunet.planner.placement.phases import Phases, find_phases
+from qpunet.planner.placement.tiles import compute_coordinates, partition_into_tiles
 from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.routing.assignment import choose_copied_sides, choose_teleported_sides
 from qpunet.spec.configuration import Configuration, PlanOptions
 
-PARTITIONS = ("graph", "hypergraph", "contiguous")
+PARTITIONS = ("graph", "hypergraph", "contiguous", "tiles")
 PHASES = "phases"
 """The partition that changes between phases. It starts from the first of the others."""
 MODES = {
@@ -118,10 +120,12 @@ class Placer:
             return partitions.partition_contiguously(*self._shape)
 
         def cut_circuit() -> dict[str, Array]:
-            if partition == "graph":
-                return {"blocks": self._cut_gates(interactions.qubits)}
-            edges = partitions.build_segment_edges(interactions)
-            return {"blocks": partitions.partition_hypergraph(edges, *self._shape)}
+            edges = self._gate_edges if partition == "graph" else self._segment_edges
+            if partition != "tiles":
+                return {"blocks": partitions.partition_hypergraph(edges, *self._shape)}
+            coordinates = compute_coordinates(self._gate_edges, len(interactions.first_pins))
+            slot_qpus = partitions.partition_contiguously(*self._shape)
+            return {"blocks": partition_into_tiles(coordinates, edges, slot_qpus)}
 
         def map_blocks() -> dict[str, Array]:
             return {"placement": map_onto_network(blocks, interactions.qubits, *network)}
@@ -136,7 +140,7 @@ class Placer:
         placement = self.get_placement(self.first_partition if partition == PHASES else partition)
         if partition != PHASES or problem.planning.period:
             return Phases(np.zeros(len(problem.layers.indices), np.int32), placement[None])
-        edge_count = len(partitions.build_gate_edges(problem.interactions.qubits))
+        edge_count = len(self._gate_edges)
         sizes = np.minimum(np.multiply(_WINDOW_COUNTS, edge_count), len(problem.layers.indices))
         sizes += np.multiply(_WINDOW_COUNTS, _CUT_OVERHEAD)
         is_affordable = np.cumsum(sizes) <= _PHASE_WORK * self._configuration.plan.effort
@@ -156,6 +160,14 @@ class Placer:
         initial_maximum = np.maximum(load_limits, loads)
         minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
         return QubitLimits(minimum, initial_maximum, np.minimum(data_slots, initial_maximum + 1))
+
+    @cached_property
+    def _gate_edges(self) -> partitions.Hyperedges:
+        return partitions.build_gate_edges(self._problem.interactions.qubits)
+
+    @cached_property
+    def _segment_edges(self) -> partitions.Hyperedges:
+        return partitions.build_segment_edges(self._problem.interactions)
 
     def _cut_gates(self, pin_qubits: Array) -> Array:
         return partitions.partition_hypergraph(

@@ -91,7 +91,7 @@ class Search:
         for size in sizes:
             if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
                 break
-            survivors = list_best_of_generators(ranked)[:size]
+            survivors = _select_survivors(list_best_of_generators(ranked), size)
             work = self._rung_work // (size * len(_TEMPERATURES))
             refined = [
                 self.builder.refine_candidate(candidate, temperature, work, is_final=size == 1)
@@ -120,6 +120,16 @@ def list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
     """Return the first candidate of each generator."""
     best: dict[Generator, Candidate] = {}
     return [item for item in ranked if best.setdefault(item.generator, item) is item]
+
+
+def _select_survivors(ranked: list[Candidate], count: int) -> list[Candidate]:
+    """Return the first candidates. Unrefined ones take turns by mode and purification rounds,
+    because their ranks say little about how much refinement gains with each."""
+    if any(candidate.refinement_count for candidate in ranked):
+        return ranked[:count]
+    kinds = [candidate.generator._replace(partition="") for candidate in ranked]
+    order = sorted(range(len(ranked)), key=lambda index: kinds[:index].count(kinds[index]))
+    return [ranked[index] for index in order[:count]]
 
 
 def _has_choices(configuration: Configuration) -> bool:

@@ -60,7 +60,6 @@ class Annealer(NamedTuple):
     changes: Array
     changed_nets: Array
     search: Array
-    cluster: int
 
 
 @functools.cache
@@ -151,10 +150,6 @@ def _propose(annealer: Annealer, usage: Usage) -> None:
             qubit = _scale_bits(_draw(annealer), qubit_count)
             if values[annealer.bin_variables[pin.bin, qubit]] == target:
                 other_qubit = qubit
-    net = annealer.nets[pin.net]
-    neighbour = usage.entries[net.start + (extents >> 32) % (net.stop - 1 - net.start)].partner
-    if extents >> 26 & 3 < annealer.cluster and values[neighbour] == source:
-        _add_change(annealer, values, neighbour, target)
     for bin_index in range(max(start, 0), min(stop, bin_count)):
         _add_change(annealer, values, annealer.bin_variables[bin_index, pin.qubit], target)
         if other_qubit >= 0 and values[annealer.bin_variables[bin_index, other_qubit]] == target:

@@ -48,7 +48,7 @@ def tabulate_routes(hardware: Hardware, network: Network) -> Array:
     routes["flip"] = hardware.pair_errors[:, :, 0] + shared
     routes["phase"] = hardware.pair_errors[:, :, 1] + shared
     routes["load"] = times * (
-        1 + hardware.purification_rounds[routes["previous"], np.arange(len(routes))] / 2
+        1 + hardware.purification_rounds[routes["previous"], np.arange(len(routes))]
     )
     for name, value in (("flip", 0.5), ("phase", 0.5), ("load", routes["load"].sum())):
         routes[name][~is_usable] = value

@@ -68,7 +68,9 @@ class Problem:
         variables = Solution(*np.split(indices, [qubit_count, qubit_count + pin_count]))
         return list_nets(self.interactions, self.faults, variables, pin_count)
 
-    def list_levels(self, phases: Phases, *, is_fixed: bool, may_move: bool, is_fine: bool) -> list[Level]:
+    def list_levels(
+        self, phases: Phases, *, is_fixed: bool, may_move: bool, is_fine: bool
+    ) -> list[Level]:
         """Return the levels from the coarsest. Qubits may move in groups between phases, then
         singly between phases, and then alike in equal layers or in ever shorter windows.
 

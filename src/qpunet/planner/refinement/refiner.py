@@ -16,7 +16,6 @@ from qpunet.planner.refinement.levels import Level, Solution
 
 _MIN_STAGE_WORK = 30_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
-CL = 1
 _PRICE_MEMORY = 4
 """Prices are averaged over this many stages; otherwise faults oscillate between walks."""
 _LAST_TEMPERATURE = 1 / 8
@@ -73,7 +72,7 @@ def anneal_level(
         frozen_count=level.frozen_count,
         modes=np.array(modes, np.int32),
         defaults=values.copy(),
-        nets=nets,cluster=CL,
+        nets=nets,
         proposals=level.proposals,
         bin_variables=level.bin_variables,
         variable_bins=level.variable_bins,

@@ -1,0 +1,77 @@
+"""Cuts a circuit into rows of tiles along its two smoothest coordinates.
+
+On a lattice, multilevel partitioning leaves irregular blocks whose arrangement annealing cannot
+change. The coordinates come from the gates alone, by operations that IEEE 754 defines exactly.
+"""
+
+import itertools
+import math
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.jit import leaf_kernel
+from qpunet.planner.layers import sort_distinct
+from qpunet.planner.placement.partitions import Hyperedges
+
+_MAX_SMOOTHING_WORK = 400_000_000
+_STEPS_PER_ROUND = 32
+_DIRECTION_COUNT = 64
+
+
+@leaf_kernel
+def _smooth_coordinates(pairs: Array, step_size: float, coordinates: Array, changes: Array) -> None:
+    """Move each qubit's two coordinates towards those of its partners."""
+    for _ in range(_STEPS_PER_ROUND):
+        for index in range(len(pairs)):
+            first, second = pairs[index, 0], pairs[index, 1]
+            for axis in range(2):
+                difference = coordinates[second, axis] - coordinates[first, axis]
+                changes[first, axis] += difference
+                changes[second, axis] -= difference
+        for qubit in range(len(coordinates)):
+            for axis in range(2):
+                coordinates[qubit, axis] += step_size * changes[qubit, axis]
+                changes[qubit, axis] = 0
+
+
+def compute_coordinates(gate_edges: Hyperedges, qubit_count: int) -> Array:
+    """Return shape (qubit_count, 2): the graph Laplacian's lowest nonconstant eigenvectors."""
+    pairs = np.array(list(gate_edges), np.uint32)
+    coordinates = np.random.PCG64(0).random_raw((qubit_count, 2)) / 2.0**64
+    step_size, (x, y) = 0.75 / np.bincount(pairs.ravel()).max(), coordinates.T
+    step_count = min(2 * qubit_count, _MAX_SMOOTHING_WORK // len(pairs))
+    for _ in range(1 + step_count // _STEPS_PER_ROUND):
+        _smooth_coordinates(pairs, step_size, coordinates, np.zeros_like(coordinates))
+        for axis, other in ((x, 0 * x), (y, x)):
+            axis[:] -= axis.mean() + other * (axis * other).sum()
+            axis[:] /= math.sqrt((axis * axis).sum()) or 1
+    return coordinates
+
+
+def partition_into_tiles(coordinates: Array, edges: Hyperedges, slot_qpus: Array) -> Array:
+    """Return the tiling with the lowest connectivity of `edges`, over directions and row counts.
+
+    Args:
+        slot_qpus: a placement in ascending order, whose loads the result has too.
+    """
+    members, weights = np.concatenate(list(edges)), np.array(list(edges.values()))
+    owners = np.repeat(np.arange(len(edges)), [*map(len, edges)])
+    blocks = np.cumsum(np.diff(slot_qpus, prepend=slot_qpus[0]) > 0)
+    (x, y), block_count = coordinates.T, int(blocks[-1]) + 1
+
+    def cut_tiles(direction: int, row_count: int) -> Array:
+        cosine = _DIRECTION_COUNT // 2 - direction
+        sine = _DIRECTION_COUNT // 2 - abs(cosine)
+        order = np.argsort(cosine * x + sine * y, kind="stable")
+        order = order[
+            np.lexsort(((cosine * y - sine * x)[order], blocks * row_count // block_count))
+        ]
+        return slot_qpus.take(np.argsort(order))
+
+    def compute_connectivity(placement: Array) -> int:
+        return int(weights[sort_distinct(owners << 32 | placement[members]) >> 32].sum())
+
+    row_counts = math.isqrt(block_count), math.isqrt(block_count) + 1
+    tilings = itertools.starmap(cut_tiles, itertools.product(range(_DIRECTION_COUNT), row_counts))
+    return min(tilings, key=compute_connectivity)
