@@ -129,11 +129,12 @@ class LogicalClass(NamedTuple):
             gradient: if given, the derivative of the total by each weight is added to it.
         """
         total, weights, max_length = 0.0, weights[self.edges], 2 * self.distance + 2
+        used = np.flatnonzero(weights)
         for source, multiplicity in self.sources.items():
             sums = np.zeros((2 if gradient is None else max_length + 1, self.state_count))
-            messages = np.zeros((len(weights), 4))
+            messages = np.zeros((len(used), 4))
             both_directions = _extend_walks(
-                self.states, weights, source, max_length, messages, sums
+                self.states.take(used, axis=0), weights[used], source, max_length, messages, sums
             )
             total += both_directions * multiplicity / 2
             if gradient is not None:

@@ -12,6 +12,7 @@ import xxhash
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit, Parities
+from qpunet.compiler.cache import StageCache
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions, extract_interactions
@@ -164,12 +165,15 @@ def _list_protected_flows(circuit: Circuit, window: Window) -> list[Array]:
     return [flow for index, flow in enumerate(flows) if index not in exposed]
 
 
-def _remove_basis(circuit: Circuit) -> tuple[Circuit, Window | None]:
+def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Window | None]:
     """Return `circuit` with an observable for every logical class, and where its faults count."""
     opened = _open_data_qubits(circuit, extract_interactions(circuit))
     if window := find_window(opened):
-        if flows := _list_protected_flows(opened, window):
-            return dataclasses.replace(opened, observables=create_parities(flows)), window
+        arrays = cache.get_arrays(
+            ("flows",), lambda: vars(create_parities(_list_protected_flows(opened, window)))
+        )
+        if len(flows := Parities(**arrays)):
+            return dataclasses.replace(opened, observables=flows), window
         return circuit, None
     # With fewer than three rounds, random parities of the outputs still tell faults apart.
     is_output = np.isin(opened.operations["kind"], (model.MEASURE, model.PROBE))
@@ -180,7 +184,7 @@ def _remove_basis(circuit: Circuit) -> tuple[Circuit, Window | None]:
     return dataclasses.replace(opened, detectors=detectors), None
 
 
-def build_planning_circuit(circuit: Circuit, objective: str) -> PlanningCircuit:
+def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:
     """Return the planning circuit of `circuit`, which has a two-qubit gate."""
     interactions = extract_interactions(circuit)
     period, skipped_count = find_period(interactions), 0
@@ -194,7 +198,7 @@ def build_planning_circuit(circuit: Circuit, objective: str) -> PlanningCircuit:
         return PlanningCircuit(circuit, period, skipped_count)
     if objective == "accuracy" and len(circuit.detectors):
         try:
-            circuit, window = _remove_basis(circuit)
+            circuit, window = _remove_basis(circuit, cache)
         except RefusalError:
             pass  # Faults that flip this many detectors are all alike.
         else:

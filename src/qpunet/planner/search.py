@@ -22,10 +22,12 @@ from qpunet.spec.configuration import Configuration
 _RUNG_SIZES = (8, 4, 2, 1)
 _TEMPERATURES = (0.3, 0.1)
 """Each survivor is refined from each of these: one rearranges the cut, and one polishes it."""
-_RUNG_WORK_PER_PIN = 8_000
-_MAX_RUNG_WORK = 40_000_000
-_RUNG_OPERATION_COUNT = 500_000
+_RUNG_WORK_PER_PIN = 12_000
+_MAX_RUNG_WORK = 50_000_000
+_RUNG_OPERATION_COUNT = 300_000
 """The operations that one rung pilots. Candidates with better estimates come first."""
+_FINAL_WORK_SHARE = 1.5
+"""The last rung's work over all configurations, relative to another rung's."""
 _LINK_GROUP_COUNT = 32
 
 
@@ -43,7 +45,7 @@ class Search:
         self._effort, planning = configuration.plan.effort, problem.planning
         pin_count = 2 * planning.period or len(problem.interactions.qubits)
         self._rung_work = int(
-            min(_RUNG_WORK_PER_PIN * (pin_count + 200), _MAX_RUNG_WORK) * self._effort
+            min(_RUNG_WORK_PER_PIN * (pin_count + 50), _MAX_RUNG_WORK) * self._effort
         )
         operation_count = len(planning.circuit.operations)
         self._estimate_objective = functools.cache(self.builder.estimate_objective)
@@ -86,13 +88,15 @@ class Search:
         self.run_trial(candidates[0])  # The first pilot run calibrates the estimates.
         return self.rank_candidates(candidates, len(candidates))
 
-    def run_rungs(self, ranked: list[Candidate], sizes: tuple[int, ...]) -> list[Candidate]:
+    def run_rungs(
+        self, ranked: list[Candidate], sizes: tuple[int, ...], work_share: float = 1
+    ) -> list[Candidate]:
         """Refine the best generators' candidates, and return all candidates, ranked."""
         for size in sizes:
             if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
                 break
             survivors = _select_survivors(list_best_of_generators(ranked), size)
-            work = self._rung_work // (size * len(_TEMPERATURES))
+            work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
             refined = [
                 self.builder.refine_candidate(candidate, temperature, work, is_final=size == 1)
                 for candidate, temperature in itertools.product(survivors, _TEMPERATURES)
@@ -155,9 +159,11 @@ def search_candidates(
     for search in searches:
         if starts and not search.trials:
             search.run_trial(starts[0])
-        ranked = search.run_rungs(search.rank_candidates(starts, 1), sizes[-1:])
+        ranked = search.run_rungs(
+            search.rank_candidates(starts, 1), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
+        )
         if ranked and ranked[0].generator.purification_rounds is not None:
             mixed = search.choose_purification(search.trials[ranked[0]])
             ranked = search.rank_candidates([ranked[0], mixed], 1)
-        finalists += list_best_of_generators(ranked)[:2]
+        finalists += list_best_of_generators(ranked)[: 1 if finalists else 2]
     return list(dict.fromkeys(finalists)), searches[0].refusals

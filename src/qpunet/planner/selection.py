@@ -133,7 +133,7 @@ def _list_plans(
         routing = Routing(placer.get_placement(placer.first_partition), np.zeros(0, ACTION))
         yield Plan(routing, ScheduleOptions(), evaluate_routing(circuit, routing, hardware), [])
         return
-    problem = Problem(build_planning_circuit(circuit, configuration.plan.objective))
+    problem = Problem(build_planning_circuit(circuit, configuration.plan.objective, cache))
     cache = cache.select_circuit(problem.planning.compute_digest())
     builder = CandidateBuilder(problem, configuration, cache)
     candidates, rows = _get_ranking(

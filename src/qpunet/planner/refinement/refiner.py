@@ -18,7 +18,7 @@ _MIN_STAGE_WORK = 30_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
 _PRICE_MEMORY = 4
 """Prices are averaged over this many stages; otherwise faults oscillate between walks."""
-_LAST_TEMPERATURE = 1 / 8
+_LAST_TEMPERATURE = 1 / 4
 """As a share of the first."""
 _VIOLATION_SHARE = 1 / 3
 """The qubits that may be beyond their limits at the first stage, per QPU and bin."""
@@ -84,27 +84,34 @@ def anneal_level(
     )
     best_rating = _count_violations(occupancies), costs.linearize(usage.resources)
     best_values, prices = None, usage.resources["price"]
-    stage_count = int(
-        min(max(work // (_MIN_STAGE_WORK + costs.walk_work), _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
-    )
+    stage_count = work // (_MIN_STAGE_WORK + 4 * costs.walk_work)
+    stage_count = min(max(stage_count, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
+    stage_work = max(work // stage_count - costs.walk_work, work // (2 * stage_count))
     violation_cost = level.cost_scale / 8
     for stage in range(stage_count + _MIN_STAGE_COUNT):
         remaining = max(1 - (stage + 1) / stage_count, 0)
-        thresholds = list_thresholds() * (
-            level.cost_scale * temperature * (remaining + _LAST_TEMPERATURE)
+        scale = level.cost_scale * temperature * (remaining + _LAST_TEMPERATURE)
+        anneal_stage(
+            annealer,
+            usage,
+            list_thresholds() * scale,
+            violation_cost,
+            stage_work // (1 if stage < stage_count else 4),
         )
-        anneal_stage(annealer, usage, thresholds, violation_cost, work // stage_count)
-        previous_prices, violation_count = prices.copy(), _count_violations(occupancies)
-        if (rating := (violation_count, costs.linearize(usage.resources))) < best_rating:
-            best_rating, best_values = rating, values.copy()
-        prices[:] = previous_prices + (prices - previous_prices) / _PRICE_MEMORY
-        if not remaining:
-            if not violation_count:
-                break
+        violation_count = _count_violations(occupancies)
+        if violation_count and not remaining:
             # If every neighbour of an overfull QPU is full, this passes the excess on.
             occupancies["weight"] += occupancies["count"] > occupancies["maximum"]
+            violation_cost *= 2
+            continue
+        previous_prices = prices.copy()
+        if (rating := (violation_count, costs.linearize(usage.resources))) < best_rating:
+            best_rating, best_values = rating, values.copy()
+        if not remaining:
+            break
+        prices[:] = previous_prices + (prices - previous_prices) / _PRICE_MEMORY
         if violation_count > occupancies.size * remaining * _VIOLATION_SHARE:
-            violation_cost *= 1.25 if remaining else 2
+            violation_cost *= 1.25
         else:
             violation_cost = max(violation_cost * 0.875, level.cost_scale / 128)
     return solution if best_values is None else level.decode_solution(best_values)
