@@ -9,11 +9,9 @@ EXAMPLE_CIRCUIT: dict[str, Any] = {
     "noise": 1e-3,
 }
 EXAMPLE_SETTINGS = tuple(
-    {"circuit": EXAMPLE_CIRCUIT, "network": {"qpu_count": 2}, "plan": plan}
-    for plan in (
-        {},
-        {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
-        {"partition": "hypergraph", "remote_gate": "state"},
-        {"objective": "ebits"},
+    {"circuit": EXAMPLE_CIRCUIT | circuit, "network": network, "plan": {"effort": 0.1}}
+    for circuit, network in (
+        ({}, {"qpu_count": 2}),
+        ({"generator": "color_code:memory_xyz"}, {"qpu_count": 3, "topology": "line"}),
     )
 )

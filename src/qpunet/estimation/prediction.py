@@ -41,6 +41,13 @@ def list_edge_ends(detectors: SetTable) -> Array:
     return np.where(detectors.sizes > indices, nodes[detectors.offsets[:-1] + indices], BOUNDARY)
 
 
+def convert_walk_sum(walk_sum: float, distance: int) -> float:
+    """Return the mean number of errors in a shot for one class of a code with `distance`."""
+    return (
+        _RATE_FACTOR * math.prod([_DISTANCE_FACTOR] * distance) * float(raise_to_exponent(walk_sum))
+    )
+
+
 class DetectorGraph:
     """The edges of an error model, with the logical class of each observable that has one.
 
@@ -81,8 +88,7 @@ class DetectorGraph:
         for item in self.classes.values():
             derivatives = None if gradient is None else np.zeros(len(weights))
             if walk_sum := item.sum_walks(weights, derivatives):
-                growth = math.prod([_DISTANCE_FACTOR] * item.distance)
-                class_count = _RATE_FACTOR * growth * float(raise_to_exponent(walk_sum))
+                class_count = convert_walk_sum(walk_sum, item.distance)
                 error_count += class_count
                 if gradient is not None and derivatives is not None:
                     gradient += derivatives / walk_sum * (EXPONENT * class_count)

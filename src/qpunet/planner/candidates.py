@@ -17,12 +17,12 @@ from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.planner.generators import MODES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
 from qpunet.planner.network import Network, build_network
-from qpunet.planner.objective import compute_objective
+from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
 from qpunet.planner.placement.partitions import enforce_load_limits
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
 from qpunet.planner.refinement.levels import Solution
-from qpunet.planner.refinement.nets import Usage
+from qpunet.planner.refinement.nets import SHARED, Usage
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.refinement.refiner import anneal_level
 from qpunet.planner.routing.assignment import Assignment
@@ -120,7 +120,7 @@ class CandidateBuilder:
         """Anneal at each level, with `work` for all together.
 
         The first refinement keeps the generator's mode, and only the final one mixes gate and state
-        teleportation. Until then, a generator gives the same candidates as under restricted options.
+        teleportation. Until then, a generator's candidates are those of restricted options.
         Where gates repeat, the final one is also the first to move qubits within a phase, because
         the coarser levels gain more and cannot start from such a solution.
         """
@@ -131,11 +131,11 @@ class CandidateBuilder:
         # Another placement gives the products other gates, so it is settled before their choices.
         has_products = problem is not self.problem
         is_fixed = options.partition != "auto" or (has_products and is_fine)
-        levels = problem.list_levels(
-            phases, is_fixed=is_fixed, may_move=options.remote_gate != "gate", is_fine=is_fine
-        )
+        may_move = is_fine or candidate.refinement_count > 0 or len(phases.placements) > 1
+        may_move &= options.remote_gate != "gate"
+        levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self._build_costs(problem, candidate.purification)
+        costs = self._build_costs(problem, candidate)
         limits = self.placer.compute_limits(solution.placement)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         for level in levels:
@@ -224,9 +224,7 @@ class CandidateBuilder:
         return Trial(
             candidate,
             options,
-            compute_objective(
-                self._options.objective, evaluation, problem.faults, problem.planning.window
-            ),
+            compute_objective(self._options.objective, evaluation, problem.faults),
             round(len(evaluation.request_pairs) * factor),
             ebits,
             duration_s,
@@ -250,17 +248,21 @@ class CandidateBuilder:
             self._links[key] = _Links(hardware, network, tabulate_routes(hardware, network))
         return self._links[key]
 
-    def _build_costs(self, problem: Problem, purification: Array) -> CostModel:
-        hardware, _, routes = self._get_links(purification)
-        qubit_count = problem.planning.circuit.qubit_count
+    def _build_costs(self, problem: Problem, candidate: Candidate) -> CostModel:
+        hardware, _, routes = self._get_links(candidate.purification)
+        qubit_count, faults = problem.planning.circuit.qubit_count, problem.faults
+        # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
+        # harm, so the generator of shared copies ignores it, and the others avoid them.
+        is_ignored = faults.has_graph or (faults.edges and candidate.generator.mode == SHARED)
+        weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            problem.faults, hardware, routes, self._options.objective, self._timing, qubit_count
+            faults, hardware, routes, self._options.objective, self._timing, qubit_count, weight
         )
 
     def _charge_candidate(self, candidate: Candidate) -> tuple[CostModel, Usage]:
         problem = self.problem.sort_products(candidate.solution.placement)
         costs, (nets, entries, _) = (
-            self._build_costs(problem, candidate.purification),
+            self._build_costs(problem, candidate),
             problem.pin_nets,
         )
         return costs, costs.create_usage(entries, nets, np.concatenate(candidate.solution))

@@ -9,15 +9,16 @@ A part is *native* if one single-qubit fault of the uncut circuit has its signat
 *compound*: it has the effect of several faults, and can lower the circuit distance.
 """
 
-import contextlib
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit.model import Circuit
 from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.error_model import ErrorModel
+from qpunet.decoding.sensitivities import propagate_sensitivities
+from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import (
     DetectorGraph,
@@ -28,11 +29,12 @@ from qpunet.estimation.prediction import (
 from qpunet.estimation.prediction_walks import BOUNDARY
 from qpunet.jit import inline_kernel, leaf_kernel
 from qpunet.planner.interactions import SAME_SEGMENT, UNRELATED, Interactions
-from qpunet.planner.layers import Layers, describe_gates, mix_bits
+from qpunet.planner.layers import Layers, describe_gates, mix_bits, number_distinct
 from qpunet.planner.logical_classes import mark_window, propagate_window
+from qpunet.planner.logical_errors import LogicalErrors
 from qpunet.planner.planning_circuit import PlanningCircuit
 
-# Fault classes. Class `FIRST_EDGE + i` is an edge of the detector graph with its repetitions.
+# Fault classes. Class `FIRST_EDGE + i` is an edge or hyperedge with its repetitions.
 HARMLESS_FAULT, COMPOUND_FAULT, OTHER_FAULT, FIRST_EDGE = range(4)
 
 _TABLE_ROW = np.dtype([("signature", "i8"), ("fault_class", "i4"), ("is_native", "i4")])
@@ -42,24 +44,35 @@ _FAULT = np.dtype(
 _MAX_SOURCE_WORK = 50_000
 
 
-@dataclass(frozen=True)
-class EdgeModel:
-    """The detector graph of the uncut circuit, with the edges that shared copies can add.
+class Predictor(NamedTuple):
+    """The logical errors of the uncut circuit, and in a graph those that shared copies can add.
 
     Attributes:
-        distances: of each observable, over the native edges.
-        graph_classes: per edge of `graph`: its index in the remaining arrays.
-        graph_scales: per edge of `graph`: the factor on its weight.
+        distances: of each observable of a graph, over the native edges.
+        classes: per fault of `errors`: its fault class, counted from `FIRST_EDGE`.
+        scales: per fault of `errors`: the factor on its weight.
+        work: the entries that annealing evaluates in the time of one gradient.
+    """
+
+    errors: DetectorGraph | LogicalErrors
+    distances: dict[int, int]
+    classes: Array
+    scales: Array
+    work: int
+
+
+@dataclass(frozen=True)
+class EdgeModel:
+    """The edges or hyperedges of an error model, by fault class.
+
+    Attributes:
         shares: the probability that one fault in the whole circuit adds to each repetition.
         probabilities: from the circuit's own noise.
         exposures: shape (2, class_count): the fraction of a shot in which an X, or a Z, on a
             waiting qubit has each repetition as its effect.
     """
 
-    graph: DetectorGraph
-    distances: dict[int, int]
-    graph_classes: Array
-    graph_scales: Array
+    predictor: Predictor
     shares: Array
     probabilities: Array
     exposures: Array
@@ -74,7 +87,7 @@ class FaultModel:
         classes: int32, likewise.
         waits: per pin: the fraction of a shot until the next pin of its lifetime, or 0.
         table: a hash table of `_TABLE_ROW`. Its length is a power of two.
-        edges: None if walks cannot predict the circuit's errors.
+        edges: None if the circuit's logical errors cannot be predicted.
     """
 
     signatures: Array
@@ -82,6 +95,10 @@ class FaultModel:
     waits: Array
     table: Array = field(default_factory=lambda: np.zeros(1, _TABLE_ROW))
     edges: EdgeModel | None = None
+
+    @property
+    def has_graph(self) -> bool:
+        return self.edges is not None and isinstance(self.edges.predictor.errors, DetectorGraph)
 
 
 @inline_kernel
@@ -155,26 +172,21 @@ def _join_edges(interactions: Interactions, gate_faults: Array) -> Array:
     return np.concatenate(joined)
 
 
-def _classify_nodes(pin_faults: Array, gate_keys: Array, detector_count: int) -> Array:
+def _classify_nodes(pin_faults: Array, pin_keys: Array, detector_count: int) -> Array:
     """Return equal numbers for the detectors that the same faults of equal gates flip."""
-    hashes = mix_bits(gate_keys[:, None] + np.arange(4, dtype=np.uint64)).reshape(-1, 2)
-    hashes = mix_bits(hashes ^ pin_faults["observables"])
     sums = np.zeros(detector_count + 1, np.uint64)
+    hashes = mix_bits(pin_keys ^ pin_faults["observables"])
     np.add.at(sums, pin_faults["ends"].ravel(), np.repeat(hashes, 2))
     return np.append(BOUNDARY, 1 + np.unique(sums[1:], return_inverse=True)[1])
 
 
-def _build_edge_model(
-    edges: Array, is_native: Array, node_classes: Array, is_periodic: bool, totals: Array
-) -> tuple[EdgeModel, Array]:
-    """Return the model of distinct `edges`, and the class of each.
+def _build_graph(
+    edges: Array, is_native: Array, node_classes: Array, is_periodic: bool
+) -> tuple[Predictor, Array]:
+    """Return the walk sums over distinct `edges`, and the class of each.
 
     In a periodic circuit the graph has one node for a detector and its repetitions. Its walks then
     are those of the whole graph, projected onto vectors that are constant in time.
-
-    Args:
-        totals: shape (4, edge_count): the window's share of the gates, the probability and the two
-            exposures.
     """
     detectors = edges["ends"].T
     order = np.argsort(node_classes, kind="stable")
@@ -184,26 +196,52 @@ def _build_edge_model(
     keys = mix_bits(mix_bits(ends[0] << 42 | ends[1] << 21 | delays) ^ edges["observables"])
     _, firsts, classes, counts = np.unique_all(keys)
     observables = edges["observables"][:, None]
-    graph_classes, scales, rows = classes, np.ones(len(edges)), np.arange(len(edges))
+    scales, rows = np.ones(len(edges)), np.arange(len(edges))
     if is_periodic:
         node_counts = np.bincount(node_classes[np.flatnonzero(np.bincount(detectors.ravel()))])
-        graph_classes, rows, detectors = np.arange(len(firsts)), firsts, ends
+        rows, detectors = firsts, ends
         scales = counts / np.sqrt(node_counts[ends[:, firsts]].prod(axis=0))
     natives = rows[is_native[rows]]
     uncut = DetectorGraph(detectors[:, natives], observables[natives], {})
     distances = {index: item.distance for index, item in uncut.classes.items()}
     graph = DetectorGraph(detectors[:, rows], observables[rows], distances, _MAX_SOURCE_WORK)
-    means = np.stack([np.bincount(classes, row) / counts for row in totals])
-    shares = means[0] / counts
-    return EdgeModel(graph, distances, graph_classes, scales, shares, means[1], means[2:]), classes
+    work = sum(len(x.edges) * len(x.sources) * x.distance for x in graph.classes.values()) // 2
+    return Predictor(graph, distances, classes[rows], scales, work), classes
 
 
-def _list_pin_faults(circuit: Circuit, positions: Array) -> Array:
-    """Return `_FAULT` of shape (pin_count, 2): an X and a Z after each pin."""
-    sensitivities = propagate_window(circuit, None)
-    sizes = len(circuit.detectors), len(circuit.observables)
-    faults = describe_faults(ErrorModel(*sizes, sensitivities.sets, np.zeros(0)))
-    return faults.take(sensitivities.operation_sets[positions].reshape(-1, 2))
+def _build_error_list(
+    model: ErrorModel, pin_indices: Array, pin_keys: Array, indices: Array
+) -> tuple[Predictor, Array]:
+    """Return the shortest logical errors of the faults `indices`, and their classes."""
+    keys = ~np.arange(model.faults.set_count, dtype=np.uint64)
+    np.minimum.at(keys, pin_indices, pin_keys)
+    classes, ones = number_distinct(keys[indices]), np.ones(len(indices))
+    errors = LogicalErrors(model.select(indices), ones / 2)
+    return Predictor(errors, {}, classes, ones, sum(map(len, errors.classes))), classes
+
+
+def _list_faults(planning: PlanningCircuit, positions: Array) -> tuple[ErrorModel, Array, bool]:
+    """Return every single-qubit fault with probability 0, and then the window's noise.
+
+    Also return the indices of an X and a Z after each pin, and whether the noise forms a graph.
+    """
+    circuit = planning.circuit
+    sensitivities = propagate_sensitivities(circuit)
+    sets, pin_indices = sensitivities.sets, sensitivities.operation_sets[positions].reshape(-1, 2)
+    whole = build_prediction_model(circuit, sensitivities)
+    noise = build_prediction_model(circuit, propagate_window(circuit, planning.window))
+    judged = whole if len(whole.probabilities) else whole._replace(faults=sets)
+    if has_graph := is_graphlike(judged.list_detectors().sizes):
+        try:
+            split_hyperedges(whole)
+            noise = split_hyperedges(noise)
+        except HyperedgeError:
+            has_graph = False
+    faults = SetTable.from_sizes(
+        np.append(sets.sizes, noise.faults.sizes), np.append(sets.elements, noise.faults.elements)
+    )
+    probabilities = np.append(np.zeros(sets.set_count), noise.probabilities)
+    return noise._replace(faults=faults, probabilities=probabilities), pin_indices, has_graph
 
 
 def build_fault_model(
@@ -218,50 +256,63 @@ def build_fault_model(
     if not len(circuit.detectors) + len(circuit.observables):
         return alike
     try:
-        own_faults = _list_pin_faults(circuit, interactions.positions)
-        noise = build_prediction_model(circuit, propagate_window(circuit, planning.window))
+        model, pin_indices, has_graph = _list_faults(planning, interactions.positions)
     except RefusalError:
         return alike
     offsets = np.arange(pin_count // 2) - interactions.groups
     gate_keys = mix_bits(mix_bits(describe_gates(interactions)) + offsets.astype(np.uint64))
+    pin_keys = mix_bits(gate_keys[:, None] + np.arange(4, dtype=np.uint64)).reshape(-1, 2)
     is_inside = mark_window(circuit, planning.window)[interactions.positions]
-    substitutes = _substitute_gates(gate_keys, is_inside)
-    pin_faults = own_faults.reshape(-1, 4).take(substitutes, axis=0).reshape(-1, 2)
+    substitutes, faults = _substitute_gates(gate_keys, is_inside), describe_faults(model)
+    pin_faults = faults.take(pin_indices.reshape(-1, 4)[substitutes].reshape(-1, 2))
     signatures[:, 1:3] = pin_faults["signature"]
     signatures[:, 3] = signatures[:, 1] ^ signatures[:, 2]
 
     inner_pins = np.flatnonzero(np.repeat(is_inside, 2))
-    inner_faults = pin_faults.take(inner_pins, axis=0)
-    sizes = noise.list_detectors().sizes
-    has_graph = is_graphlike(sizes if len(sizes) else inner_faults["detector_count"])
-    if has_graph := has_graph and len(circuit.observables) > 0:
-        with contextlib.suppress(HyperedgeError):
-            noise = split_hyperedges(noise)
-    noise_faults = describe_faults(noise)
-    gate_faults = pin_faults.take(2 * np.arange(pin_count) + (interactions.bases >> 1))
-    parts = [noise_faults, inner_faults.ravel(), _join_edges(interactions, gate_faults)]
-    edges = np.concatenate(parts)
-    edges = edges[(edges["detector_count"] <= 2) & (edges["signature"] != 0) & has_graph]
-    edges = edges[np.unique(edges["signature"], return_index=True)[1]]
-
-    natives = np.append(signatures[signatures != 0], noise_faults["signature"])
+    inner_indices = pin_indices[inner_pins]
+    indices = np.append(np.flatnonzero(model.probabilities), inner_indices)
+    indices = indices[np.unique(faults["signature"][indices], return_index=True)[1]]
+    indices = indices[faults["signature"][indices] != 0]
+    natives, edges = (
+        np.append(signatures[signatures != 0], faults["signature"][indices]),
+        faults[indices],
+    )
+    if has_graph:
+        gate_faults = pin_faults.take(2 * np.arange(pin_count) + (interactions.bases >> 1))
+        edges = np.append(
+            edges[edges["detector_count"] <= 2], _join_edges(interactions, gate_faults)
+        )
+        edges = edges[np.unique(edges["signature"], return_index=True)[1]]
     table = np.zeros(1 << ((len(natives) + len(edges)) * 5 // 4).bit_length(), _TABLE_ROW)
     rows = find_rows(table, natives, should_insert=True)
     table["fault_class"][rows], table["is_native"][rows] = OTHER_FAULT, True
+
     edge_model = None
     if edges["observables"].any():
         rows = find_rows(table, edges["signature"], should_insert=True)
-        totals = [np.full(len(edges), is_inside.mean())] + [
-            np.bincount(find_rows(table, faults["signature"]), amounts, len(table))[rows]
-            for faults, amounts in (
-                (noise_faults, noise.probabilities),
-                *((column, waits[inner_pins]) for column in inner_faults.T),
+        if has_graph:
+            nodes = _classify_nodes(faults.take(pin_indices), pin_keys, model.detector_count)
+            predictor, classes = _build_graph(
+                edges, table["is_native"][rows] > 0, nodes, planning.period > 0
             )
-        ]
-        nodes = _classify_nodes(own_faults, gate_keys, len(circuit.detectors))
-        edge_model, classes = _build_edge_model(
-            edges, table["is_native"][rows] > 0, nodes, planning.period > 0, np.stack(totals)
-        )
-        table["fault_class"][rows] = FIRST_EDGE + classes
+        else:
+            predictor, classes = _build_error_list(
+                model, inner_indices, pin_keys[inner_pins], indices
+            )
+        if has_graph or predictor.work:
+            table["fault_class"][rows] = FIRST_EDGE + classes
+            counts, fault_classes = (
+                np.bincount(classes),
+                table["fault_class"][find_rows(table, faults["signature"])],
+            )
+            sums = [(fault_classes, model.probabilities)]
+            sums += [(column, waits[inner_pins]) for column in fault_classes[inner_indices.T]]
+            means = (
+                np.stack([np.bincount(*item, FIRST_EDGE + len(counts)) for item in sums])[
+                    :, FIRST_EDGE:
+                ]
+                / counts
+            )
+            edge_model = EdgeModel(predictor, is_inside.mean() / counts, means[0], means[1:])
     classes = table["fault_class"][find_rows(table, signatures)]
     return FaultModel(signatures, classes, waits, table, edge_model)

@@ -154,7 +154,7 @@ class Placer:
         )
 
     def compute_limits(self, placement: Array) -> QubitLimits:
-        """Return refinement's limits: one guest may exceed the load limit, and no QPU is emptied."""
+        """Return refinement's limits: a guest may exceed the load limit, and no QPU is emptied."""
         (load_limits, _, is_spread), data_slots = self._shape, self._network.data_slots
         loads = np.bincount(placement, minlength=len(data_slots))
         initial_maximum = np.maximum(load_limits, loads)

@@ -28,7 +28,7 @@ from qpunet.decoding.sensitivities import Sensitivities, propagate_sensitivities
 from qpunet.decoding.set_table import SetTable
 
 Window = tuple[int, int]
-"""Two records: faults count after the measurement of the first, up to that of the second."""
+"""Two records: the operations after the measurement of the first, up to that of the second."""
 
 
 def create_parities(sets: list[Array]) -> Parities:
@@ -37,21 +37,20 @@ def create_parities(sets: list[Array]) -> Parities:
     return Parities(np.cumsum([0, *map(len, sets)], dtype=np.int64), records)
 
 
-def find_window(circuit: Circuit) -> Window | None:
-    """Return what lies between the first and the last round of checks, or None if nothing does.
+def find_window(circuit: Circuit) -> Window:
+    """Return what lies between the first and the last round of checks.
 
-    Without their own faults, those two rounds act as perfect stabilizer measurements.
+    With fewer than three rounds, the window's first record is not below its second.
     """
     offsets, records = circuit.detectors.offsets, circuit.detectors.records
     starts = offsets[:-1][np.diff(offsets) > 0]
-    firsts, lasts = np.minimum.reduceat(records, starts), np.maximum.reduceat(records, starts)
-    is_comparison = firsts < lasts
-    if not is_comparison.any():
-        return None
-    start, stop = records[records < lasts[is_comparison].min()].max(), firsts[is_comparison].max()
+    extremes = np.stack(
+        [np.minimum.reduceat(records, starts), np.maximum.reduceat(records, starts)]
+    )
+    firsts, lasts = extremes[:, extremes[0] < extremes[1]]
     measured = circuit.operations["argument"][circuit.operations["kind"] == MEASURE]
-    start, stop = (int(measured[measured <= record].max(initial=-1)) for record in (start, stop))
-    return (start, stop) if 0 <= start < stop else None
+    start = measured[measured < lasts.min(initial=circuit.record_count)].max(initial=-1)
+    return int(start), int(measured[measured <= firsts.max(initial=-1)].max(initial=-1))
 
 
 def mark_window(circuit: Circuit, window: Window | None) -> Array:
@@ -91,14 +90,20 @@ def propagate_to_inputs(circuit: Circuit) -> tuple[SetTable, Array, Array]:
     return sensitivities.sets, input_sets[:, :2].ravel(), operation_sets
 
 
-def _reduce_vectors(vectors: Iterable[int], pivots: dict[int, int]) -> Iterator[int]:
-    """Yield the nonzero remainders of Gaussian elimination, and add them to `pivots`."""
+def _reduce_vectors(
+    vectors: Iterable[int], pivots: dict[int, int], kept_bit_count: int = 0
+) -> Iterator[int]:
+    """Yield the nonzero remainders of Gaussian elimination on all but the low bits.
+
+    Those with a higher bit are added to `pivots`.
+    """
     for vector in vectors:
         remainder = vector
         while pivot := pivots.get(remainder.bit_length()):
             remainder ^= pivot
-        if remainder:
+        if remainder.bit_length() > kept_bit_count:
             pivots[remainder.bit_length()] = remainder
+        if remainder:
             yield remainder
 
 
@@ -137,23 +142,42 @@ def _encode_records(circuit: Circuit) -> tuple[Array, list[int]]:
     return free_records, vectors
 
 
-def find_logical_flows(circuit: Circuit, window: Window) -> Iterator[Array]:
-    """Yield the records of independent flows through `window`.
+def _select_records(records: Array, bits: int) -> Array:
+    octets = np.frombuffer(bits.to_bytes(bits.bit_length() // 8 + 1, "little"), np.uint8)
+    return records[np.flatnonzero(np.unpackbits(octets, count=len(records), bitorder="little"))]
 
-    `circuit` has no observable, and ends with an X and a Z `PROBE` of each output qubit.
-    """
-    free_records, vectors = _encode_records(circuit)
-    flow_bit_count = len(free_records) + int(np.count_nonzero(circuit.operations["kind"] == PROBE))
 
-    def list_flows(spanning: list[int], bit_count: int = flow_bit_count) -> list[int]:
-        return [item for item in _reduce_vectors(spanning, {}) if item.bit_length() <= bit_count]
+class FlowFinder:
+    """The flows of a circuit that has no observable, and probes X and Z on each output qubit."""
 
-    pivots: dict[int, int] = {}
-    earlier_flows = list_flows(vectors[: window[0] + 1])
-    later_flows = list_flows(vectors[window[1] + 1 :], len(free_records))
-    list(_reduce_vectors(earlier_flows + later_flows, pivots))
-    for flow in _reduce_vectors(list_flows([vectors[i] for i in free_records]), pivots):
-        octets = np.frombuffer(flow.to_bytes(flow_bit_count // 8 + 1, "little"), np.uint8)
-        yield free_records[
-            np.flatnonzero(np.unpackbits(octets, count=len(free_records), bitorder="little"))
-        ]
+    def __init__(self, circuit: Circuit, window: Window) -> None:
+        self._free_records, self._vectors = _encode_records(circuit)
+        probe_count = int(np.count_nonzero(circuit.operations["kind"] == PROBE))
+        self._flow_bit_count = len(self._free_records) + probe_count
+        records = np.flatnonzero([vector != 0 for vector in self._vectors])
+        # A flow after the window has no Pauli on the inputs.
+        self._sides = (
+            (records[records <= window[0]], self._flow_bit_count),
+            (records[records > window[1]][::-1], len(self._free_records)),
+        )
+
+    def _list_flows(self, records: Array, bit_count: int) -> Iterator[tuple[int, Array]]:
+        """Yield the vector and the records of each sum of `records` with only the low bits."""
+        count = len(records)
+        tagged = (self._vectors[record] << count | 1 << i for i, record in enumerate(records))
+        for item in _reduce_vectors(tagged, {}, count + bit_count):
+            if 0 < (item >> count).bit_length() <= bit_count:
+                yield item >> count, _select_records(records, item)
+
+    def list_stabilizers(self) -> list[Array]:
+        """Return the detectors that compare the first and the last round with perfect ones."""
+        return [records for side in self._sides for _, records in self._list_flows(*side)]
+
+    def list_logical_flows(self) -> Iterator[Array]:
+        """Yield the records of independent flows through the window."""
+        pivots: dict[int, int] = {}
+        for side in self._sides:
+            list(_reduce_vectors((vector for vector, _ in self._list_flows(*side)), pivots))
+        for vector, records in self._list_flows(self._free_records, self._flow_bit_count):
+            if list(_reduce_vectors([vector], pivots)):
+                yield records

@@ -5,10 +5,12 @@ import math
 import numpy as np
 
 from qpunet.compiler.evaluation import Evaluation
+from qpunet.decoding.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import build_prediction_model, count_logical_errors
+from qpunet.estimation.prediction_walks import compute_weight
 from qpunet.planner.faults import FaultModel, describe_faults, find_rows
-from qpunet.planner.logical_classes import Window, propagate_window
+from qpunet.planner.logical_errors import LogicalErrors
 
 COMPOUND_FAULT_WEIGHT = 8
 """How many faults a compound one counts as without a prediction. It saves a logical error one
@@ -16,12 +18,10 @@ fault, and this is about the inverse of that fault's weight in a walk sum."""
 _MAX_SOURCE_WORK = 200_000
 
 
-def compute_objective(
-    objective: str, evaluation: Evaluation, faults: FaultModel, window: Window | None
-) -> float:
+def compute_objective(objective: str, evaluation: Evaluation, faults: FaultModel) -> float:
     """Return the value of `plan.objective` for the evaluation of a planning circuit.
 
-    For `accuracy` and `measured` it is the predicted number of logical errors in `window`. Without
+    For `accuracy` and `measured` it is the predicted number of logical errors. Without
     a prediction, it is the expected number of faults.
     """
     if objective == "ebits":
@@ -32,11 +32,17 @@ def compute_objective(
         return sum(evaluation.expected_faults.values())
     circuit = evaluation.distributed.circuit
     try:
-        model = build_prediction_model(circuit, propagate_window(circuit, window))
-        if faults.edges:
-            return count_logical_errors(model, faults.edges.distances, _MAX_SOURCE_WORK)
+        model = build_prediction_model(circuit, propagate_sensitivities(circuit))
+        if faults.edges and faults.has_graph:
+            return count_logical_errors(model, faults.edges.predictor.distances, _MAX_SOURCE_WORK)
     except RefusalError:
         return math.inf  # The plan alone makes the error model too large, or no graph.
+    if faults.edges:
+        errors = LogicalErrors(model, weights := compute_weight(model.probabilities))
+        # A search that finds no logical error must not make a plan look perfect.
+        return (errors.count_errors(weights) or math.inf) + float(
+            model.probabilities[errors.is_undetectable].sum()
+        )
     rows = find_rows(faults.table, describe_faults(model)["signature"])
     weights = np.where(faults.table["is_native"][rows], 1, COMPOUND_FAULT_WEIGHT)
     return float((model.probabilities * weights).sum())

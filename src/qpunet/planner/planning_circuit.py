@@ -13,17 +13,17 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit, Parities
 from qpunet.compiler.cache import StageCache
+from qpunet.decoding.sensitivities import propagate_sensitivities
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions, extract_interactions
 from qpunet.planner.layers import find_period
 from qpunet.planner.logical_classes import (
+    FlowFinder,
     Window,
     create_parities,
-    find_logical_flows,
     find_window,
     propagate_to_inputs,
-    propagate_window,
 )
 from qpunet.planner.routing.assignment import Assignment
 
@@ -31,7 +31,6 @@ _MAX_PERIOD_COUNT = 8
 """A circuit that repeats more often is planned on its last repetitions."""
 _MAX_CLASS_COUNT = 256
 """More flows than this are checks without detectors, not logical qubits."""
-_HASH_BIT_COUNT = 40
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,7 +40,7 @@ class PlanningCircuit:
     Attributes:
         period: the number of gates after which they repeat, or 0.
         skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
-        window: where its faults count; None for everywhere.
+        window: the rounds that refinement takes as typical; None for all.
     """
 
     circuit: Circuit
@@ -151,37 +150,39 @@ def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
     return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
 
 
-def _list_protected_flows(circuit: Circuit, window: Window) -> list[Array]:
-    """Return the logical flows that no single fault flips undetected."""
-    flows = list(itertools.islice(find_logical_flows(circuit, window), _MAX_CLASS_COUNT + 1))
-    if len(flows) > _MAX_CLASS_COUNT:
-        return []
-    circuit = dataclasses.replace(circuit, observables=create_parities(flows))
-    sensitivities = propagate_window(circuit, window)
+def _find_targets(circuit: Circuit, window: Window) -> dict[str, Array]:
+    """Return the detectors of an opened circuit, and the logical flows that they protect."""
+    finder, detectors = FlowFinder(circuit, window), circuit.detectors
+    flows = list(itertools.islice(finder.list_logical_flows(), _MAX_CLASS_COUNT + 1))
+    flows *= len(flows) <= _MAX_CLASS_COUNT
+    own = np.split(detectors.records, detectors.offsets[1:])[:-1]
+    detectors = create_parities(own + finder.list_stabilizers())
+    circuit = dataclasses.replace(circuit, detectors=detectors, observables=create_parities(flows))
+    sensitivities = propagate_sensitivities(circuit)
     pin_sets = sensitivities.operation_sets[circuit.operations["kind"] == model.GATE2]
     faults = sensitivities.sets.select(np.flatnonzero(np.bincount(pin_sets.ravel())))
-    is_undetected = faults.count_marked(faults.elements < len(circuit.detectors)) == 0
-    exposed = faults.select(np.flatnonzero(is_undetected)).elements - len(circuit.detectors)
-    return [flow for index, flow in enumerate(flows) if index not in exposed]
+    is_undetected = faults.count_marked(faults.elements < len(detectors)) == 0
+    exposed = faults.select(np.flatnonzero(is_undetected)).elements - len(detectors)
+    observables = create_parities(
+        [flow for index, flow in enumerate(flows) if index not in exposed]
+    )
+    arrays = (detectors.offsets, detectors.records, observables.offsets, observables.records)
+    return {str(index): array for index, array in enumerate(arrays)}
 
 
 def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Window | None]:
-    """Return `circuit` with an observable for every logical class, and where its faults count."""
+    """Return `circuit` with an observable for every logical class, and its window.
+
+    Without any class that the detectors protect, it keeps its own observables.
+    """
     opened = _open_data_qubits(circuit, extract_interactions(circuit))
-    if window := find_window(opened):
-        arrays = cache.get_arrays(
-            ("flows",), lambda: vars(create_parities(_list_protected_flows(opened, window)))
-        )
-        if len(flows := Parities(**arrays)):
-            return dataclasses.replace(opened, observables=flows), window
+    window = find_window(opened)
+    arrays = cache.get_arrays(("targets",), lambda: _find_targets(opened, window))
+    detectors, observables = Parities(arrays["0"], arrays["1"]), Parities(arrays["2"], arrays["3"])
+    if not len(observables):
         return circuit, None
-    # With fewer than three rounds, random parities of the outputs still tell faults apart.
-    is_output = np.isin(opened.operations["kind"], (model.MEASURE, model.PROBE))
-    records = opened.operations["argument"][is_output]
-    hashes = np.random.PCG64(0).random_raw(len(records))
-    parities = [records[hashes >> bit & 1 == 1] for bit in range(_HASH_BIT_COUNT)]
-    detectors = create_parities(parities if len(circuit.observables) else [])
-    return dataclasses.replace(opened, detectors=detectors), None
+    opened = dataclasses.replace(opened, detectors=detectors, observables=observables)
+    return opened, window if window[0] < window[1] else None
 
 
 def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:

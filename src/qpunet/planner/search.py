@@ -97,11 +97,14 @@ class Search:
                 break
             survivors = _select_survivors(list_best_of_generators(ranked), size)
             work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
-            refined = [
-                self.builder.refine_candidate(candidate, temperature, work, is_final=size == 1)
-                for candidate, temperature in itertools.product(survivors, _TEMPERATURES)
-            ]
-            ranked = self.rank_candidates(list_best_of_generators(ranked) + refined, 1 + size // 2)
+            refine = functools.partial(self.builder.refine_candidate, work=work, is_final=size == 1)
+            refined = [refine(*item) for item in itertools.product(survivors, _TEMPERATURES)]
+            refined = (
+                list_best_of_generators(sorted(refined, key=self._estimate_objective))
+                if size > 2
+                else refined
+            )
+            ranked = self.rank_candidates(list_best_of_generators(ranked) + refined, len(refined))
         return ranked
 
     def choose_purification(self, trial: Trial) -> Candidate:
@@ -153,7 +156,8 @@ def search_candidates(
     The first gets the whole search. The others rerank its candidates and repeat the last rung.
     """
     searches = [Search(problem, configuration, cache) for configuration in configurations]
-    ranked, finalists = searches[0].start_candidates(), []
+    ranked = searches[0].start_candidates()
+    finalists: list[Candidate] = []
     sizes = _RUNG_SIZES if _has_choices(configurations[0]) else ()
     starts = list_best_of_generators(searches[0].run_rungs(ranked, sizes[:-1]))
     for search in searches:

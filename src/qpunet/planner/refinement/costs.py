@@ -14,7 +14,6 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.estimation.prediction_walks import compute_weight
 from qpunet.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, FaultModel
 from qpunet.planner.network import PAIR_COST, UNREACHABLE_COST, Network
-from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT
 from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER, LINEAR
 from qpunet.planner.refinement.nets import QPU, RESOURCE, ROUTE, Usage, charge_nets
 
@@ -58,6 +57,9 @@ def tabulate_routes(hardware: Hardware, network: Network) -> Array:
 class CostModel:
     """The objective of one circuit on one network.
 
+    Args:
+        compound_weight: how many mean faults a compound one costs, besides its parts.
+
     Attributes:
         walk_work: the entries that annealing evaluates in the time of one `linearize`.
     """
@@ -70,8 +72,10 @@ class CostModel:
         objective: str,
         timing: Timing,
         qubit_count: int,
+        compound_weight: float,
     ) -> None:
         self._faults, self._objective, self._timing, self.routes = faults, objective, timing, routes
+        self._compound_weight = compound_weight
         rates = 0.5 / np.stack([hardware.qpu_table["t1"], hardware.qpu_table["t2"]])
         self._waiting_rates = rates.min(axis=1)
         slots = hardware.data_qubits.astype(np.int64)
@@ -82,8 +86,7 @@ class CostModel:
         qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
 
         edges = faults.edges
-        classes = edges.graph.classes.values() if edges else ()
-        self.walk_work = sum(len(x.edges) * len(x.sources) * x.distance for x in classes) // 2
+        self.walk_work = edges.predictor.work if edges else 0
         self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
         self._loads = slice(self._edges.stop, -1)
         self._resources = np.zeros(self._edges.stop + len(slots) + 1, RESOURCE)
@@ -134,23 +137,22 @@ class CostModel:
         """Return the objective, its derivative by the duration, and the pairs' share of it."""
         amounts, prices, edges = resources["amount"], resources["price"], self._faults.edges
         if edges is None:
-            prices[OTHER_FAULT], prices[COMPOUND_FAULT] = 1, COMPOUND_FAULT_WEIGHT
+            prices[OTHER_FAULT], prices[COMPOUND_FAULT] = 1, self._compound_weight
             time_price = self._faults.waits.sum() * self._waiting_rates.sum()
             pair_total = (prices * amounts).sum()
             return pair_total + time_price * duration_s, time_price, pair_total
         rates = (edges.exposures * self._waiting_rates[:, None]).sum(axis=0)
         resources["offset"][self._edges] = offsets = edges.probabilities + rates * duration_s
         probabilities = offsets + amounts[self._edges] * edges.shares
+        errors, _, classes, scales, _ = edges.predictor
         weights = compute_weight(probabilities)
-        gradient: Array = np.zeros(len(edges.graph_classes))
-        value = edges.graph.count_errors(
-            weights[edges.graph_classes] * edges.graph_scales, gradient
-        )
-        gradient = np.bincount(edges.graph_classes, gradient * edges.graph_scales)
+        gradient: Array = np.zeros(len(classes))
+        value = errors.count_errors(weights[classes] * scales, gradient)
+        gradient = np.bincount(classes, gradient * scales)
         slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
         increases = weights - compute_weight(offsets)
         # A fault without a detector is a logical error by itself.
-        exposed = edges.graph_classes[edges.graph.is_undetectable]
+        exposed = classes[errors.is_undetectable]
         gradient[exposed], slopes[exposed] = 1 / edges.shares[exposed], 1
         increases[exposed] = (probabilities - offsets)[exposed]
         resources["curve"][FIRST_EDGE + exposed] = LINEAR
@@ -159,5 +161,6 @@ class CostModel:
         # A fault that is no edge counts as the two that it would split into.
         prices[self._edges] = gradient
         prices[OTHER_FAULT] = 2 * pair_total / (amounts[self._edges].sum() or 1)
-        value += prices[OTHER_FAULT] * amounts[OTHER_FAULT]
+        prices[COMPOUND_FAULT] = prices[OTHER_FAULT] / 2 * self._compound_weight
+        value += (prices * amounts)[:FIRST_EDGE].sum()
         return value, (gradient * slopes * rates).sum(), pair_total
