@@ -12,11 +12,14 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
-from qpunet.engine.frame_format import OUTCOME_COUNT, THRESHOLD_SCALE
-from qpunet.engine.streams import compute_geometric_scales
+from qpunet.engine.frame_format import DENSITY_BITS, OUTCOME_COUNT, THRESHOLD_SCALE
+from qpunet.engine.streams import TILE_SHOTS, compute_geometric_scales
 from qpunet.jit import kernel
 
 HERALD_BIT = 4
+
+_DIGIT_COST, _DEPOLARIZATION_COST = 3, 20
+"""The time to depolarize a tile bit-sliced, per digit of the density and once, in sparse events."""
 
 
 class OperationChannels(NamedTuple):
@@ -26,6 +29,8 @@ class OperationChannels(NamedTuple):
         channels: int32, by operation: its row in the tables below, or -1.
         streams: int32, by operation: its stream.
         supports: uint16, by operation: the set of its possible outcomes.
+        densities: uint16, by operation: besides its channel, it applies a uniformly random Pauli
+            with probability `density / 2**DENSITY_BITS`.
         probabilities: float64, by channel: the probability that any outcome occurs.
         thresholds: int32, shape (channel_count, OUTCOME_COUNT).
     """
@@ -33,6 +38,7 @@ class OperationChannels(NamedTuple):
     channels: Array
     streams: Array
     supports: Array
+    densities: Array
     probabilities: Array
     thresholds: Array
 
@@ -61,6 +67,32 @@ def _compute_supports(outcome_probabilities: Array) -> Array:
     return supports
 
 
+def split_depolarization(channels: Array) -> tuple[Array, Array]:
+    """Factor one-qubit channels into a uniformly random Pauli and a rare remainder.
+
+    A uniform Pauli U absorbs any other, so U with probability d after the channel R is the channel
+    d U + (1 - d) R. The density d has the number of binary digits that makes sampling cheapest.
+
+    Args:
+        channels: shape (channel_count, 4), as `Circuit.channels1`.
+
+    Returns:
+        Each d times `2**DENSITY_BITS`, and each R.
+    """
+    totals = channels[:, 1] + channels[:, 2] + channels[:, 3]
+    limits = np.clip(4 * np.minimum(channels[:, 1:].min(axis=1), 1 - totals), 0, 1 - 1e-9)
+    best_densities, best_costs = np.zeros(len(channels)), totals * TILE_SHOTS
+    for digit_count in range(1, DENSITY_BITS + 1):
+        densities = np.floor(limits * 2**digit_count) / 2**digit_count
+        event_counts = (totals - 0.75 * densities) / (1 - densities) * TILE_SHOTS
+        costs = event_counts + _DEPOLARIZATION_COST + _DIGIT_COST * digit_count
+        best_densities = np.where(costs < best_costs, densities, best_densities)
+        best_costs = np.minimum(costs, best_costs)
+    remainders, column = channels.copy(), best_densities[:, None]
+    remainders[:, 1:] = (channels[:, 1:] - column / 4) / (1 - column)
+    return (best_densities * 2**DENSITY_BITS).astype(np.uint16), remainders
+
+
 def collect_channels(circuit: Circuit) -> OperationChannels:
     """Return the channels of a distributed circuit. Link-sampled noise gets only a support."""
     operations = circuit.operations
@@ -70,10 +102,17 @@ def collect_channels(circuit: Circuit) -> OperationChannels:
     is_link_sampled = (operations["flags"] & model.LINK_SAMPLED) > 0
     supports[is_link_sampled] = _compute_supports(circuit.channels1)[arguments[is_link_sampled]]
     is_flipped = ((kinds == model.MEASURE) | (kinds == model.PAD)) & (operations["b"] >= 0)
+    is_local = (kinds == model.NOISE1) & ~is_link_sampled
+    # A cat copy repeats the outcome of its root's channel, which must therefore be one draw.
+    is_split = is_local & (np.roll(kinds, -1) != model.NOISE_COPY)
+    channel_densities, remainders = split_depolarization(circuit.channels1)
+    densities = np.zeros(len(kinds), np.uint16)
+    densities[is_split] = channel_densities[arguments[is_split]]
 
     blocks: list[Array] = []
     for mask, field, table, first_outcome in (
-        ((kinds == model.NOISE1) & ~is_link_sampled, "argument", circuit.channels1, 0),
+        (is_split, "argument", remainders, 0),
+        (is_local & ~is_split, "argument", circuit.channels1, 0),
         (is_flipped, "b", circuit.channels1, 0),
         (kinds == model.HERALD, "b", circuit.channels1, HERALD_BIT),
         (kinds == model.NOISE2, "argument", circuit.channels2, 0),
@@ -98,7 +137,7 @@ def collect_channels(circuit: Circuit) -> OperationChannels:
     totals = cumulative[:, -1]
     thresholds = np.rint(cumulative / np.where(totals > 0, totals, 1)[:, None] * THRESHOLD_SCALE)
     return OperationChannels(
-        channels, streams, supports, np.minimum(totals, 1), thresholds.astype(np.int32)
+        channels, streams, supports, densities, np.minimum(totals, 1), thresholds.astype(np.int32)
     )
 
 

@@ -23,9 +23,11 @@ NODE = np.dtype(
     [("opcode", "u2"), ("table", "u2")]
     + [(name, "i4") for name in ("qpu", "phase", "first", "second", "argument")]
 )
-"""`first` and `second` are values or -1. `argument` is a stream for `RANDOM`, an operation index
-for `LOCAL_NOISE`, a site for link noise, a QPU for `SEND` and a record for `RECORD`. A node that no
-output depends on has the phase `UNUSED`."""
+"""`first` and `second` are values or -1. `argument` is a stream for the random opcodes, a QPU for
+`SEND` and a record for `RECORD`. A `NOISE` node is one `FLIP` with the outcomes `table`, and its
+`argument` is an operation, or -2 minus a sparse link site. The `table` of `BERNOULLI` is its
+density. A `RECEIVE` without `first` reads a packed link site. A node that no output depends on has
+the phase `UNUSED`."""
 
 UNUSED = np.iinfo(np.int32).max
 
@@ -126,12 +128,21 @@ def _add_noise(graph: _Graph, qpu: int, value: int, site: int, table: int) -> in
     if not graph.channels.supports[site] & table:
         return value
     link_site = int(graph.link_sites[site])
-    if link_site == -1:
-        return _add_unary(graph, (opcodes.LOCAL_NOISE, table, qpu, value, site))
     if link_site < 0:
-        return _add_unary(graph, (opcodes.SPARSE_NOISE, table, qpu, value, -2 - link_site))
-    plane = int(table == _PARITY_TABLES[PAULI_Z])
-    return _add_unary(graph, (opcodes.PACKED_NOISE, plane, qpu, value, link_site))
+        argument = site if link_site == -1 else link_site
+        return _add_unary(graph, (opcodes.NOISE, table, qpu, value, argument))
+    port = 2 * link_site + (table == _PARITY_TABLES[PAULI_Z])
+    return _xor_values(graph, value, _add_node(graph, (opcodes.RECEIVE, 0, qpu, -1, -1, port)))
+
+
+@int64_kernel
+def _add_depolarization(graph: _Graph, qubit: int, site: int) -> None:
+    """Apply a uniformly random Pauli with the probability that operation `site` has as density."""
+    qpu, density = graph.qubit_qpus[qubit], graph.channels.densities[site]
+    shots = _add_node(graph, (opcodes.BERNOULLI, density, qpu, -1, -1, site))
+    for bit in range(2):
+        flips = _add_node(graph, (opcodes.RANDOM_SUBSET, 0, qpu, shots, -1, 2 * site + bit))
+        _apply_pauli(graph, qubit, 1 << bit, flips)
 
 
 @int64_kernel
@@ -212,6 +223,8 @@ def _translate_operations(graph: _Graph, operations: Array, output_count: int) -
             _add_qubit_noise(graph, a, site, (tables[1], tables[2]))
             if kind == model.NOISE2:
                 _add_qubit_noise(graph, operation.b, site, (tables[4], tables[8]))
+            elif graph.channels.densities[site]:
+                _add_depolarization(graph, a, site)
         elif kind == model.CORRELATED:
             site = index
         elif kind == model.CORRELATED_TARGET:

@@ -9,32 +9,46 @@ arrived, and its own corrections are sent when it ends.
 import numpy as np
 
 INSTRUCTION = np.dtype(
-    [("opcode", "u2"), ("table", "u2"), ("target", "i4"), ("source", "i4"), ("argument", "i4")]
+    [("opcode", "u1"), ("cold_rows", "u1"), ("density", "u2")]
+    + [(name, "u4") for name in ("target", "source", "argument")]
 )
-"""`target` and `source` are rows of the workspace unless the opcode says otherwise."""
+"""`target` and `source` are rows of the workspace unless the opcode says otherwise. `cold_rows` is
+the set of operands that are probably not in the cache."""
+
+COLD_TARGET, COLD_SOURCE, COLD_ARGUMENT, COLD_PORT = 1, 2, 4, 8
 
 XOR = 0
 """target = source ^ row `argument`."""
-LOCAL_NOISE = 1
-"""target = source, flipped in each shot where local site `argument` has an outcome in `table`, a
-set of 16 bits."""
-SPARSE_NOISE = 2
-"""Like `LOCAL_NOISE`, for a sparse site of the link program, whose outcomes are Paulis."""
-PACKED_NOISE = 3
-"""target = source ^ the X bits (`table` 0) or Z bits (1) of the link program's packed site."""
-ZERO = 4
+NOISE = 1
+"""Apply the program's `flips[source:argument]`."""
+COPY = 2
+"""target = source."""
+ZERO = 3
 """target = 0."""
-RANDOM = 5
+RANDOM = 4
 """target = the bits of frame stream `argument`: a stabilizer, applied with probability 1/2."""
-RECEIVE = 6
-"""target = row `argument` of the inbox."""
-SEND = 7
-"""Row `argument` of the outbox = source."""
-RECORD = 8
-"""Row `argument` of the records = source."""
+RANDOM_SUBSET = 5
+"""target = source & the bits of frame stream `argument`."""
+BERNOULLI = 6
+"""target = bits of stream `argument`, each set with probability `density / 2**DENSITY_BITS`."""
+RECEIVE = 7
+"""target = row `argument` of the ports: a correction, or a packed site of the link program."""
+SEND = 8
+"""Row `argument` of the ports, in the outbox, = source."""
+RECORD = 9
+"""Row `argument` of the ports, in the records, = source."""
 
-NOISE_SITE = np.dtype([("stream", "i4"), ("channel", "i4")])
-"""A channel that the QPU samples. QPUs that share a site draw it from the same stream."""
+DENSITY_BITS = 8
+
+FLIP = np.dtype([("row", "u4"), ("site", "i4"), ("outcomes", "u2")])
+"""Inverts `row` in each shot where `site` has an outcome in the set `outcomes`. The link program's
+sparse sites, whose outcomes are Paulis, are numbered first, and then the sites of each block."""
+
+NOISE_BLOCK = np.dtype([("stream", "i4"), ("channel", "i4"), ("site_count", "i4")])
+"""Sites with one channel that are drawn from one stream. QPUs that share a site share its block."""
+
+MAX_BLOCK_SITES = 64
+"""Keeps the gaps between a block's events well within the integers that float32 represents."""
 
 OUTCOME_COUNT = 16
 THRESHOLD_SCALE = 1 << 30

@@ -1,109 +1,94 @@
-"""Kernels that run a QPU program on one tile. See `frame_format` for the instructions."""
+"""The kernel that runs a QPU program. See `frame_format` for the instructions."""
+
+from typing import Any
 
 import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine import frame_format as opcodes
-from qpunet.engine.frame_format import OUTCOME_COUNT, THRESHOLD_SCALE
+from qpunet.engine.frame_format import DENSITY_BITS
 from qpunet.engine.simd import (
     SHORT_LANES,
+    Vector,
+    broadcast_short,
     convert,
     count_trailing_zeros,
-    get_lane_indices,
     get_short_lane_indices,
-    load,
     load_short,
-    pack_mask,
     prefetch,
     store,
 )
 from qpunet.engine.streams import (
     FRAME_STREAMS,
-    NOISE_STREAMS,
     TILE_BITS,
     TILE_SHOTS,
     TILE_WORDS,
     derive_key,
     draw_vector,
-    to_exponential,
 )
 from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
 _PREFETCH_DISTANCE = 12
-_SITE_BLOCK = 64
+_FLIP_CAPACITY = 512
+_BERNOULLI_STREAMS = FRAME_STREAMS + (1 << 32)
 
 
 @inline_kernel
-def _draw_hits(key: int, first_index: int, scale: float, hits: Array, address: int) -> None:
-    """Store a vector of gaps between occurrences at `address`, followed by their outcome bits."""
-    bits = draw_vector(key, first_index, get_short_lane_indices(np.uint64))
-    store(hits, address, convert(min(to_exponential(bits >> 32) * scale, TILE_SHOTS), np.int32) + 1)
-    store(hits, address + SHORT_LANES, convert(bits, np.int32) & (THRESHOLD_SCALE - 1))
+def _flip_bytes(row_bytes: Array, pending: Array, count: int) -> None:
+    for index in range(count):
+        row_bytes[pending[0, index]] ^= pending[1, index]
 
 
-@kernel
-def sample_local_noise(
-    sites: Array,
-    scales: Array,
-    thresholds: Array,
-    batch_key: int,
-    tile: int,
-    offsets: Array,
-    events: Array,
-) -> int:
-    """Sample every site by skipping geometrically from one occurrence to the next.
+@inline_kernel
+def _apply_flips(
+    flips: Array, offsets: Array, events: Array, row_bytes: Array, pending: Array
+) -> None:
+    """Collect the byte addresses and masks of the events in `pending`, and apply them together.
 
-    Site s gets `events[offsets[s]:offsets[s + 1]]`, each `outcome << TILE_BITS | shot in tile`.
-    Returns the number of events, or -1 if `events` may be too short.
+    A loop over one site's few events would end in a mispredicted branch. A whole vector is
+    converted instead, and the next site overwrites the surplus.
     """
-    hits = np.empty(_SITE_BLOCK * 2 * SHORT_LANES, np.int32)
-    keys = np.empty(_SITE_BLOCK, np.uint64)
-    count, first_index = 0, tile * 2 * TILE_SHOTS
-    for block_start in range(0, len(sites), _SITE_BLOCK):
-        block = sites[block_start : block_start + _SITE_BLOCK]
-        # Drawing for a block first keeps the unpredictable branches below from stalling the draws.
-        for index, site in enumerate(block):
-            keys[index] = derive_key(batch_key, NOISE_STREAMS + site.stream)
-            address = index * 2 * SHORT_LANES
-            _draw_hits(keys[index], first_index, scales[site.channel], hits, address)
-        for index, site in enumerate(block):
-            if count + TILE_SHOTS > len(events):
-                return -1
-            offsets[block_start + index] = count
-            limits, address = (
-                load_short(thresholds, site.channel * OUTCOME_COUNT),
-                index * 2 * SHORT_LANES,
-            )
-            shot, lane, draw_index = hits[address] - 1, 0, first_index
-            while shot < TILE_SHOTS:
-                choice = hits[address + SHORT_LANES + lane]
-                events[count] = count_trailing_zeros(pack_mask(choice < limits)) << TILE_BITS | shot
-                count += 1
-                lane += 1
-                if lane == SHORT_LANES:
-                    lane, draw_index = 0, draw_index + SHORT_LANES
-                    _draw_hits(keys[index], draw_index, scales[site.channel], hits, address)
-                shot += hits[address + lane]
-    offsets[len(sites)] = count
-    return count
+    count = 0
+    for flip in flips:
+        start, stop = offsets[np.uint32(flip.site)], offsets[np.uint32(flip.site + 1)]
+        while True:
+            event = convert(load_short(events, start), np.uint32) & 0xFFFF
+            is_flipped = broadcast_short(np.uint32(flip.outcomes << 7)) >> (event >> TILE_BITS)
+            store(pending, count, ((event & TILE_SHOTS - 1) >> 3) + flip.row * (TILE_SHOTS // 8))
+            store(pending, _FLIP_CAPACITY + count, (is_flipped & 128) >> (~event & 7))
+            count += min(stop - start, SHORT_LANES)
+            if count > _FLIP_CAPACITY - SHORT_LANES:
+                _flip_bytes(row_bytes, pending, count)
+                count = 0
+            start += SHORT_LANES
+            if start >= stop:
+                break
+    _flip_bytes(row_bytes, pending, count)
 
 
 @inline_kernel
-def _apply_events(rows: Array, instruction: Row, offsets: Array, events: Array) -> None:
-    target, site = np.uint64(instruction.target * TILE_WORDS), np.uint64(instruction.argument)
-    index, stop = np.uint64(offsets[site]), np.uint64(offsets[site + np.uint64(1)])
-    while index < stop:
-        event = np.uint64(events[index])
-        flip = np.uint64(instruction.table) >> (event >> np.uint64(TILE_BITS)) & np.uint64(1)
-        word = event >> np.uint64(6) & np.uint64(TILE_WORDS - 1)
-        rows[target + word] ^= flip << (event & np.uint64(63))
-        index += np.uint64(1)
+def _rotate_left(value: Vector, bit_count: int) -> Vector:
+    return value * (1 << bit_count) | value >> 64 - bit_count
 
 
 @inline_kernel
-def _apply_masks(rows: Array, instruction: Row, masks: Array) -> None:
-    target, row = instruction.target * TILE_WORDS, 2 * instruction.argument + instruction.table
-    store(rows, target, load(rows, target) ^ load(masks, row * TILE_WORDS))
+def _draw_bernoulli_row(rows: Array, target: int, key: Any, tile: int, density: int) -> None:
+    """Combine one random word for each binary digit of `density`, from the lowest set one.
+
+    OR maps a probability p to (1 + p) / 2, and AND to p / 2. The words come from xoroshiro128+,
+    which needs no multiplication, seeded from the stream with `key`.
+    """
+    lanes = get_short_lane_indices(np.uint64)
+    low = draw_vector(key, 2 * tile * SHORT_LANES, lanes)
+    high = draw_vector(key, (2 * tile + 1) * SHORT_LANES, lanes)
+    for word in range(0, TILE_WORDS, SHORT_LANES):
+        result = broadcast_short(np.uint64(0))
+        for digit in range(count_trailing_zeros(density), DENSITY_BITS):
+            bits = low + high
+            result = result & bits | (result | bits) & -(density >> digit & 1)
+            high ^= low
+            low, high = _rotate_left(low, 24) ^ high ^ high * (1 << 16), _rotate_left(high, 37)
+        store(rows, target + word, result)
 
 
 @inline_kernel
@@ -112,49 +97,86 @@ def _prefetch_row(array: Array, start: int) -> None:
         prefetch(array, start + word)
 
 
+@inline_kernel
+def _prefetch_operands(instruction: Row, tile: int, rows: Array, ports: Array) -> None:
+    if instruction.cold_rows & opcodes.COLD_TARGET:
+        _prefetch_row(rows, instruction.target * TILE_WORDS)
+    if instruction.cold_rows & opcodes.COLD_SOURCE:
+        _prefetch_row(rows, instruction.source * TILE_WORDS)
+    if instruction.cold_rows & opcodes.COLD_ARGUMENT:
+        _prefetch_row(rows, instruction.argument * TILE_WORDS)
+    if instruction.cold_rows & opcodes.COLD_PORT:
+        _prefetch_row(ports, instruction.argument * ports.shape[1] + tile * TILE_WORDS)
+
+
+@inline_kernel
+def copy_row(target: Array, target_start: int, source: Array, source_start: int) -> None:
+    """Copy `TILE_WORDS` words between flat offsets of two uint64 arrays."""
+    for word in range(0, TILE_WORDS, SHORT_LANES):
+        store(target, target_start + word, load_short(source, source_start + word))
+
+
 @leaf_kernel
-def execute_instructions(
-    instructions: Array,
+def _execute_tile(
+    program: tuple[Array, Array],
     batch_key: int,
     tile: int,
-    rows: Array,
-    ports: Array,
-    local_offsets: Array,
-    local_events: Array,
-    link_masks: Array,
-    link_offsets: Array,
-    link_events: Array,
+    memory: tuple[Array, Array, Array, Array],
+    noise: tuple[Array, Array],
 ) -> None:
-    """Run `instructions` on one tile.
-
-    Args:
-        rows: uint64, the tile's workspace of `TILE_WORDS` words a row, flat.
-        ports: uint64, shape (row_count, batch words): the inbox, the outbox and the records.
-        link_masks: uint64, shape (packed sites, X then Z, TILE_WORDS).
-    """
+    (instructions, flips), (rows, row_bytes, ports, pending) = program, memory
+    lanes, (offsets, events) = get_short_lane_indices(np.uint64), noise
     for index, instruction in enumerate(instructions):
-        upcoming = instructions[min(index + _PREFETCH_DISTANCE, len(instructions) - 1)]
-        if upcoming.opcode >= opcodes.RECEIVE:
-            _prefetch_row(ports, upcoming.argument * ports.shape[1] + tile * TILE_WORDS)
-        opcode, argument = instruction.opcode, instruction.argument
+        upcoming = instructions[np.uint64(min(index + _PREFETCH_DISTANCE, len(instructions) - 1))]
+        if upcoming.cold_rows:
+            _prefetch_operands(upcoming, tile, rows, ports)
+        opcode, argument = instruction.opcode, np.int64(instruction.argument)
         target, source = instruction.target * TILE_WORDS, instruction.source * TILE_WORDS
         if opcode == opcodes.XOR:
-            store(rows, target, load(rows, source) ^ load(rows, argument * TILE_WORDS))
-        elif opcode <= opcodes.PACKED_NOISE:
-            if target != source:
-                store(rows, target, load(rows, source))
-            if opcode == opcodes.LOCAL_NOISE:
-                _apply_events(rows, instruction, local_offsets, local_events)
-            elif opcode == opcodes.SPARSE_NOISE:
-                _apply_events(rows, instruction, link_offsets, link_events)
-            else:
-                _apply_masks(rows, instruction, link_masks)
+            for word in range(0, TILE_WORDS, SHORT_LANES):
+                operand = load_short(rows, argument * TILE_WORDS + word)
+                store(rows, target + word, load_short(rows, source + word) ^ operand)
+        elif opcode == opcodes.NOISE:
+            _apply_flips(flips[instruction.source : argument], offsets, events, row_bytes, pending)
+        elif opcode == opcodes.COPY:
+            copy_row(rows, target, rows, source)
         elif opcode == opcodes.ZERO:
             store(rows, target, 0)
-        elif opcode == opcodes.RANDOM:
+        elif opcode <= opcodes.RANDOM_SUBSET:
             key = derive_key(batch_key, FRAME_STREAMS + argument)
-            store(rows, target, draw_vector(key, tile * TILE_WORDS, get_lane_indices(np.uint64)))
+            for word in range(0, TILE_WORDS, SHORT_LANES):
+                bits = draw_vector(key, tile * TILE_WORDS + word, lanes)
+                if opcode == opcodes.RANDOM_SUBSET:
+                    bits &= load_short(rows, source + word)
+                store(rows, target + word, bits)
+        elif opcode == opcodes.BERNOULLI:
+            key = derive_key(batch_key, _BERNOULLI_STREAMS + argument)
+            _draw_bernoulli_row(rows, target, key, tile, np.int64(instruction.density))
         elif opcode == opcodes.RECEIVE:
-            store(rows, target, load(ports, argument * ports.shape[1] + tile * TILE_WORDS))
+            copy_row(rows, target, ports, argument * ports.shape[1] + tile * TILE_WORDS)
         else:
-            store(ports, argument * ports.shape[1] + tile * TILE_WORDS, load(rows, source))
+            copy_row(ports, argument * ports.shape[1] + tile * TILE_WORDS, rows, source)
+
+
+@kernel
+def execute_instructions(
+    instructions: Array,
+    flips: Array,
+    batch_key: int,
+    workspace: Array,
+    ports: Array,
+    offsets: Array,
+    events: Array,
+) -> None:
+    """Run `instructions` on every tile of a batch.
+
+    Args:
+        workspace: uint64, shape (tile_count, row_count * TILE_WORDS).
+        ports: uint64, shape (port_count, tile_count * TILE_WORDS).
+        offsets: with `events`, the noise as `frame_noise` describes it.
+    """
+    pending = np.empty((2, _FLIP_CAPACITY), np.uint32)
+    for tile, rows in enumerate(workspace):
+        memory = (rows, rows.view(np.uint8), ports, pending)
+        noise = (offsets[tile], events[tile])
+        _execute_tile((instructions, flips), batch_key, tile, memory, noise)

@@ -7,18 +7,14 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.engine.frame_format import (
-    INSTRUCTION,
-    MESSAGE,
-    NOISE_SITE,
-    OUTCOME_COUNT,
-    SIZES,
-)
-from qpunet.engine.frame_kernels import execute_instructions, sample_local_noise
-from qpunet.engine.links import read_tiles
+from qpunet.engine.frame_format import FLIP, INSTRUCTION, MESSAGE, NOISE_BLOCK, OUTCOME_COUNT, SIZES
+from qpunet.engine.frame_kernels import execute_instructions
+from qpunet.engine.frame_noise import read_link_tiles, sample_local_noise
 from qpunet.engine.simd import allocate_aligned
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
 from qpunet.spec.batches import QpuRecord
+
+_SPARE_EVENT_COUNT = 256
 
 
 class Correction(NamedTuple):
@@ -32,7 +28,7 @@ class Correction(NamedTuple):
 class FrameProgram:
     """A loaded `qpu-<i>.bin`.
 
-    Rows of the ports are the inbox, then the outbox, then the records.
+    Rows of the ports are the packed link sites, the inbox, the outbox and the records.
 
     Attributes:
         peers: the QPUs that it sends corrections to or receives them from.
@@ -46,6 +42,7 @@ class FrameProgram:
             zip(SIZES.names or (), arrays["sizes"].item(), strict=True)
         )
         self.record_count = self.sizes["records"]
+        self._local_site_count = int(arrays["blocks"]["site_count"].sum())
         self.phase_stops: list[int] = arrays["phase_stops"].tolist()
         incoming, outgoing = arrays["incoming"], arrays["outgoing"]
         self.peers: list[int] = np.union1d(incoming["peer"], outgoing["peer"]).tolist()
@@ -56,19 +53,32 @@ class FrameProgram:
         phase_count = len(self.phase_stops)
         self.awaited_counts: list[int] = np.bincount(incoming["phase"], None, phase_count).tolist()
         self.correction_bit_count = int(outgoing["row_count"].sum())
-        self.first_record_row = int(incoming["row_count"].sum()) + self.correction_bit_count
+        input_count = 2 * self.sizes["packed_sites"] + int(incoming["row_count"].sum())
+        self.first_record_row = input_count + self.correction_bit_count
         self.row_count = self.sizes["rows"] + self.first_record_row + self.record_count
 
-    def sample_noise(self, batch_key: int, tile: int) -> tuple[Array, Array]:
-        """Return the offsets and events of the local noise sites in one tile."""
-        sites, scales, thresholds = (
-            self.arrays[name] for name in ("sites", "scales", "thresholds")
+    def list_events(
+        self, batch_key: int, link_events: Sequence[Array], ports: Array
+    ) -> tuple[Array, Array]:
+        """Return a batch's offsets and events (`frame_noise`), and put packed sites in `ports`."""
+        noise = (self.arrays["blocks"], self.arrays["scales"], self.arrays["thresholds"])
+        site_counts = packed_count, sparse_count = (
+            self.sizes["packed_sites"],
+            self.sizes["sparse_sites"],
         )
-        offsets = np.empty(len(sites) + 1, np.int32)
-        capacity = self.sizes["local_events"] * 9 // 8 + 2 * TILE_SHOTS
+        tile_count = ports.shape[1] // TILE_WORDS
+        offsets = np.empty((tile_count, sparse_count + self._local_site_count + 1), np.int32)
+        link_bytes = sum(map(len, link_events)) // tile_count - packed_count * TILE_SHOTS // 4
+        mean_count = self.sizes["local_events"] + max(link_bytes // 2 - 2 * sparse_count, 0)
+        capacity = mean_count * 9 // 8 + _SPARE_EVENT_COUNT
         while True:
-            events = np.empty(capacity, np.uint16)
-            if sample_local_noise(sites, scales, thresholds, batch_key, tile, offsets, events) >= 0:
+            events, tile = np.empty((tile_count, capacity), np.uint16), 0
+            for buffer in link_events:
+                if tile >= 0:
+                    tile = read_link_tiles(buffer, site_counts, tile, ports, offsets, events)
+            if 0 <= tile < tile_count:
+                raise ValueError(f"link_events has {tile} tiles, expected {tile_count}")
+            if tile >= 0 and sample_local_noise(noise, batch_key, sparse_count, offsets, events):
                 return offsets, events
             capacity *= 2
 
@@ -77,35 +87,27 @@ class FrameRun:
     """One QPU's part of one batch.
 
     Args:
-        link_events: this QPU's buffers from the link nodes, in shot order. They are not copied.
+        link_events: this QPU's buffers from the link nodes, in shot order.
     """
 
     def __init__(
         self, program: FrameProgram, batch_key: int, shot_count: int, link_events: Sequence[Array]
     ) -> None:
         sizes, tile_count = program.sizes, -(-shot_count // TILE_SHOTS)
-        link_tiles = read_tiles(link_events, sizes["packed_sites"], sizes["sparse_sites"])
-        if len(link_tiles) != tile_count:
-            raise ValueError(f"link_events has {len(link_tiles)} tiles, expected {tile_count}")
         self._program, self._shot_count = program, shot_count
         row_count = program.first_record_row + program.record_count
         ports = allocate_aligned(row_count * tile_count * TILE_WORDS, np.uint64)
         self._port_bytes, self._row_size = ports.view(np.uint8), tile_count * TILE_WORDS * 8
         self._port_memory = self._port_bytes.data
         self._ports = ports.reshape(row_count, tile_count * TILE_WORDS)
-        self._tile_arguments = [
-            (
-                batch_key,
-                tile,
-                allocate_aligned(sizes["rows"] * TILE_WORDS, np.uint64),
-                self._ports,
-                *program.sample_noise(batch_key, tile),
-                masks,
-                offsets,
-                events,
-            )
-            for tile, (masks, offsets, events) in enumerate(link_tiles)
-        ]
+        workspace = allocate_aligned(tile_count * sizes["rows"] * TILE_WORDS, np.uint64)
+        self._kernel_arguments: tuple[Any, ...] = (
+            program.arrays["flips"],
+            batch_key,
+            workspace.reshape(tile_count, -1),
+            self._ports,
+            *program.list_events(batch_key, link_events, self._ports),
+        )
         self._awaited = dict(program.incoming)
         self._awaited_counts = list(program.awaited_counts)
         self._next_phase = self._next_instruction = self._sent_count = 0
@@ -130,11 +132,10 @@ class FrameRun:
             return []
         stop = program.phase_stops[phase - 1]
         instructions = program.arrays["instructions"][self._next_instruction : stop]
-        for arguments in self._tile_arguments:
-            execute_instructions(instructions, *arguments)
+        execute_instructions(instructions, *self._kernel_arguments)
         self._next_phase, self._next_instruction = phase, stop
         if self.is_finished:
-            self._tile_arguments = []
+            self._kernel_arguments = ()
 
         corrections, outgoing, row_size = [], program.outgoing, self._row_size
         while self._sent_count < len(outgoing) and outgoing[self._sent_count][2] < phase:
@@ -172,7 +173,8 @@ def load_kernels() -> None:
             "phase_stops": np.zeros(1, np.int64),
             "incoming": np.zeros(0, MESSAGE),
             "outgoing": np.zeros(0, MESSAGE),
-            "sites": np.zeros(0, NOISE_SITE),
+            "flips": np.zeros(0, FLIP),
+            "blocks": np.zeros(0, NOISE_BLOCK),
             "scales": np.zeros(0, np.float32),
             "thresholds": np.zeros((0, OUTCOME_COUNT), np.int32),
             "sizes": np.zeros(1, SIZES),
