@@ -125,7 +125,9 @@ def _write_instructions(
             instruction.density = node.table if node.opcode == opcodes.BERNOULLI else 0
             instruction.target, instruction.source = value.row, max(source, 0)
             instruction.argument = second if second >= 0 else node.argument * (not is_noise)
-            instruction.cold_rows = opcodes.COLD_PORT * (node.opcode >= opcodes.RECEIVE)
+            if node.opcode >= opcodes.RECEIVE:
+                is_record = node.opcode == opcodes.RECORD
+                instruction.cold_rows = opcodes.COLD_RECORD if is_record else opcodes.COLD_PORT
             target = value.row if node.opcode < opcodes.SEND else -1
             for bit, row in enumerate((target, source, second)):
                 if row >= 0:
@@ -133,7 +135,8 @@ def _write_instructions(
                     expiries[row] = clock + _CACHED_NODES
         if is_noise:
             flip = code.flips[flip_count]
-            flip.row, flip.site, flip.outcomes = value.row, node.argument, node.table
+            flip.effect = value.row << opcodes.FLIP_ROW_SHIFT | node.table << opcodes.FLIP_SET_SHIFT
+            flip.site = node.argument
             value.flip_stop = flip_count = flip_count + 1
     for remaining in range(phase, len(code.phases)):
         code.phase_stops[remaining] = count

@@ -80,9 +80,8 @@ def _assign_ports(
     nodes["argument"][transfers.sends], _, outgoing, senders = _group_messages(
         transfers, sources, destinations, inbox_stops
     )
-    first_record_rows = inbox_stops + np.bincount(sources, minlength=qpu_count)
     stacked_rows, offsets = get_record_rows(record_qpus, qpu_count)
-    record_rows = stacked_rows + (first_record_rows - offsets[:-1])[record_qpus]
+    record_rows = stacked_rows - offsets[record_qpus]
     records = np.flatnonzero(nodes["opcode"] == opcodes.RECORD)
     nodes["argument"][records] = record_rows[nodes["argument"][records]]
     return _split_by_qpu(incoming, receivers, qpu_count), _split_by_qpu(

@@ -1,24 +1,40 @@
 """Kernels on packed rows: bit s of the uint64 `rows[r, w]` is value r of shot 64 w + s.
 
-Syndromes are their transpose: bit n of the uint64 `syndromes[shot, w]` is node 64 w + n. Viewed as
-bytes, that is Stim's b8 layout with padding. Unsigned indices spare Numba a test for negative ones.
+Records arrive in blocks (`engine.frame_format.BLOCK_WORDS`). Syndromes are transposed: bit n of the
+uint64 `syndromes[shot, w]` is node 64 w + n. Viewed as bytes, that is Stim's b8 layout with
+padding. Unsigned indices spare Numba a test for negative ones.
 """
+
+from typing import Any
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import VECTOR_LANES, broadcast, count_trailing_zeros, load, store
+from qpunet.engine.frame_format import BLOCK_WORDS
+from qpunet.engine.simd import (
+    Vector,
+    allocate_aligned,
+    broadcast_line,
+    count_trailing_zeros,
+    load_line,
+    prefetch,
+    store,
+)
 from qpunet.jit import inline_kernel, leaf_kernel
 
 _ONE = np.uint64(1)
 _DEFECTS_PER_STEP = 8
+_PREFETCH_DISTANCE = 32
 
 
-def create_shot_mask(shot_count: int) -> Array:
-    """Return the packed row in which the first `shot_count` shots are set."""
-    mask = np.full(-(-shot_count // 64), ~np.uint64(0))
-    mask[-1:] >>= np.uint64(-shot_count % 64)
+def create_shot_mask(start: int, stop: int, word_count: int) -> Array:
+    """Return the packed row in which the shots of the non-empty `range(start, stop)` are set."""
+    mask = np.zeros(word_count, np.uint64)
+    words = mask[start // 64 : -(-stop // 64)]
+    words[:] = ~np.uint64(0)
+    words[-1:] >>= np.uint64(-stop % 64)
+    words[:1] &= ~np.uint64(0) << np.uint64(start % 64)
     return mask
 
 
@@ -27,43 +43,42 @@ def unpack_mask(mask: Array, shot_count: int) -> Array:
     return np.unpackbits(mask.view(np.uint8), count=shot_count, bitorder="little").view(np.bool_)
 
 
-def _check_width(records: Array, word_count: int) -> None:
-    if word_count > records.shape[1] or not records.flags.c_contiguous:
-        raise ValueError(
-            f"records has shape {records.shape} and strides {records.strides}, "
-            f"expected C order and at least {word_count} words a row"
-        )
+def convert_to_blocks(records: Array, shot_count: int) -> Array:
+    """Return the first `shot_count` shots of the packed rows `records` as blocks."""
+    word_count = -(-shot_count // 64)
+    if word_count > records.shape[1]:
+        raise ValueError(f"records has shape {records.shape}, expected {word_count} words a row")
+    padded = np.pad(records[:, :word_count], [(0, 0), (0, -word_count % BLOCK_WORDS)])
+    lines = padded.reshape(len(records), padded.shape[1] // BLOCK_WORDS, BLOCK_WORDS)
+    return np.ascontiguousarray(lines.swapaxes(0, 1))
 
 
-def evaluate_parities(
-    records: Array, parities: SetTable, first_word: int, word_count: int
-) -> Array:
-    """Return one packed row for each set of record rows, over `word_count` words."""
-    _check_width(records, first_word + word_count)
-    rows = np.empty((parities.set_count, word_count), np.uint64)
-    _xor_rows(records, parities.offsets, parities.elements, first_word, rows)
+def evaluate_parities(blocks: Array, parities: SetTable) -> Array:
+    """Return one packed row for each set of record rows."""
+    rows = np.empty((parities.set_count, len(blocks) * BLOCK_WORDS), np.uint64)
+    _evaluate_parities(blocks, parities, rows)
     return rows
 
 
+@inline_kernel
+def _xor_members(block: Array, parities: SetTable, index: int) -> Vector:
+    members, line = parities.elements, broadcast_line(np.uint64(0))
+    position = np.uint64(parities.offsets[np.uint64(index)])
+    # Sets are too short to repay the unrolling that LLVM gives a counted loop.
+    while position < np.uint64(parities.offsets[np.uint64(index + 1)]):
+        upcoming = min(position + np.uint64(_PREFETCH_DISTANCE), np.uint64(len(members) - 1))
+        prefetch(block, members[upcoming] * BLOCK_WORDS)
+        line ^= load_line(block, members[position] * BLOCK_WORDS)
+        position += _ONE
+    return line
+
+
 @leaf_kernel
-def _xor_rows(records: Array, offsets: Array, members: Array, first_word: int, rows: Array) -> None:
-    stride, word_count = records.shape[1], rows.shape[1]
-    vector_end = word_count - word_count % VECTOR_LANES
-    for index in range(len(rows) if vector_end else 0):
-        for word in range(0, vector_end, VECTOR_LANES):
-            vector = broadcast(np.uint64(0))
-            for member in range(offsets[index], offsets[index + 1]):
-                vector ^= load(records, members[member] * stride + first_word + word)
-            store(rows, index * word_count + word, vector)
-    for word in range(vector_end, word_count):
-        column, position = np.uint64(first_word + word), np.uint64(offsets[0])
+def _evaluate_parities(blocks: Array, parities: SetTable, rows: Array) -> None:
+    for block_index, block in enumerate(blocks):
         for index in range(len(rows)):
-            bits = np.uint64(0)
-            # Sets are too short to repay the unrolling that LLVM gives a counted loop.
-            while position < np.uint64(offsets[index + 1]):
-                bits ^= records[np.uint32(members[position]), column]
-                position += _ONE
-            rows[index, word] = bits
+            address = index * rows.shape[1] + block_index * BLOCK_WORDS
+            store(rows, address, _xor_members(block, parities, index))
 
 
 def count_rows(rows: Array, mask: Array) -> Array:
@@ -74,35 +89,22 @@ def count_rows(rows: Array, mask: Array) -> Array:
 
 
 @inline_kernel
-def _count_set_bits(word: np.uint64) -> np.int64:
-    """LLVM replaces this idiom with the processor's population count."""
+def _count_set_bits(word: Any) -> Any:
+    """Take a uint64 or a vector of them. LLVM replaces this idiom with a population count."""
     word -= word >> _ONE & np.uint64(0x5555555555555555)
     pairs = np.uint64(0x3333333333333333)
     word = (word & pairs) + (word >> np.uint64(2) & pairs)
     word = word + (word >> np.uint64(4)) & np.uint64(0x0F0F0F0F0F0F0F0F)
-    return np.int64(word * np.uint64(0x0101010101010101) >> np.uint64(56))
+    return word * np.uint64(0x0101010101010101) >> np.uint64(56)
 
 
 @leaf_kernel
 def _count_rows(rows: Array, mask: Array, counts: Array) -> None:
     for index in range(len(rows)):
-        count = np.int64(0)
+        count = np.uint64(0)
         for word in range(len(mask)):
             count += _count_set_bits(rows[index, word] & mask[word])
         counts[index] = count
-
-
-def sum_by_group(counts: Array, groups: Array, group_count: int) -> Array:
-    """Return the sum of `counts` for each of the int32 `groups`, faster than `np.bincount`."""
-    totals = np.zeros(group_count, np.int64)
-    _add_by_group(counts, groups, totals)
-    return totals
-
-
-@leaf_kernel
-def _add_by_group(counts: Array, groups: Array, totals: Array) -> None:
-    for index in range(len(counts)):
-        totals[np.uint32(groups[index])] += counts[index]
 
 
 def count_any(rows: Array, mask: Array) -> int:
@@ -111,73 +113,77 @@ def count_any(rows: Array, mask: Array) -> int:
 
 
 def scan_parities(
-    records: Array, parities: SetTable, first_word: int, mask: Array, transposed_count: int
+    blocks: Array, parities: SetTable, shot_count: int, transposed_count: int, groups: Array
 ) -> tuple[Array, Array]:
-    """Evaluate `parities` over the words of `mask`, 64 rows at a time, without keeping the rows.
+    """Evaluate `parities` in the first `shot_count` shots, without keeping the rows.
+
+    Args:
+        groups: int32, the group of each parity.
 
     Returns:
-        The number of shots of `mask` in which each parity is odd, and the first `transposed_count`
-        parities as syndromes, 64 for each word of `mask`.
+        The number of odd parities by group and word of shots (uint64), and the first
+        `transposed_count` parities as syndromes.
     """
-    _check_width(records, first_word + len(mask))
-    counts = np.empty(parities.set_count, np.int64)
+    mask = create_shot_mask(0, shot_count, len(blocks) * BLOCK_WORDS)
+    counts = np.zeros((groups.max(initial=0) + 1, len(mask)), np.uint64)
     syndromes = np.empty((64 * len(mask), -(-transposed_count // 64)), np.uint64)
-    scratch = np.empty((64, len(mask)), np.uint64), np.empty(64, np.uint64)
-    _scan_parities(
-        records, parities, first_word, mask, transposed_count, scratch, counts, syndromes
-    )
-    return counts, syndromes
+    lines = allocate_aligned(64 * BLOCK_WORDS, np.uint64)
+    _scan_parities(blocks, parities, (groups, mask), transposed_count, lines, (counts, syndromes))
+    return counts, syndromes[:shot_count]
+
+
+def transpose_parities(blocks: Array, parities: SetTable, shot_count: int) -> Array:
+    """Return `parities` in the first `shot_count` shots as syndromes."""
+    groups = np.zeros(parities.set_count, np.int32)
+    return scan_parities(blocks, parities, shot_count, parities.set_count, groups)[1]
 
 
 @leaf_kernel
 def _scan_parities(
-    records: Array,
+    blocks: Array,
     parities: SetTable,
-    first_word: int,
-    mask: Array,
+    counted: tuple[Array, Array],
     transposed_count: int,
-    scratch: tuple[Array, Array],
-    counts: Array,
-    syndromes: Array,
+    lines: Array,
+    output: tuple[Array, Array],
 ) -> None:
-    tile, block = scratch
-    for first in range(0, len(counts), 64):
-        rows = tile[: len(counts) - first]
-        _xor_rows(records, parities.offsets[first:], parities.elements, first_word, rows)
-        _count_rows(rows, mask, counts[first:])
-        if first < transposed_count:
-            _transpose_rows(rows[: transposed_count - first], block, syndromes, first // 64)
+    (groups, mask), (counts, syndromes) = counted, output
+    for block_index, block in enumerate(blocks):
+        first_word = block_index * BLOCK_WORDS
+        for first in range(0, len(groups), 64):
+            for index in range(first, min(first + 64, len(groups))):
+                line = _xor_members(block, parities, index)
+                store(lines, (index - first) * BLOCK_WORDS, line)
+                address = groups[np.uint64(index)] * len(mask) + first_word
+                line_counts = _count_set_bits(line & load_line(mask, first_word))
+                store(counts, address, load_line(counts, address) + line_counts)
+            if first < transposed_count:
+                for row in range(transposed_count - first, 64):
+                    store(lines, row * BLOCK_WORDS, broadcast_line(np.uint64(0)))
+                _transpose_lines(lines, syndromes[64 * first_word :], first // 64)
 
 
 @inline_kernel
-def _swap_quadrants(block: Array, width: int) -> None:
-    """Swap the off-diagonal quadrants of each square of side `2 * width` in a 64 x 64 bit block."""
-    shift = np.uint64(width)
-    low_columns = ~np.uint64(0) // ((_ONE << shift) + _ONE)
-    for first_row in range(0, 64, 2 * width):
-        for row in range(first_row, first_row + width):
-            difference = (block[row] >> shift ^ block[row + width]) & low_columns
-            block[row] ^= difference << shift
-            block[row + width] ^= difference
+def _swap_quadrants(lines: Array, width: int) -> None:
+    """Swap the off-diagonal quadrants of each square of side `2 * width`, in every lane."""
+    low_columns = ~np.uint64(0) // ((_ONE << np.uint64(width)) + _ONE)
+    for pair in range(32):
+        first = (pair + (pair & -width)) * BLOCK_WORDS
+        second = first + width * BLOCK_WORDS
+        upper, lower = load_line(lines, first), load_line(lines, second)
+        difference = (upper >> width ^ lower) & low_columns
+        store(lines, first, upper ^ difference << width)
+        store(lines, second, lower ^ difference)
 
 
-@leaf_kernel
-def _transpose_rows(rows: Array, block: Array, syndromes: Array, column: int) -> None:
-    """Write up to 64 `rows` to one `column` of `syndromes`."""
-    for word in range(rows.shape[1]):
-        for row in range(64):
-            block[row] = 0
-        for row in range(len(rows)):
-            block[row] = rows[row, word]
-        # Constant widths let LLVM unroll and vectorize each stage.
-        _swap_quadrants(block, 32)
-        _swap_quadrants(block, 16)
-        _swap_quadrants(block, 8)
-        _swap_quadrants(block, 4)
-        _swap_quadrants(block, 2)
-        _swap_quadrants(block, 1)
+@inline_kernel
+def _transpose_lines(lines: Array, syndromes: Array, column: int) -> None:
+    """Write the 64 rows of one block to one `column` of its `syndromes`."""
+    for stage in range(6):
+        _swap_quadrants(lines, 1 << stage)
+    for word in range(BLOCK_WORDS):
         for shot in range(64):
-            syndromes[64 * word + shot, column] = block[shot]
+            syndromes[64 * word + shot, np.uint64(column)] = lines[shot * BLOCK_WORDS + word]
 
 
 def convert_to_words(packed: Array, bit_count: int) -> Array:
@@ -209,7 +215,7 @@ def _list_defects(syndromes: Array, defects: Array) -> None:
     for shot in range(len(syndromes)):
         for word in range(syndromes.shape[1]):
             bits, index = syndromes[shot, word], end
-            end += np.uint64(_count_set_bits(bits))
+            end += _count_set_bits(bits)
             while True:
                 for _ in range(_DEFECTS_PER_STEP):
                     defects[index] = 64 * word + count_trailing_zeros(bits)

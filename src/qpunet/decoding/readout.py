@@ -17,11 +17,7 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import check_version, create_bundle
-from qpunet.decoding.packed_rows import (
-    convert_to_bytes,
-    create_shot_mask,
-    scan_parities,
-)
+from qpunet.decoding.packed_rows import convert_to_blocks, convert_to_bytes, transpose_parities
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError
 
@@ -123,9 +119,8 @@ def extract_samples(
     """
     if kind not in SAMPLE_KINDS:
         raise InvalidInputError(f"kind is {kind!r}, expected one of {SAMPLE_KINDS}")
-    parities, mask = get_parities(readout, kind), create_shot_mask(shot_count)
-    _, shots = scan_parities(np.ascontiguousarray(records), parities, 0, mask, parities.set_count)
-    samples = convert_to_bytes(shots[:shot_count], parities.set_count)
+    blocks, parities = convert_to_blocks(records, shot_count), get_parities(readout, kind)
+    samples = convert_to_bytes(transpose_parities(blocks, parities, shot_count), parities.set_count)
     if kind == "measurements":
         reference = readout["reference_sample"] if reference_sample is None else reference_sample
         samples ^= np.packbits(reference, bitorder="little")

@@ -1,6 +1,6 @@
 """Turns the records of a slice of shots into counts."""
 
-import functools
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,14 +10,30 @@ from qpunet.decoding.bundles import check_version, create_bundle, encode_text
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.readout import get_bit_count, get_parities
-from qpunet.engine.simd import VECTOR_LANES
+from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.spec.batches import Tally
 
 MAX_OUTCOME_BITS = 16
 """Circuits without observables count whole outcomes up to this many measurements."""
 
 _CHUNK_BYTES = 1 << 20
-"""A chunk of shots should fit in the L2 cache, unless that leaves less than one vector a row."""
+"""A chunk of shots should fit in the L2 cache, unless that leaves less than one block."""
+
+
+class ScannedChunk(NamedTuple):
+    """What `Tallier.tally_range` needs of some blocks of records.
+
+    Attributes:
+        event_counts: detection events by QPU and word of shots. The last QPUs may be missing.
+        accepted: the packed row of the shots that pass postselection.
+        parities: packed rows: the observables, or if there are none the checks and measurements.
+        syndromes: of the decoder's nodes, or without observables of the outcome's bits.
+    """
+
+    event_counts: Array
+    accepted: Array
+    parities: Array
+    syndromes: Array
 
 
 class Tallier:
@@ -25,6 +41,9 @@ class Tallier:
 
     Counts do not depend on how the shots are sliced. Detection events include discarded shots, as
     in sinter, and every other count excludes them.
+
+    Attributes:
+        chunk_block_count: how many blocks of records to pass to `scan_chunk` at once.
     """
 
     def __init__(self, readout: ArrayBundle, model: ArrayBundle) -> None:
@@ -43,7 +62,9 @@ class Tallier:
         self._node_flips = packed_rows.convert_to_words(node_flips[None], self._node_count)
         self._inverted_observables = np.flatnonzero(model["target_flips"][detectors.set_count :])
         self._predict = load_decoder(model, self._observables.set_count)
-        self._chunk_shots = 64 * self._choose_chunk_words()
+        # Besides its records and parities, each shot has a few words while it is decoded.
+        shot_bits = get_bit_count(readout, "measurements") + detectors.set_count + 3 * 64
+        self.chunk_block_count = max(8 * _CHUNK_BYTES // (BLOCK_SHOTS * shot_bits), 1)
 
     def tally(self, records: Array, shot_count: int) -> Tally:
         """Count the first `shot_count` shots of `records`.
@@ -51,53 +72,61 @@ class Tallier:
         Args:
             records: uint64, shape (row_count, word_count): flips against the reference sample.
         """
-        records = np.ascontiguousarray(records)
-        tallies = (
-            self._tally_chunk(records, start // 64, min(self._chunk_shots, shot_count - start))
-            for start in range(0, shot_count, self._chunk_shots)
-        )
-        return functools.reduce(Tally.merge, tallies, Tally())
+        total, chunk_shots = Tally(), self.chunk_block_count * BLOCK_SHOTS
+        for start in range(0, shot_count, chunk_shots):
+            count = min(chunk_shots, shot_count - start)
+            blocks = packed_rows.convert_to_blocks(records[:, start // 64 :], count)
+            total = total.merge(self.tally_range(self.scan_chunk(blocks, count), 0, count))
+        return total
 
-    def _choose_chunk_words(self) -> int:
-        # Besides the rows, each shot has a word in the scan's tile and a few while it is decoded.
-        bit_count = 64 + self._postselected.set_count + self._observables.set_count
-        if not self._observables.set_count:
-            bit_count += get_bit_count(self._readout, "checks")
-        elif self._predict is not None:
-            bit_count += self._node_count + 3 * 64
-        return VECTOR_LANES * max(_CHUNK_BYTES // (8 * VECTOR_LANES * bit_count), 1)
-
-    def _tally_chunk(self, records: Array, first_word: int, shot_count: int) -> Tally:
-        kept = packed_rows.create_shot_mask(shot_count)
+    def scan_chunk(self, blocks: Array, shot_count: int) -> ScannedChunk:
+        """Do all the work on the first `shot_count` shots of `blocks` that needs no decoder."""
         event_counts, syndromes = packed_rows.scan_parities(
-            records, self._detectors, first_word, kept, self._node_count
+            blocks, self._detectors, shot_count, self._node_count, self._detector_qpus
         )
-        qpu_count = int(self._readout["qpu_count"][0])
-        qpu_events = packed_rows.sum_by_group(event_counts, self._detector_qpus, qpu_count)
-        events = packed_rows.evaluate_parities(records, self._postselected, first_word, len(kept))
-        kept &= ~np.bitwise_or.reduce(events)
+        accepted = ~np.bitwise_or.reduce(packed_rows.evaluate_parities(blocks, self._postselected))
         if self._observables.set_count:
-            counts = self._count_errors(records, first_word, kept, syndromes[:shot_count])
-        else:
-            counts = self._count_outcomes(records, first_word, kept)
-        return Tally(
-            shot_count=shot_count,
-            discards=shot_count - int(np.bitwise_count(kept).sum()),
-            qpu_detection_events=qpu_events.tolist(),
-        ).merge(counts)
-
-    def _count_errors(
-        self, records: Array, first_word: int, kept: Array, syndromes: Array
-    ) -> Tally:
-        """Decode the shots of `kept`, and clear in it those that the decoder discards."""
-        mistakes = packed_rows.evaluate_parities(records, self._observables, first_word, len(kept))
-        mistakes[self._inverted_observables] ^= ~np.uint64(0)
-        if self._predict is not None:
+            parities = packed_rows.evaluate_parities(blocks, self._observables)
+            parities[self._inverted_observables] ^= ~np.uint64(0)
             if self._node_flips.any():
                 syndromes ^= self._node_flips
             if self._postselected.set_count:
-                syndromes *= packed_rows.unpack_mask(kept, len(syndromes))[:, None]
+                syndromes *= packed_rows.unpack_mask(accepted, shot_count)[:, None]
+            return ScannedChunk(event_counts, accepted, parities, syndromes)
+        tables = [get_parities(self._readout, kind) for kind in ("checks", "measurements")]
+        parities = np.vstack([packed_rows.evaluate_parities(blocks, table) for table in tables])
+        if tables[1].set_count <= MAX_OUTCOME_BITS:
+            syndromes = packed_rows.transpose_parities(blocks, tables[1], shot_count)
+        return ScannedChunk(event_counts, accepted, parities, syndromes)
+
+    def tally_range(self, chunk: ScannedChunk, start: int, stop: int) -> Tally:
+        """Decode and count the shots `start` to `stop` of `chunk`.
+
+        The detection events of a word of 64 shots count in the range that has its first shot.
+        """
+        first_word, first_bit = divmod(start, 64)
+        words = slice(first_word, -(-stop // 64))
+        accepted, parities = chunk.accepted[words], chunk.parities[:, words].copy()
+        kept = accepted & packed_rows.create_shot_mask(
+            first_bit, stop - 64 * first_word, len(accepted)
+        )
+        count_shots = self._count_errors if self._observables.set_count else self._count_outcomes
+        counts = count_shots(parities, kept, chunk.syndromes[start:stop], first_bit)
+        events = chunk.event_counts[:, -(-start // 64) : words.stop].sum(axis=1).tolist()
+        return Tally(
+            shot_count=stop - start,
+            discards=stop - start - int(np.bitwise_count(kept).sum()),
+            qpu_detection_events=events + [0] * (int(self._readout["qpu_count"][0]) - len(events)),
+        ).merge(counts)
+
+    def _count_errors(
+        self, mistakes: Array, kept: Array, syndromes: Array, first_bit: int
+    ) -> Tally:
+        """Decode the shots from `first_bit` on, and clear in `kept` those that are discarded."""
+        if self._predict is not None:
             flips = self._predict(syndromes)
+            if first_bit:
+                flips = np.pad(flips, [(first_bit, 0), (0, 0)])
             packed_rows.apply_flips(mistakes, flips)
             if 64 * (flips.shape[1] - 1) >= len(mistakes):
                 discards = np.packbits(flips[:, -1] != 0, bitorder="little")
@@ -107,23 +136,19 @@ class Tallier:
             observable_errors=packed_rows.count_rows(mistakes, kept).tolist(),
         )
 
-    def _count_outcomes(self, records: Array, first_word: int, kept: Array) -> Tally:
-        checks, reference = get_parities(self._readout, "checks"), self._readout["reference_sample"]
-        violations = packed_rows.evaluate_parities(records, checks, first_word, len(kept))
+    def _count_outcomes(self, parities: Array, kept: Array, flips: Array, first_bit: int) -> Tally:
+        reference = self._readout["reference_sample"]
+        violations, measurements = np.split(parities, [len(parities) - len(reference)])
         impossible_shots = packed_rows.count_any(violations, kept)
-        measurements = get_parities(self._readout, "measurements")
-        outcome_bits = len(reference) if len(reference) <= MAX_OUTCOME_BITS else 0
-        flip_counts, flips = packed_rows.scan_parities(
-            records, measurements, first_word, kept, outcome_bits
-        )
         if len(reference) > MAX_OUTCOME_BITS:
+            flip_counts = packed_rows.count_rows(measurements, kept)
             kept_count = int(np.bitwise_count(kept).sum())
             one_counts = np.where(reference, kept_count - flip_counts, flip_counts)
             return Tally(measurement_counts=one_counts.tolist(), impossible_shots=impossible_shots)
-        patterns = flips.sum(axis=1, dtype=np.int64)[packed_rows.unpack_mask(kept, len(flips))]
-        counts = np.bincount(patterns)
+        is_kept = packed_rows.unpack_mask(kept, first_bit + len(flips))[first_bit:]
+        counts = np.bincount(flips.sum(axis=1, dtype=np.int64)[is_kept])
         seen = np.flatnonzero(counts)
-        outcomes = seen ^ (reference.astype(np.int64) << np.arange(outcome_bits)).sum()
+        outcomes = seen ^ (reference.astype(np.int64) << np.arange(len(reference))).sum()
         outcome_counts = dict(zip(outcomes.tolist(), counts[seen].tolist(), strict=True))
         return Tally(outcome_counts=outcome_counts, impossible_shots=impossible_shots)
 

@@ -15,7 +15,7 @@ INSTRUCTION = np.dtype(
 """`target` and `source` are rows of the workspace unless the opcode says otherwise. `cold_rows` is
 the set of operands that are probably not in the cache."""
 
-COLD_TARGET, COLD_SOURCE, COLD_ARGUMENT, COLD_PORT = 1, 2, 4, 8
+COLD_TARGET, COLD_SOURCE, COLD_ARGUMENT, COLD_PORT, COLD_RECORD = 1, 2, 4, 8, 16
 
 XOR = 0
 """target = source ^ row `argument`."""
@@ -36,13 +36,22 @@ RECEIVE = 7
 SEND = 8
 """Row `argument` of the ports, in the outbox, = source."""
 RECORD = 9
-"""Row `argument` of the ports, in the records, = source."""
+"""Row `argument` of the records = source."""
+
+BLOCK_WORDS = 8
+"""Records are uint64 of shape (block_count, row_count, BLOCK_WORDS): a row of a block is one cache
+line, and a decoder's slice of the shots is contiguous."""
+BLOCK_SHOTS = 64 * BLOCK_WORDS
 
 DENSITY_BITS = 8
 
-FLIP = np.dtype([("row", "u4"), ("site", "i4"), ("outcomes", "u2")])
-"""Inverts `row` in each shot where `site` has an outcome in the set `outcomes`. The link program's
-sparse sites, whose outcomes are Paulis, are numbered first, and then the sites of each block."""
+FLIP = np.dtype([("effect", "u8"), ("site", "i4")])
+"""Inverts a row in each shot where `site` has an outcome in a set of 16 bits. `effect` is
+`row << FLIP_ROW_SHIFT | set << FLIP_SET_SHIFT`. The link program's sparse sites, whose outcomes are
+Paulis, are numbered first, and then the sites of each block."""
+
+FLIP_SET_SHIFT, FLIP_ROW_SHIFT = 16, 41
+"""They leave the low 16 bits for an event, and make the high 32 bits the row's byte address."""
 
 NOISE_BLOCK = np.dtype([("stream", "i4"), ("channel", "i4"), ("site_count", "i4")])
 """Sites with one channel that are drawn from one stream. QPUs that share a site share its block."""

@@ -6,14 +6,16 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine import frame_format as opcodes
-from qpunet.engine.frame_format import DENSITY_BITS
+from qpunet.engine.frame_format import BLOCK_WORDS, DENSITY_BITS, FLIP_SET_SHIFT, OUTCOME_COUNT
 from qpunet.engine.simd import (
+    LINE_LANES,
     SHORT_LANES,
     Vector,
     broadcast_short,
     convert,
     count_trailing_zeros,
     get_short_lane_indices,
+    load_line,
     load_short,
     prefetch,
     store,
@@ -30,45 +32,50 @@ from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
 _PREFETCH_DISTANCE = 12
 _FLIP_CAPACITY = 512
+_TILE_BLOCKS = TILE_WORDS // BLOCK_WORDS
 _BERNOULLI_STREAMS = FRAME_STREAMS + (1 << 32)
 
 
-@inline_kernel
+@leaf_kernel
 def _flip_bytes(row_bytes: Array, pending: Array, count: int) -> None:
+    """Apply the first `count` of `pending`, each a flip's `effect` joined with an event."""
+    for start in range(0, count, LINE_LANES):
+        entry = load_line(pending, start)
+        is_flipped = entry >> (entry >> TILE_BITS & OUTCOME_COUNT - 1 | FLIP_SET_SHIFT) & 1
+        address = entry >> 32 | (entry & TILE_SHOTS - 1) >> 3
+        store(pending, start, address << 8 | is_flipped << (entry & 7))
     for index in range(count):
-        row_bytes[pending[0, index]] ^= pending[1, index]
+        row_bytes[pending[index] >> np.uint64(8)] ^= pending[index]
 
 
 @inline_kernel
 def _apply_flips(
     flips: Array, offsets: Array, events: Array, row_bytes: Array, pending: Array
 ) -> None:
-    """Collect the byte addresses and masks of the events in `pending`, and apply them together.
+    """Collect the events of many flips in `pending`, and apply them together.
 
-    A loop over one site's few events would end in a mispredicted branch. A whole vector is
-    converted instead, and the next site overwrites the surplus.
+    A loop over one site's few events would end in a mispredicted branch. A whole vector is copied
+    instead, and the next site overwrites the surplus.
     """
-    count = 0
-    for flip in flips:
-        start, stop = offsets[np.uint32(flip.site)], offsets[np.uint32(flip.site + 1)]
-        while True:
-            event = convert(load_short(events, start), np.uint32) & 0xFFFF
-            is_flipped = broadcast_short(np.uint32(flip.outcomes << 7)) >> (event >> TILE_BITS)
-            store(pending, count, ((event & TILE_SHOTS - 1) >> 3) + flip.row * (TILE_SHOTS // 8))
-            store(pending, _FLIP_CAPACITY + count, (is_flipped & 128) >> (~event & 7))
-            count += min(stop - start, SHORT_LANES)
-            if count > _FLIP_CAPACITY - SHORT_LANES:
+    count, stops = 0, offsets[1:]
+    for index in range(len(flips)):
+        effect, site = flips[index].effect, np.uint32(flips[index].site)
+        start, stop = np.int64(offsets[site]), stops[site]
+        store(pending, count, convert(load_line(events, start), np.uint64) & 0xFFFF | effect)
+        while stop - start > LINE_LANES or count >= _FLIP_CAPACITY:
+            step = min(stop - start, LINE_LANES)
+            start, count = start + step, count + step
+            if count >= _FLIP_CAPACITY:
                 _flip_bytes(row_bytes, pending, count)
                 count = 0
-            start += SHORT_LANES
-            if start >= stop:
-                break
+            store(pending, count, convert(load_line(events, start), np.uint64) & 0xFFFF | effect)
+        count += stop - start
     _flip_bytes(row_bytes, pending, count)
 
 
 @inline_kernel
 def _rotate_left(value: Vector, bit_count: int) -> Vector:
-    return value * (1 << bit_count) | value >> 64 - bit_count
+    return value << bit_count | value >> 64 - bit_count
 
 
 @inline_kernel
@@ -87,7 +94,7 @@ def _draw_bernoulli_row(rows: Array, target: int, key: Any, tile: int, density: 
             bits = low + high
             result = result & bits | (result | bits) & -(density >> digit & 1)
             high ^= low
-            low, high = _rotate_left(low, 24) ^ high ^ high * (1 << 16), _rotate_left(high, 37)
+            low, high = _rotate_left(low, 24) ^ high ^ high << 16, _rotate_left(high, 37)
         store(rows, target + word, result)
 
 
@@ -98,7 +105,9 @@ def _prefetch_row(array: Array, start: int) -> None:
 
 
 @inline_kernel
-def _prefetch_operands(instruction: Row, tile: int, rows: Array, ports: Array) -> None:
+def _prefetch_operands(
+    instruction: Row, tile: int, rows: Array, ports: Array, records: Array
+) -> None:
     if instruction.cold_rows & opcodes.COLD_TARGET:
         _prefetch_row(rows, instruction.target * TILE_WORDS)
     if instruction.cold_rows & opcodes.COLD_SOURCE:
@@ -107,6 +116,9 @@ def _prefetch_operands(instruction: Row, tile: int, rows: Array, ports: Array) -
         _prefetch_row(rows, instruction.argument * TILE_WORDS)
     if instruction.cold_rows & opcodes.COLD_PORT:
         _prefetch_row(ports, instruction.argument * ports.shape[1] + tile * TILE_WORDS)
+    if instruction.cold_rows & opcodes.COLD_RECORD:
+        for block in range(_TILE_BLOCKS):
+            prefetch(records, (block * records.shape[1] + instruction.argument) * BLOCK_WORDS)
 
 
 @inline_kernel
@@ -121,15 +133,15 @@ def _execute_tile(
     program: tuple[Array, Array],
     batch_key: int,
     tile: int,
-    memory: tuple[Array, Array, Array, Array],
+    memory: tuple[Array, Array, Array, Array, Array],
     noise: tuple[Array, Array],
 ) -> None:
-    (instructions, flips), (rows, row_bytes, ports, pending) = program, memory
+    (instructions, flips), (rows, row_bytes, ports, records, pending) = program, memory
     lanes, (offsets, events) = get_short_lane_indices(np.uint64), noise
     for index, instruction in enumerate(instructions):
         upcoming = instructions[np.uint64(min(index + _PREFETCH_DISTANCE, len(instructions) - 1))]
         if upcoming.cold_rows:
-            _prefetch_operands(upcoming, tile, rows, ports)
+            _prefetch_operands(upcoming, tile, rows, ports, records)
         opcode, argument = instruction.opcode, np.int64(instruction.argument)
         target, source = instruction.target * TILE_WORDS, instruction.source * TILE_WORDS
         if opcode == opcodes.XOR:
@@ -154,8 +166,12 @@ def _execute_tile(
             _draw_bernoulli_row(rows, target, key, tile, np.int64(instruction.density))
         elif opcode == opcodes.RECEIVE:
             copy_row(rows, target, ports, argument * ports.shape[1] + tile * TILE_WORDS)
-        else:
+        elif opcode == opcodes.SEND:
             copy_row(ports, argument * ports.shape[1] + tile * TILE_WORDS, rows, source)
+        else:
+            for block in range(_TILE_BLOCKS):
+                line = load_line(rows, source + block * BLOCK_WORDS)
+                store(records, (block * records.shape[1] + argument) * BLOCK_WORDS, line)
 
 
 @kernel
@@ -165,6 +181,7 @@ def execute_instructions(
     batch_key: int,
     workspace: Array,
     ports: Array,
+    records: Array,
     offsets: Array,
     events: Array,
 ) -> None:
@@ -173,10 +190,11 @@ def execute_instructions(
     Args:
         workspace: uint64, shape (tile_count, row_count * TILE_WORDS).
         ports: uint64, shape (port_count, tile_count * TILE_WORDS).
+        records: the blocks of whole tiles.
         offsets: with `events`, the noise as `frame_noise` describes it.
     """
-    pending = np.empty((2, _FLIP_CAPACITY), np.uint32)
+    pending = np.empty(_FLIP_CAPACITY + 2 * LINE_LANES, np.uint64)
     for tile, rows in enumerate(workspace):
-        memory = (rows, rows.view(np.uint8), ports, pending)
+        memory = (rows, rows.view(np.uint8), ports, records[tile * _TILE_BLOCKS :], pending)
         noise = (offsets[tile], events[tile])
         _execute_tile((instructions, flips), batch_key, tile, memory, noise)

@@ -7,7 +7,16 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.engine.frame_format import FLIP, INSTRUCTION, MESSAGE, NOISE_BLOCK, OUTCOME_COUNT, SIZES
+from qpunet.engine.frame_format import (
+    BLOCK_SHOTS,
+    BLOCK_WORDS,
+    FLIP,
+    INSTRUCTION,
+    MESSAGE,
+    NOISE_BLOCK,
+    OUTCOME_COUNT,
+    SIZES,
+)
 from qpunet.engine.frame_kernels import execute_instructions
 from qpunet.engine.frame_noise import read_link_tiles, sample_local_noise
 from qpunet.engine.simd import allocate_aligned
@@ -28,7 +37,7 @@ class Correction(NamedTuple):
 class FrameProgram:
     """A loaded `qpu-<i>.bin`.
 
-    Rows of the ports are the packed link sites, the inbox, the outbox and the records.
+    Rows of the ports are the packed link sites, then the inbox, then the outbox.
 
     Attributes:
         peers: the QPUs that it sends corrections to or receives them from.
@@ -54,8 +63,8 @@ class FrameProgram:
         self.awaited_counts: list[int] = np.bincount(incoming["phase"], None, phase_count).tolist()
         self.correction_bit_count = int(outgoing["row_count"].sum())
         input_count = 2 * self.sizes["packed_sites"] + int(incoming["row_count"].sum())
-        self.first_record_row = input_count + self.correction_bit_count
-        self.row_count = self.sizes["rows"] + self.first_record_row + self.record_count
+        self.port_count = input_count + self.correction_bit_count
+        self.row_count = self.sizes["rows"] + self.port_count + self.record_count
 
     def list_events(
         self, batch_key: int, link_events: Sequence[Array], ports: Array
@@ -95,18 +104,21 @@ class FrameRun:
     ) -> None:
         sizes, tile_count = program.sizes, -(-shot_count // TILE_SHOTS)
         self._program, self._shot_count = program, shot_count
-        row_count = program.first_record_row + program.record_count
+        row_count = program.port_count
         ports = allocate_aligned(row_count * tile_count * TILE_WORDS, np.uint64)
         self._port_bytes, self._row_size = ports.view(np.uint8), tile_count * TILE_WORDS * 8
         self._port_memory = self._port_bytes.data
-        self._ports = ports.reshape(row_count, tile_count * TILE_WORDS)
+        ports = ports.reshape(row_count, tile_count * TILE_WORDS)
+        records = allocate_aligned(tile_count * program.record_count * TILE_WORDS, np.uint64)
+        self._blocks = records.reshape(tile_count * TILE_WORDS // BLOCK_WORDS, -1, BLOCK_WORDS)
         workspace = allocate_aligned(tile_count * sizes["rows"] * TILE_WORDS, np.uint64)
         self._kernel_arguments: tuple[Any, ...] = (
             program.arrays["flips"],
             batch_key,
             workspace.reshape(tile_count, -1),
-            self._ports,
-            *program.list_events(batch_key, link_events, self._ports),
+            ports,
+            self._blocks,
+            *program.list_events(batch_key, link_events, ports),
         )
         self._awaited = dict(program.incoming)
         self._awaited_counts = list(program.awaited_counts)
@@ -146,21 +158,26 @@ class FrameRun:
         return corrections
 
     @property
-    def records(self) -> Array:
-        """Flips against the reference sample: uint64, shape (record_count, ceil(shots / 64)).
-
-        Bit `s % 64` of word `s // 64` is shot s, and the padding bits are zero.
-        """
+    def blocks(self) -> Array:
+        """Flips against the reference sample, in blocks whose padding bits are zero."""
         if not self.is_finished:
             raise ValueError(f"{len(self._awaited)} correction messages have not arrived")
-        word_count = -(-self._shot_count // 64)
-        records = self._ports[self._program.first_record_row :, :word_count]
-        records[:, -1] &= np.uint64((1 << 64) - 1 >> -self._shot_count % 64)
-        return np.ascontiguousarray(records)
+        full_count, remainder = divmod(self._shot_count, BLOCK_SHOTS)
+        if remainder:
+            mask = ((1 << remainder) - 1).to_bytes(BLOCK_SHOTS // 8, "little")
+            self._blocks[full_count] &= np.frombuffer(mask, np.uint64)
+        return self._blocks[: full_count + (remainder > 0)]
+
+    @property
+    def records(self) -> Array:
+        """`blocks` as packed rows: uint64, shape (record_count, ceil(shot_count / 64))."""
+        blocks = self.blocks
+        rows = blocks.swapaxes(0, 1).reshape(-1, len(blocks) * BLOCK_WORDS)
+        return np.ascontiguousarray(rows[:, : -(-self._shot_count // 64)])
 
     def get_record(self) -> QpuRecord:
         """Return the digest and counts that the batch commits for this QPU."""
-        digest = xxhash.xxh3_128_hexdigest(self.records.reshape(-1).data, self._shot_count)
+        digest = xxhash.xxh3_128_hexdigest(self.blocks.reshape(-1).data, self._shot_count)
         bit_count = self._program.correction_bit_count * self._shot_count
         return QpuRecord(digest, self._shot_count, bit_count)
 

@@ -31,6 +31,8 @@ from qpunet.arrays import Array
 
 VECTOR_LANES = 64
 SHORT_LANES = 16
+LINE_LANES = 8
+"""The 64-bit lanes in a cache line."""
 
 Vector = Any
 """A value of `VectorType` inside a kernel."""
@@ -332,6 +334,7 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
 
 load, broadcast, get_lane_indices = create_constructors(VECTOR_LANES)
 load_short, broadcast_short, get_short_lane_indices = create_constructors(SHORT_LANES)
+load_line, broadcast_line, _ = create_constructors(LINE_LANES)
 _, _, get_half_lane_indices = create_constructors(VECTOR_LANES // 2)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)

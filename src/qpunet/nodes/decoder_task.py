@@ -8,7 +8,9 @@ from pathlib import Path
 import numpy as np
 
 from qpunet.arrays import Array, map_arrays
-from qpunet.decoding.tally import Tallier
+from qpunet.decoding.tally import ScannedChunk, Tallier
+from qpunet.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
+from qpunet.engine.simd import allocate_aligned
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import retain_payload
 from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
@@ -16,8 +18,6 @@ from qpunet.nodes.task import AmortizingStepSizer, ProgramCache, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
 
-_STEP_RECORD_BYTES = 4 << 20
-_CACHE_LINE_SHOTS = 512
 _REPORT_INTERVAL_S = 0.5
 """Bounds the work that is lost when an attempt is cancelled."""
 
@@ -28,39 +28,37 @@ class RecordSlice:
     def __init__(self, shots: ShotRange) -> None:
         self.shots = shots
         self.next_shot = shots.first_shot
-        self.qpu_records: dict[int, Array] = {}
+        self.qpu_blocks: dict[int, Array] = {}
+        self._first_block = shots.first_shot // BLOCK_SHOTS
+        self._block_count = -(-shots.end_shot // BLOCK_SHOTS) - self._first_block
+        self._chunk: ScannedChunk | None = None
+        self._chunk_start = 0
 
     def add_records(self, qpu: int, data: Array) -> None:
-        word_count = -(-self.shots.shot_count // WORD_SHOTS)
-        self.qpu_records[qpu] = data.view(np.uint64).reshape(-1, word_count)
+        """Take the bytes of every block of `qpu` that has some of the slice's shots."""
+        self.qpu_blocks[qpu] = data.view(np.uint64).reshape(self._block_count, -1, BLOCK_WORDS)
 
-    def count_cached_shots(self) -> int:
-        """Return how many shots' records stay in the cache between their copy and their use."""
-        row_count = sum(len(records) for records in self.qpu_records.values())
-        block_count = _STEP_RECORD_BYTES * 8 // (max(row_count, 1) * _CACHE_LINE_SHOTS)
-        return max(block_count, 1) * _CACHE_LINE_SHOTS
+    def tally_shots(self, tallier: Tallier, max_shot_count: int) -> Tally:
+        """Count the next shots: at least one, and at most `max_shot_count`."""
+        if self._chunk is None:
+            self._chunk_start = self.next_shot - self.next_shot % BLOCK_SHOTS
+            self._chunk = self._scan_chunk(tallier)
+        start, chunk_shot_count = self.next_shot - self._chunk_start, len(self._chunk.syndromes)
+        stop = min(start + max_shot_count, chunk_shot_count)
+        tally = tallier.tally_range(self._chunk, start, stop)
+        self.next_shot += stop - start
+        if stop == chunk_shot_count:
+            self._chunk = None
+        return tally
 
-    def take_records(self, max_shot_count: int) -> tuple[Array, int]:
-        """Return the next shots' records, stacked in QPU order, and the number of those shots.
-
-        They are whole words if `max_shot_count` allows, and otherwise a part of one word, moved to
-        its low bits. Padding bits are zero.
-        """
-        first_word, first_bit = divmod(self.next_shot - self.shots.first_shot, WORD_SHOTS)
-        is_whole_words = first_bit == 0 and max_shot_count >= WORD_SHOTS
-        if is_whole_words:
-            shot_count = max_shot_count - max_shot_count % WORD_SHOTS
-        else:
-            shot_count = min(max_shot_count, WORD_SHOTS - first_bit)
-        shot_count = min(shot_count, self.shots.end_shot - self.next_shot)
-        words = slice(first_word, first_word - (-shot_count // WORD_SHOTS))
-        parts = [self.qpu_records[qpu][:, words] for qpu in range(len(self.qpu_records))]
-        records = np.ascontiguousarray(np.concatenate(parts))
-        if not is_whole_words:
-            records >>= np.uint64(first_bit)
-            records &= np.uint64((1 << shot_count) - 1)
-        self.next_shot += shot_count
-        return records, shot_count
+    def _scan_chunk(self, tallier: Tallier) -> ScannedChunk:
+        first = self._chunk_start // BLOCK_SHOTS - self._first_block
+        selected = slice(first, first + tallier.chunk_block_count)
+        parts = [self.qpu_blocks[qpu][selected] for qpu in range(len(self.qpu_blocks))]
+        blocks = allocate_aligned(sum(part.size for part in parts), np.uint64)
+        blocks = np.concatenate(parts, axis=1, out=blocks.reshape(len(parts[0]), -1, BLOCK_WORDS))
+        shot_count = min(len(blocks) * BLOCK_SHOTS, self.shots.end_shot - self._chunk_start)
+        return tallier.scan_chunk(blocks, shot_count)
 
 
 class DecoderTask(Task):
@@ -87,7 +85,7 @@ class DecoderTask(Task):
 
     def _load_tallier(self) -> tuple[Tallier, StepSizer]:
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
-        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(_CACHE_LINE_SHOTS)
+        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(BLOCK_SHOTS)
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)
@@ -110,10 +108,8 @@ class DecoderTask(Task):
         with self._clock.allow_sleep():
             tallier, step_sizer = self._loaded
             start_ns = time.monotonic_ns()
-            max_shot_count = min(step_sizer.unit_count, record_slice.count_cached_shots())
-            records, shot_count = record_slice.take_records(max_shot_count)
-            tally = tallier.tally(records, shot_count)
-        step_sizer.record_step(shot_count, time.monotonic_ns() - start_ns)
+            tally = record_slice.tally_shots(tallier, step_sizer.unit_count)
+        step_sizer.record_step(tally.shot_count, time.monotonic_ns() - start_ns)
         self._unreported_tally = self._unreported_tally.merge(tally)
         end_shot = record_slice.next_shot
         if end_shot == record_slice.shots.end_shot:

@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-import numpy as np
-
 from qpunet.arrays import Array, map_arrays, unpack_arrays
+from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.engine.frames import FrameProgram, FrameRun
 from qpunet.engine.streams import derive_batch_key
 from qpunet.nodes.connection import retain_payload
@@ -12,7 +11,6 @@ from qpunet.nodes.messages import (
     CORRECTION_FRAME,
     EVENT_FRAME,
     RECORD_FRAME,
-    WORD_SHOTS,
     Label,
     OpenGang,
     QpuResult,
@@ -122,11 +120,11 @@ class QpuTask(Task):
         return state.run
 
     def _finish_run(self, qpu: int, run: FrameRun) -> None:
-        records = run.records
+        blocks = run.blocks
         for node, shots in self._slices:
-            words = slice(shots.first_shot // WORD_SHOTS, -(-shots.end_shot // WORD_SHOTS))
+            payload = blocks[shots.first_shot // BLOCK_SHOTS : -(-shots.end_shot // BLOCK_SHOTS)]
             label = (RECORD_FRAME, qpu, shots.first_shot, shots.shot_count)
-            self._send(node, label, np.ascontiguousarray(records[:, words]), "record")
+            self._send(node, label, payload, "record")
         self._records[qpu] = run.get_record()
         self._states[qpu].run = None
         if len(self._records) == len(self._states):
