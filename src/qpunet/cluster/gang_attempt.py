@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from qpunet.cluster.gang_batch import Batch
-from qpunet.cluster.gang_costs import UNIT_SHOTS, CostModel
+from qpunet.cluster.gang_costs import CostModel
 from qpunet.cluster.gang_program import BatchFailedError, ProgramUnavailableError
 from qpunet.cluster.gang_slices import balance_units, count_units, split_ranges
 from qpunet.cluster.gangs import Gang
@@ -140,7 +140,7 @@ class Attempt:
         if role == "decoder" and role not in self._cost_model.measured_roles:
             # Decoders differ in speed by five orders of magnitude, so assume a slow one.
             backlogs_ns, min_share_ns = [0.0] * len(loads), 0.0
-        shot_ns, unit_shots = self._cost_model.shot_ns[role], UNIT_SHOTS[role]
+        shot_ns, unit_shots = self._cost_model.shot_ns[role], self._cost_model.get_unit_shots(role)
         unit_count = count_units(ranges, unit_shots)
         shares = balance_units(unit_count, shot_ns * unit_shots, backlogs_ns, min_share_ns)
         parts = zip(loads, split_ranges(ranges, unit_shots, shares), strict=False)

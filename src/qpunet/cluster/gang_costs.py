@@ -3,18 +3,19 @@
 import math
 
 from qpunet.cluster.gang_program import BatchProgram
+from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
 
 TILE_SHOTS = 4096
 """Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
-
-UNIT_SHOTS: dict[Role, int] = {"link": TILE_SHOTS, "decoder": WORD_SHOTS}
 
 _INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
 """CPU time per shot and measurement record, until a measurement replaces it."""
 
 _SMOOTHING = 0.3
 _LONG_STEP_NS = 0.5e9
+_MAX_BLOCK_NS = 2e9
+"""Slower decoders share a block of records, at the cost of receiving and scanning all of it."""
 _MIN_SLICE_NS = 20e6
 _MIN_SLICE_NS_PER_QPU = 1e6
 """A slice takes one frame per QPU, of about 25 us. This keeps that cost at a few percent."""
@@ -45,6 +46,13 @@ class CostModel:
         """Whether the decoder is unmeasured, or takes long for even one shot."""
         return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
 
+    def get_unit_shots(self, role: Role) -> int:
+        """Return the size of the units in which link or decoder nodes divide a batch."""
+        if role == "link":
+            return TILE_SHOTS
+        is_fast = role in self.measured_roles and self.shot_ns[role] * BLOCK_SHOTS <= _MAX_BLOCK_NS
+        return BLOCK_SHOTS if is_fast else WORD_SHOTS
+
     def record_cpu_time(self, role: Role, cpu_ns: int, shot_count: int) -> None:
         weight = _SMOOTHING if role in self.measured_roles else 1.0
         self.shot_ns[role] += weight * (max(cpu_ns, 1) / shot_count - self.shot_ns[role])
@@ -62,8 +70,8 @@ class CostModel:
         """
         cpu_ns = {role: shot_ns * self._batch_size for role, shot_ns in self.shot_ns.items()}
         latency_ns = _CONTROL_LATENCY_NS + cpu_ns["qpu"] * min(_QPU_WAIT_FACTOR / gang_size, 1)
-        for role, unit_shots in UNIT_SHOTS.items():
-            unit_count = math.ceil(self._batch_size / unit_shots)
+        for role in ("link", "decoder"):
+            unit_count = math.ceil(self._batch_size / self.get_unit_shots(role))
             slice_count = min(unit_count, core_count, max(cpu_ns[role] // self.min_slice_ns, 1))
             latency_ns += cpu_ns[role] / slice_count
         batch_count = _OVERSUBSCRIPTION * core_count * latency_ns / sum(cpu_ns.values())

@@ -194,7 +194,8 @@ def execute_instructions(
         offsets: with `events`, the noise as `frame_noise` describes it.
     """
     pending = np.empty(_FLIP_CAPACITY + 2 * LINE_LANES, np.uint64)
-    for tile, rows in enumerate(workspace):
+    for tile in range(len(workspace)):
+        rows = workspace[tile]  # Iteration would lose the contiguous layout.
         memory = (rows, rows.view(np.uint8), ports, records[tile * _TILE_BLOCKS :], pending)
         noise = (offsets[tile], events[tile])
         _execute_tile((instructions, flips), batch_key, tile, memory, noise)

@@ -27,7 +27,7 @@ Label = tuple[int, int, int, int]
 CONTROL_FRAME = 0  # No values. The payload is one MessagePack message of this module.
 EVENT_FRAME = 1  # QPU, first shot, shot count.
 CORRECTION_FRAME = 2  # Receiving QPU, sending QPU, sequence number.
-RECORD_FRAME = 3  # QPU, first shot, shot count.
+RECORD_FRAME = 3  # QPU, first shot, shot count. Holds every block that has one of the shots.
 CONTROL_LABEL: Label = (CONTROL_FRAME, 0, 0, 0)
 
 
