@@ -8,7 +8,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.link_sites import lower_link_program
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.engine.links import LinkProgram, LinkRun, read_tiles
+from qpunet.engine.links import LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
@@ -93,6 +93,17 @@ def test_occupancy_and_stall_time_of_one_deterministic_pair():
     assert batch.to_seconds(batch.get_mean("qpu_stall_time")) == pytest.approx(2 * 3e-3)
 
 
+def count_sparse_events(buffer, packed_count, sparse_count):
+    """Return the number of events of each sparse site in a QPU's buffer."""
+    counts, position = 0, 0
+    while position < len(buffer):
+        position += packed_count * TILE_SHOTS // 4
+        offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
+        position += 8 * (sparse_count // 2 + 1 + (offsets[-1] + 3) // 4)
+        counts += np.diff(offsets)
+    return counts
+
+
 def test_thinned_envelopes_give_each_site_its_mean_error_rate():
     layer = {"qpu": {"t1": 4, "t2": 4}, "plan": {"partition": "graph", "remote_gate": "gate"}}
     evaluation = compile_text(MEMORY, {"network": {"qpu_count": 4}}, layer).plan.evaluation
@@ -101,7 +112,7 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
     buffers = LinkProgram(arrays).simulate(5, 0, shot_count).events
     for qpu, buffer in enumerate(buffers):
         sizes = [np.diff(offsets)[qpu] for offsets in (sites.packed_offsets, sites.sparse_offsets)]
-        counts = sum(np.diff(tile.offsets) for tile in read_tiles([buffer], *sizes))
+        counts = count_sparse_events(buffer, *sizes)
         operations = circuit.operations[sites.operation_sites < -1]
         operations = operations[evaluation.distributed.qubit_qpus[operations["a"]] == qpu]
         expected = circuit.channels1[operations["argument"]].sum(axis=1) * shot_count

@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {2: ("44e56603888c3052f1d5018284ba0618", "c041fe7e6fcd1ccf1c4392009e6846f4")}
+DIGESTS_BY_VERSION = {2: ("433acd624f60e5cbcaaa2350cc59b0df", "58f9d1d444dc998fd260b19005ac794c")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -161,6 +161,8 @@ def load_kernels() -> None:
         detectors_rows=index,
         observables_offsets=offsets,
         observables_rows=index,
+        measurements_offsets=offsets,
+        measurements_rows=index,
         qpu_count=np.array([1]),
         detector_qpus=index,
         postselected_detectors=index[:0],

@@ -142,7 +142,7 @@ def _execute_tile(
         upcoming = instructions[np.uint64(min(index + _PREFETCH_DISTANCE, len(instructions) - 1))]
         if upcoming.cold_rows:
             _prefetch_operands(upcoming, tile, rows, ports, records)
-        opcode, argument = instruction.opcode, np.int64(instruction.argument)
+        opcode, argument = instruction.opcode, instruction.argument
         target, source = instruction.target * TILE_WORDS, instruction.source * TILE_WORDS
         if opcode == opcodes.XOR:
             for word in range(0, TILE_WORDS, SHORT_LANES):
@@ -163,7 +163,7 @@ def _execute_tile(
                 store(rows, target + word, bits)
         elif opcode == opcodes.BERNOULLI:
             key = derive_key(batch_key, _BERNOULLI_STREAMS + argument)
-            _draw_bernoulli_row(rows, target, key, tile, np.int64(instruction.density))
+            _draw_bernoulli_row(rows, target, key, tile, instruction.density)
         elif opcode == opcodes.RECEIVE:
             copy_row(rows, target, ports, argument * ports.shape[1] + tile * TILE_WORDS)
         elif opcode == opcodes.SEND:

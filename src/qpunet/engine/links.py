@@ -7,7 +7,6 @@ The buffer for one QPU holds, for each tile in turn and with each part padded to
 - the events: uint16, `pauli << TILE_BITS | shot in tile`. An event that occurs twice cancels.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -48,22 +47,6 @@ class TileErrors(NamedTuple):
     masks: Array
     offsets: Array
     events: Array
-
-
-def read_tiles(buffers: Sequence[Array], packed_count: int, sparse_count: int) -> list[TileErrors]:
-    """Return views of the tiles in the buffers of a QPU with the given numbers of sites."""
-    tiles = []
-    for buffer in buffers:
-        position = 0
-        while position < len(buffer):
-            masks = np.ndarray((packed_count, 2, TILE_WORDS), np.uint64, buffer, position)
-            position += masks.nbytes
-            offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
-            position += offsets.nbytes + -offsets.nbytes % 8
-            events = np.ndarray(offsets[-1], np.uint16, buffer, position)
-            position += events.nbytes + -events.nbytes % 8
-            tiles.append(TileErrors(masks, offsets, events))
-    return tiles
 
 
 @kernel

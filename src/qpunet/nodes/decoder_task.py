@@ -98,7 +98,7 @@ class DecoderTask(Task):
         _, qpu, first_shot, _ = label
         record_slice = self._slices[first_shot]
         record_slice.add_records(qpu, retain_payload(payload))
-        if len(record_slice.qpu_records) == self._request.qpu_count:
+        if len(record_slice.qpu_blocks) == self._request.qpu_count:
             self._complete_slices.append(record_slice)
 
     def run_step(self) -> None:

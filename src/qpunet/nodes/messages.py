@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 WORD_SHOTS = 64
 RESERVATION_TIMEOUT_S = 10.0
 
