@@ -184,8 +184,9 @@ def _compile_earlier_plan(text: str, sections: Sections, command: str) -> Compil
         Path(name, "sweep.toml").write_text("\n".join(['circuit = "circuit.stim"', *keys]), "utf-8")
         export = subprocess.check_output([command, "export", Path(name, "sweep.toml")], text=True)
     network = {"qpu_count": 1, "data_qubits": MAX_QUBIT_COUNT}
+    plan = {"partition": "contiguous", "remote_gate": "gate", "objective": "ebits"}
     return compile_text(
-        export, {"network": network, "qpu": {"t2": math.inf}, "decoder": "matching"}
+        export, {"network": network, "plan": plan, "qpu": {"t2": math.inf}, "decoder": "matching"}
     )
 
 
