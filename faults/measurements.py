@@ -1,6 +1,8 @@
 """Measures what faults cost, and what results occupy, through the public client."""
 
+import contextlib
 import itertools
+import sqlite3
 import time
 import uuid
 from collections.abc import Iterator, Sequence
@@ -15,6 +17,7 @@ from faults.history import History
 from faults.injector import Injector
 from faults.workload import wait_until
 from qpunet import Client, LocalCluster, Sweep
+from qpunet.ledger.replica import DATABASE_NAME
 
 ENDLESS_SHOTS = 10**10
 _POLL_INTERVAL_S = 0.02
@@ -117,13 +120,20 @@ def measure_stragglers(directory: Path, distance: int, duration_s: float) -> Ite
 
 
 def _measure_ledger_bytes(directory: Path, sweep: Sweep) -> int:
-    """Run `sweep`, and return the size of a stopped host's files, apart from etcd's."""
+    """Run `sweep`, and return the size of a stopped host's ledger without its evictable batches."""
     with LocalCluster(directory) as cluster:
         if (state := cluster.client.run(sweep).state) != "completed":
             raise ValueError(f"the sweep is {state}, expected completed")
         time.sleep(45)  # Decoder models are deleted 30 s after their configuration ends.
-    paths = (directory / "host-0" / "ledger").rglob("*")
-    return sum(path.stat().st_size for path in paths if path.is_file())
+    ledger_directory = directory / "host-0" / "ledger"
+    with (
+        contextlib.closing(sqlite3.connect(ledger_directory / DATABASE_NAME)) as replica,
+        contextlib.closing(sqlite3.connect(":memory:")) as copy,
+    ):
+        replica.backup(copy)
+        copy.executescript("DELETE FROM rows WHERE table_name GLOB 'shared_*'; VACUUM")
+        database_bytes = len(copy.serialize())
+    return database_bytes + sum(path.stat().st_size for path in ledger_directory.rglob("*.zst"))
 
 
 def measure_storage(directory: Path, batch_size: int, seed_count: int) -> float:

@@ -171,3 +171,23 @@ def test_health_metrics_and_logs(shared_cluster):
     logs = [shared_cluster.directory.get_log_file(f"host-{i}").read_text() for i in range(3)]
     [record] = [json.loads(line) for log in logs for line in log.splitlines() if name in line]
     assert (record["route"], record["status"]) == ("submit_sweep", 201)
+
+
+def test_sweeps_are_searched_and_paged_and_show_their_rate(shared_cluster):
+    def list_names(**parameters):
+        reply = client.request("GET", "/v1/sweeps", params=parameters | {"user": user})
+        return [sweep["name"] for sweep in reply.json()["sweeps"]]
+
+    user, client = shared_cluster.add_user()
+    for name in ("Ring 1", "grid", "ring 2"):
+        client.run(create_sweep(name=name))
+    sweep_id = client.submit(create_sweep(name="long", seed=1101, shots=10**9))
+    wait_until(lambda: client.get_progress(sweep_id)["shots_per_second"])
+    assert list_names(search="RING", offset=1) == ["Ring 1"]
+    assert list_names(offset=1, limit=2) == ["ring 2", "grid"]
+    assert list_names(active=True) == list_names(search=sweep_id[4:]) == ["long"]
+    progress = client.get_progress(sweep_id)
+    assert progress["remaining_shots"] == 10**9 - progress["committed_shots"]
+    assert client.cancel(sweep_id)["remaining_shots"] == 0
+    [share] = [row for row in client.get_cluster_status()["users"] if row["user"] == user]
+    assert 0 < share["recent_cpu_seconds"] < share["cpu_seconds"]
