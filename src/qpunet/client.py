@@ -105,16 +105,18 @@ class Client:
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
         """Like `submit`, but return the user's earlier sweep with this content and `scope`.
 
-        An earlier sweep that was cancelled or has failed is submitted again.
+        An earlier sweep is submitted again if it or one of its estimates was cancelled or failed.
         """
         content = hashlib.sha256(repr(scope).encode() + sweep.submission.encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
-        return next(
-            sweep_id
-            for sweep_id in sweep_ids
-            if self.get_progress(sweep_id)["state"] not in ("cancelled", "failed")
-        )
+
+        def has_stopped(sweep_id: str) -> bool:
+            progress = self.get_progress(sweep_id)
+            parts = [progress, *(row["estimate"] for row in progress["configurations"])]
+            return any(part and part["state"] in ("cancelled", "failed") for part in parts)
+
+        return next(itertools.filterfalse(has_stopped, sweep_ids))
 
     def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
         """Submit `sweep` and return its final results."""

@@ -50,9 +50,8 @@ def test_cancelling_keeps_a_partial_estimate(shared_cluster):
     client = shared_cluster.client
     circuit = {"generator": "surface_code:rotated_memory_x", "distance": 7, "noise": 0.0005}
     network = {"qpu_count": 2}
-    sweep_id = client.submit(
-        create_sweep(circuit=circuit, network=network, estimate={"precision": 1.01})
-    )
+    sweep = create_sweep(circuit=circuit, network=network, estimate={"precision": 1.01})
+    sweep_id = client.submit_or_resume(sweep)
     for progress in client.watch_progress(sweep_id):
         if run_count := progress["configurations"][0]["estimate"]["run_count"]:
             break
@@ -62,3 +61,4 @@ def test_cancelling_keeps_a_partial_estimate(shared_cluster):
     assert estimate["state"] == "cancelled"
     assert estimate["run_count"] >= run_count
     assert estimate["logical_error_rate"] > 0
+    assert client.cancel(client.submit_or_resume(sweep))["sweep_id"] != sweep_id

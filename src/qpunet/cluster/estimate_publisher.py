@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+from collections import OrderedDict
+from collections.abc import Iterator
 
 import msgspec
 
@@ -75,7 +77,8 @@ class EstimatePublisher:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._stale_keys: set[ConfigurationKey] = set()
+        self._stale_keys: OrderedDict[str, set[ConfigurationKey]] = OrderedDict()
+        """By sweep ID. The sweeps take turns, so that a large request delays no other one."""
         self._changed = asyncio.Event()
         host.subscribe(self._handle_ledger_change)
 
@@ -84,14 +87,22 @@ class EstimatePublisher:
         while True:
             await self._changed.wait()
             self._changed.clear()
-            keys, self._stale_keys = sorted(self._stale_keys), set()
-            for start in range(0, len(keys), _GROUP_SIZE):
-                await asyncio.gather(*map(self._publish, keys[start : start + _GROUP_SIZE]))
+            while keys := list(itertools.islice(self._pop_stale_keys(), _GROUP_SIZE)):
+                await asyncio.gather(*map(self._publish, keys))
+
+    def _pop_stale_keys(self) -> Iterator[ConfigurationKey]:
+        while self._stale_keys:
+            sweep_id, keys = self._stale_keys.popitem(last=False)
+            key = keys.pop()
+            if keys:
+                self._stale_keys[sweep_id] = keys
+            yield key
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         active_keys = self._host.state.active_estimates.keys()
         if self._host.is_leader and active_keys:
-            self._stale_keys.update(active_keys if keys is None else active_keys & keys)
+            for key in active_keys if keys is None else active_keys & keys:
+                self._stale_keys.setdefault(key.sweep_id, set()).add(key)
             self._changed.set()
 
     async def _publish(self, key: ConfigurationKey) -> None:

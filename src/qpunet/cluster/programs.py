@@ -21,6 +21,7 @@ from qpunet.cluster.worker_tasks import (
 from qpunet.cluster.workers import CpuAccount, TaskFailedError, WorkerPool
 from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
+from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Phase, Plan
 from qpunet.spec.aliases import SampleKind
 
@@ -63,7 +64,8 @@ class ProgramBuilder:
         """Yield a plan and its decoder model, while the cache holds them."""
         reused = None
         if source := self.find_plan_source(key):
-            with contextlib.suppress(TaskFailedError):  # This machine builds other bits.
+            # A machine that builds other bits searches for its own plan.
+            with contextlib.suppress(TaskFailedError, UnavailableError):
                 reused = await self.open_programs(*source, account)
         with reused or self._cache.create_directory() as directory:
             if source and reused:

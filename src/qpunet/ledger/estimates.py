@@ -79,13 +79,18 @@ def request_estimates(state: LedgerState, entry: RequestEstimates) -> Outcome:
     return APPLIED
 
 
+def _has_runs(state: LedgerState, runs_key: str, run_count: int) -> bool:
+    """Whether the first `run_count` runs are stored. Irreproducible runs are deleted."""
+    return state.get_estimate_runs(runs_key).keys() >= set(range(run_count))
+
+
 def _build_request(
     state: LedgerState, status: ConfigurationStatus, entry: RequestEstimates
 ) -> EstimateStatus | None:
     """Return the estimate that replaces the configuration's, or None if that one suffices."""
     estimate = state.get_estimate(status.key)
     new_estimate = EstimateStatus(entry.precision, is_conditional=True)
-    if estimate is None:
+    if estimate is None or not _has_runs(state, estimate.runs_key, estimate.run_count):
         return new_estimate
     if estimate.state in ("cancelled", "failed"):
         if status.revision > entry.revision:
@@ -134,7 +139,7 @@ def publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
         return DUPLICATE
     if estimate.runs_key not in ("", entry.runs_key):
         return DUPLICATE
-    if not state.get_estimate_runs(entry.runs_key).keys() >= set(range(entry.run_count)):
+    if not _has_runs(state, entry.runs_key, entry.run_count):
         raise RejectionError(f"run_count = {entry.run_count} exceeds the committed prefix")
     published = replace(
         estimate,

@@ -25,6 +25,9 @@ from qpunet.spec.validation import format_value, parse_json
 
 MAX_QUEUED_PER_USER = 50_000
 _MAX_INLINE_BODY_BYTES = 1 << 20
+_ESTIMATES_PER_ENTRY = 500
+"""Applying more at once would delay heartbeats."""
+
 _MAX_ESTIMATE_BODY_BYTES = 1 << 10
 _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20
@@ -187,10 +190,9 @@ async def request_estimates(
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
         if found and can_estimate(found) and (found.is_active or is_wide):
             indices.append(index)
-    if indices:
-        await agent.host.append(
-            RequestEstimates(sweep.sweep_id, indices, precision, sweep.revision)
-        )
+    for start in range(0, len(indices), _ESTIMATES_PER_ENTRY):
+        part = indices[start : start + _ESTIMATES_PER_ENTRY]
+        await agent.host.append(RequestEstimates(sweep.sweep_id, part, precision, sweep.revision))
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 
