@@ -139,9 +139,7 @@ def compare_policies(qpu_count, distance, rounds, shot_count):
         compiled = compile_configuration(configuration, None, recipe=recipe)
         evaluation = change_options(compiled.plan.evaluation, ScheduleOptions(False))
         rate = predict_error_rate(evaluation.distributed.circuit, compiled.circuit)
-        print(
-            f"{qpu_count} borrow_depth {depth}: {evaluation.pilot.mean_duration_s:.2f} s, {rate:.2e}"
-        )
+        print(f"{qpu_count} depth {depth}: {evaluation.pilot.mean_duration_s:.2f} s, {rate:.2e}")
     schedule = evaluation.schedule
     stops, sources = schedule.clocks["input_stop"].copy(), schedule.inputs["clock"].astype(np.int32)
     steps = (stops, schedule.clocks["request"].copy(), sources, schedule.inputs["offset"] / 1e12)

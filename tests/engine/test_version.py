@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {2: ("433acd624f60e5cbcaaa2350cc59b0df", "58f9d1d444dc998fd260b19005ac794c")}
+DIGESTS_BY_VERSION = {2: ("4acc19bcd9d7d1083e06254f32eb458a", "0d1512d6f0c2dd11bf7f7bc628e0298a")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -9,6 +9,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.link_resources import Routes, order_routes
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.schedule.clocks import Schedule, assign_clocks
+from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests
 from qpunet.compiler.schedule.slots import Pools, lock_comm_qubits, size_pools
 from qpunet.compiler.schedule.tasks import (
@@ -60,4 +61,5 @@ def schedule_circuit(
     tolerance = max(tolerance, int(pair_times.min(initial=2.0**62) * _BLOCK_TOLERANCE))
     order = order_requests(graph, routes, pools)
     limits = (tolerance, get_protocol_time(hardware), _choose_resolution(routes, hardware))
-    return graph, pools, assign_clocks(graph, order, pair_times, limits)
+    schedule = assign_clocks(graph, order, pair_times, limits)
+    return graph, pools, group_steps(schedule, graph.tasks, routes)
