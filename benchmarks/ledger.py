@@ -24,8 +24,8 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks import simulated_host
-from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.compiler.pipeline import compile_configuration
+from qpunet.deployment.hosts import create_local_hosts
 from qpunet.engine.local import run_batch
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import CancelSweep, CommitBatch, CommitPlan, Entry, SubmitSweep

@@ -15,13 +15,13 @@ from types import NoneType, SimpleNamespace
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.cluster.control.host import LedgerHost
-from qpunet.cluster.control.rpc import Method
 from qpunet.cluster.dispatcher import Dispatcher
 from qpunet.cluster.executor import Executor
 from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.cluster.workers import CpuAccount
 from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.network.methods import Method
+from qpunet.replication.host import LedgerHost
 from qpunet.spec.batches import BatchResult
 from tests.support import ledger_host_main
 

@@ -22,9 +22,9 @@ from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
 from faults.workload import LivenessError, wait_until
 from qpunet.cluster.client_file import ClientSettings, read_client_file
-from qpunet.cluster.control.etcd_member import get_client_url
-from qpunet.cluster.control.identity import load_identity
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
+from qpunet.network.identity import load_identity
+from qpunet.replication.etcd.member import get_client_url
 
 _PORT = 7420
 _MAX_ETCD_MEMBER_COUNT = 5

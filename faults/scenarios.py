@@ -28,7 +28,7 @@ from faults.scenario_steps import (
 from faults.session import Session, open_http_client
 from faults.truth import CONFIGURATION_NAMES, build_submission
 from faults.workload import wait_until
-from qpunet.cluster.control.etcd_binary import find_etcd
+from qpunet.replication.etcd.binary import find_etcd
 
 _REPEATED_KILL_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)

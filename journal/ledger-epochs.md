@@ -69,7 +69,7 @@ before, which waits for each peer that already listens but does not serve yet.
 
 ## Do the tests notice?
 
-Each of these changes to the code fails a test in `tests/cluster/control`: accepting a bare majority at a
+Each of these changes to the code fails a test in `tests/replication`: accepting a bare majority at a
 cold start, answering reads without a confirmation round, acknowledging after one copy, and counting a
 restarted host at once. The second and third survived at first: a paused leader resigns by its own timer as
 soon as it resumes, which hid both. The test that catches them pauses the followers instead.

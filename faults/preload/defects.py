@@ -34,8 +34,8 @@ def _plant_double_count() -> None:
 
 def _plant_lost_acknowledgement() -> None:
     """The first sweep that a host receives is acknowledged but never appended."""
-    from qpunet.cluster.control.host import LedgerHost
     from qpunet.ledger.entries import Outcome, SubmitSweep
+    from qpunet.replication.host import LedgerHost
 
     sweep_numbers = itertools.count()
 
@@ -64,7 +64,7 @@ def _plant_stale_read() -> None:
 
 def _plant_missing_read_barrier() -> None:
     """A host answers from its replica at once. Only a fault makes that replica old for long."""
-    from qpunet.cluster.control.host import LedgerHost
+    from qpunet.replication.host import LedgerHost
 
     async def synchronize(_: Any, host: Any, *args: Any, **kwargs: Any) -> Any:
         return host.state.position
@@ -76,7 +76,7 @@ def _plant_false_relay_reports() -> None:
     """A relay returns its own report for each host that does not answer. It takes a partition."""
     from msgspec.structs import replace
 
-    from qpunet.cluster.control.participant import Participant
+    from qpunet.replication.participant import Participant
 
     async def serve_relay_sync(original: Any, participant: Any, relay: Any) -> Any:
         reports = await original(participant, relay)

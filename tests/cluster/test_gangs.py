@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from qpunet.cluster import gang_memory
-from qpunet.cluster.control.identity import create_local_hosts
 from qpunet.cluster.gang_program import BatchFailedError
+from qpunet.deployment.hosts import create_local_hosts
 from qpunet.nodes.messages import TlsFiles
 from tests.support.node_pools import (
     build_program,

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, closing, contextmanager
 
 import pytest
 
-from qpunet.cluster.control.identity import create_local_hosts
+from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import QpunetError
 from qpunet.ledger.database import FORMAT_VERSION
 from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError

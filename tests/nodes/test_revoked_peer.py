@@ -1,6 +1,6 @@
 import pytest
 
-from qpunet.cluster.control.identity import create_local_hosts
+from qpunet.deployment.hosts import create_local_hosts
 from qpunet.nodes.messages import CONTROL_LABEL, NodeAddress, TlsFiles
 from qpunet.nodes.sockets import SocketDirectory
 from qpunet.nodes.transport import TlsEndpoint, Transport

@@ -23,7 +23,7 @@ from pathlib import Path
 import stim
 
 from faults.deployment import kill_processes, list_process_tree
-from qpunet.cluster.control.administration import back_up_cluster
+from qpunet.deployment.administration import back_up_cluster
 from qpunet.ledger.database import Database
 from qpunet.ledger.replica import DATABASE_NAME
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, get_outcomes

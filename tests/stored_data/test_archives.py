@@ -11,10 +11,10 @@ import msgspec
 import pytest
 
 from qpunet import Client
-from qpunet.cluster.control.backup import restore_backup
-from qpunet.cluster.control.identity import JOIN_FILE_NAME, list_identities
-from qpunet.cluster.control.tls import create_authority, issue_host_certificate
+from qpunet.deployment.backup import restore_backup
 from qpunet.errors import QpunetError
+from qpunet.network.identity import JOIN_FILE_NAME, list_identities
+from qpunet.network.tls import create_authority, issue_host_certificate
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep
 

@@ -14,11 +14,11 @@ from pathlib import Path
 
 import psutil
 
-from qpunet.cluster.control.etcd_binary import find_etcd
-from qpunet.cluster.control.identity import create_local_hosts
-from qpunet.cluster.control.rpc import RpcEndpoint
+from qpunet.deployment.hosts import create_local_hosts
 from qpunet.ledger.errors import UnavailableError
+from qpunet.network.rpc import RpcEndpoint
 from qpunet.processes import exit_with_parent
+from qpunet.replication.etcd.binary import find_etcd
 from tests.support import ledger_host_main as methods
 from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
 

@@ -11,13 +11,13 @@ from types import NoneType
 import msgspec
 import uvloop
 
-from qpunet.cluster.control.etcd_binary import find_etcd
-from qpunet.cluster.control.host import HostStatus, LedgerHost
-from qpunet.cluster.control.identity import load_identity
-from qpunet.cluster.control.rpc import Method
-from qpunet.cluster.control.storage import StorageSettings
 from qpunet.ledger.entries import Entry, Outcome
 from qpunet.ledger.model import Member, Position
+from qpunet.network.identity import load_identity
+from qpunet.network.methods import Method
+from qpunet.replication.etcd.binary import find_etcd
+from qpunet.replication.host import HostStatus, LedgerHost
+from qpunet.replication.storage import StorageSettings
 
 
 class View(msgspec.Struct):

@@ -46,7 +46,7 @@ def _build_decoder_model() -> None:
 
 
 def _install_etcd() -> None:
-    from qpunet.cluster.control.etcd_binary import find_etcd
+    from qpunet.replication.etcd.binary import find_etcd
 
     find_etcd()
 

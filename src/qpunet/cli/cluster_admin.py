@@ -34,7 +34,7 @@ def _run_and_print_position(
 
 
 def _list_host_names(data_directory: Path) -> list[str]:
-    from qpunet.cluster.control.identity import list_identities
+    from qpunet.network.identity import list_identities
 
     names = [identity.name for identity in list_identities(data_directory)]
     if not names:
@@ -50,7 +50,7 @@ def recover_cluster(
 
     Run it on one running host. It asserts that none of the running hosts has a rolled-back disk.
     """
-    from qpunet.cluster.control import administration
+    from qpunet.deployment import administration
 
     request = administration.recover_cluster(data_directory)
     _run_and_print_position(request, "the cluster is serving", output_format)
@@ -65,7 +65,7 @@ def drain_host(
     """Give a host no new batches. It finishes its current ones, and keeps its vote."""
     import asyncio
 
-    from qpunet.cluster.control.administration import change_member
+    from qpunet.deployment.administration import change_member
 
     name = host or _list_host_names(data_directory)[-1]
     asyncio.run(change_member(data_directory, "resume" if undo else "drain", name))
@@ -80,8 +80,8 @@ def remove_host(data_directory: DataDirectoryOption, host: _HostOption = None) -
     """
     import asyncio
 
-    from qpunet.cluster.control.administration import change_member
     from qpunet.cluster.launcher import delete_last_host
+    from qpunet.deployment.administration import change_member
 
     local_names = _list_host_names(data_directory)
     name = host or local_names[-1]
@@ -100,7 +100,7 @@ def back_up_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Copy every sweep, result and account, while the cluster runs."""
-    from qpunet.cluster.control import administration
+    from qpunet.deployment import administration
 
     request = administration.back_up_cluster(data_directory, output)
     _run_and_print_position(request, f"wrote {output}", output_format)
@@ -113,7 +113,7 @@ def restore_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Verify a backup, and prepare a new data directory from it."""
-    from qpunet.cluster.control.backup import restore_backup
+    from qpunet.deployment.backup import restore_backup
 
     message = f"run `qpunet cluster up` or `qpunet cluster init` with --data-dir {data_directory}"
     _run_and_print_position(restore_backup(backup, data_directory), message, output_format)

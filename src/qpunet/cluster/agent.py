@@ -9,10 +9,6 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from qpunet.cluster.control.etcd_binary import DEGRADED
-from qpunet.cluster.control.host import LedgerHost
-from qpunet.cluster.control.identity import load_identity
-from qpunet.cluster.control.rpc import Method
 from qpunet.cluster.dispatcher import Dispatcher, Empty
 from qpunet.cluster.executor import Executor
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
@@ -24,7 +20,11 @@ from qpunet.cluster.programs import ProgramBuilder
 from qpunet.cluster.workers import WorkerPool
 from qpunet.errors import QpunetError
 from qpunet.ledger.errors import UnavailableError
+from qpunet.network.identity import load_identity
+from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
+from qpunet.replication.etcd.binary import DEGRADED
+from qpunet.replication.host import LedgerHost
 
 _Response = TypeVar("_Response")
 _BYTES_PER_COMPILE_SLOT = 1536 << 20

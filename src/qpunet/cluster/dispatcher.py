@@ -6,12 +6,12 @@ import time
 
 import msgspec
 
-from qpunet.cluster.control.host import LedgerHost
-from qpunet.cluster.control.rpc import Method
 from qpunet.cluster.estimate_publisher import EstimatePublisher
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Position
 from qpunet.ledger.reuse import find_batch
+from qpunet.network.methods import Method
+from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease, SchedulerStatus
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.scheduler import Scheduler

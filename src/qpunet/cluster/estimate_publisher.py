@@ -7,12 +7,12 @@ from collections.abc import Iterator
 
 import msgspec
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.reuse_keys import format_runs_key
 from qpunet.ledger.entries import PublishEstimate
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.state import LedgerState
+from qpunet.replication.host import LedgerHost
 from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
 
 _GROUP_SIZE = 32

@@ -6,7 +6,6 @@ import logging
 import math
 import time
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.dispatcher import REPORT, WAKE, Empty
 from qpunet.cluster.gang_program import ProgramUnavailableError
 from qpunet.cluster.lease_runner import LeaseRunner
@@ -20,6 +19,7 @@ from qpunet.cluster.workers import (
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Phase, Position
 from qpunet.ledger.state import LedgerState
+from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease
 
 _logger = logging.getLogger(__name__)

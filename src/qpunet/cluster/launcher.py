@@ -22,8 +22,6 @@ from msgspec.structs import asdict, replace
 
 from qpunet.cluster import provisioning
 from qpunet.cluster.client_file import ClientSettings
-from qpunet.cluster.control.etcd_binary import DEGRADED, ETCD_FAILURE, find_etcd
-from qpunet.cluster.control.identity import JOIN_FILE_NAME, delete_host, list_identities
 from qpunet.cluster.machine import (
     LOADING_KERNELS,
     DataDirectory,
@@ -33,6 +31,8 @@ from qpunet.cluster.machine import (
 from qpunet.cluster.node_options import NodeCounts
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.files import write_durably
+from qpunet.network.identity import JOIN_FILE_NAME, delete_host, list_identities
+from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.resource_limits import append_limits, require_file_limit
 
 _POLL_INTERVAL_S = 0.02

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.gang_program import BatchFailedError, ProgramUnavailableError
 from qpunet.cluster.node_pool import NodePool
 from qpunet.cluster.prepared_programs import Prepared, PreparedPrograms
@@ -27,6 +26,7 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Phase
 from qpunet.ledger.reuse import can_complete
+from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.leases import SHOTS_PER_RUN, Lease, Usage
 
 _RETRY_DELAY_S = 0.1

@@ -13,11 +13,6 @@ from pathlib import Path
 import cachetools
 import msgspec
 
-from qpunet.cluster.control.concurrency import TaskSet
-from qpunet.cluster.control.host import LedgerHost
-from qpunet.cluster.control.protocol import TRANSFER_TIMEOUT_S, Chunk
-from qpunet.cluster.control.rpc import Method
-from qpunet.cluster.control.transfer import read_chunk
 from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.cluster.worker_tasks import MANIFEST_FILE_NAME
 from qpunet.cluster.workers import TaskFailedError
@@ -25,6 +20,10 @@ from qpunet.compiler.program_files import list_program_files, read_program_diges
 from qpunet.errors import RefusalError
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.network.concurrency import TaskSet
+from qpunet.network.methods import Method
+from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, read_chunk
+from qpunet.replication.host import LedgerHost
 
 _POLL_INTERVAL_S = 0.25
 _REMEMBERED_MISMATCH_COUNT = 1024

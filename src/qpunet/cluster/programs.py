@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.cluster.program_transfer import ProgramTransfer
 from qpunet.cluster.reuse_keys import add_reuse_keys, compute_input_digest
@@ -23,6 +22,7 @@ from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Phase, Plan
+from qpunet.replication.host import LedgerHost
 from qpunet.spec.aliases import SampleKind
 
 

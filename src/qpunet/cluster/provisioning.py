@@ -9,17 +9,18 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from qpunet.cluster.client_file import ClientSettings
-from qpunet.cluster.control import identity
-from qpunet.cluster.control.listener import get_address_family
 from qpunet.cluster.machine import (
     LOOPBACK_ADDRESS,
     DataDirectory,
     MachineSettings,
 )
+from qpunet.deployment.hosts import create_first_host, create_joining_host, create_local_hosts
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.entries import AddUser
 from qpunet.ledger.files import write_durably
 from qpunet.ledger.model import hash_token
+from qpunet.network import identity
+from qpunet.network.listener import get_address_family
 
 ADMINISTRATOR_NAME = "admin"
 _DEFAULT_HOST_COUNT = 3
@@ -71,7 +72,7 @@ def provision_standalone(
     settings = directory.read_settings()
     settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
     host_count = max(host_count or 0, len(settings.ports)) or _DEFAULT_HOST_COUNT
-    hosts = identity.create_local_hosts(directory.path, host_count, _add_administrator(directory))
+    hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
     ports = dict(settings.ports) if is_running else {}
     for index, host in enumerate(hosts):
         if host.name in ports:
@@ -104,9 +105,9 @@ def provision_member(
         require_free_port(address, port + offset)
     if join_file is None:
         entries = _add_administrator(directory)
-        host = identity.create_first_host(directory.path, address, port + 1, name, entries)
+        host = create_first_host(directory.path, address, port + 1, name, entries)
     else:
-        host = identity.create_joining_host(directory.path, join_file, address, port + 1, name)
+        host = create_joining_host(directory.path, join_file, address, port + 1, name)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
     )

@@ -18,12 +18,12 @@ from pathlib import Path
 
 import psutil
 
-from qpunet.cluster.control.etcd_binary import ETCD_VARIABLE
 from qpunet.cluster.exit_causes import describe_failure
 from qpunet.cluster.machine import DataDirectory
 from qpunet.ledger.files import write_durably
 from qpunet.logs import configure_logging
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
+from qpunet.replication.etcd.binary import ETCD_VARIABLE
 
 _logger = logging.getLogger("qpunet.cluster.watchdog")
 

@@ -18,7 +18,7 @@ from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.cluster.client_file import HEARTBEAT_HEADER
-from qpunet.cluster.control.host import LedgerHost
+from qpunet.replication.host import LedgerHost
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.http_connection import HttpConnection
 

@@ -7,9 +7,9 @@ import prometheus_client
 from fastapi import APIRouter, Request, Response, status
 
 from qpunet.cluster.agent import Agent, AgentStatus
-from qpunet.cluster.control.etcd_binary import DEGRADED
 from qpunet.cluster.machine import DataDirectory
 from qpunet.cluster.process_history import MAX_EVENT_COUNT
+from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse

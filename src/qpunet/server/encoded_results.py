@@ -8,11 +8,11 @@ from contextlib import suppress
 import msgspec
 import zstandard
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
+from qpunet.replication.host import LedgerHost
 from qpunet.server.snapshots import ConfigurationRow, read_row
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate

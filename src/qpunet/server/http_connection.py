@@ -3,7 +3,7 @@
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
-from qpunet.cluster.control.listener import AcceptedConnection
+from qpunet.network.listener import AcceptedConnection
 
 _MAX_HEADER_BYTES = 64 << 10
 

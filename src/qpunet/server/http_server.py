@@ -13,7 +13,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.cluster.agent import Agent
 from qpunet.cluster.client_file import POSITION_HEADER
-from qpunet.cluster.control.listener import Listener
+from qpunet.network.listener import Listener
 from qpunet.resource_limits import CLIENT_FILE_FRACTION
 from qpunet.server.admission import Admission
 from qpunet.server.app import create_app

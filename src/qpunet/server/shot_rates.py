@@ -6,8 +6,8 @@ from collections.abc import MutableMapping
 
 import cachetools
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.model import ConfigurationKey, Sweep
+from qpunet.replication.host import LedgerHost
 
 _WINDOW_S = 60.0
 _SAMPLE_COUNT = 6

@@ -7,10 +7,10 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
+from qpunet.replication.host import LedgerHost
 
 _Item = TypeVar("_Item")
 _MAX_BLOCKING_S = 0.005

@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 import msgspec
 
-from qpunet.cluster.control.host import LedgerHost
 from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, EstimateStatus, Sweep
+from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue

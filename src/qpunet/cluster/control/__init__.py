@@ -1,1 +1,0 @@
-"""Replication of the ledger between hosts: identity, RPC, elections, membership and etcd."""

@@ -1,0 +1,1 @@
+"""Creation, administration, backup and restoration of clusters."""

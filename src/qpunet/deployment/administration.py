@@ -1,0 +1,70 @@
+"""The operator's requests. They use a host's certificate, so they work without a quorum."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+
+from qpunet.deployment.backup import write_backup
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.model import Member, Position
+from qpunet.network.identity import list_identities
+from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication import messages
+from qpunet.replication.messages import MemberAction, MemberChange
+
+_POLL_TIMEOUT_S = 2.0
+_REQUEST_TIMEOUT_S = 60.0
+
+
+@asynccontextmanager
+async def _connect(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
+    """Yield an endpoint, and the running host of `data_directory` that is furthest ahead."""
+    identities = list_identities(data_directory)
+    if not identities:
+        raise InvalidInputError(f"{data_directory} holds no host")
+    endpoints = {identity.name: RpcEndpoint(identity) for identity in identities}
+    async with AsyncExitStack() as stack:
+        for rpc in endpoints.values():
+            stack.push_async_callback(rpc.close)
+        # Each host is called with its own certificate, which it accepts even if that is revoked.
+        polls = (
+            endpoints[identity.name].call_all(
+                [identity.member], messages.REPORT, None, _POLL_TIMEOUT_S
+            )
+            for identity in identities
+        )
+        reports = [report for poll in await asyncio.gather(*polls) for report in poll.values()]
+        if not reports:
+            raise QpunetError(
+                f"no host of {data_directory} is running; start it with `qpunet cluster up`"
+            )
+        host = messages.find_highest_report(reports).member
+        yield endpoints[host.name], host
+
+
+async def recover_cluster(data_directory: Path) -> Position:
+    """Resume service from a majority of intact hosts. A working cluster is left as it is."""
+    async with _connect(data_directory) as (rpc, host):
+        return await rpc.call(host, messages.RECOVER, None, _REQUEST_TIMEOUT_S)
+
+
+async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
+    """Drain, resume or remove the member `host_name`."""
+    async with _connect(data_directory) as (rpc, host):
+        members = await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+        if host_name not in members:
+            raise InvalidInputError(
+                f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
+            )
+        change = MemberChange(action, members[host_name])
+        outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
+    if outcome.status == "rejected":
+        raise QpunetError(f"cannot {action} host {host_name}: {outcome.reason}")
+
+
+async def back_up_cluster(data_directory: Path, target: Path) -> Position:
+    """Write everything that was acknowledged before the call to the new directory `target`."""
+    async with _connect(data_directory) as (rpc, host):
+        await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
+        return await write_backup(rpc, host, target)

@@ -1,0 +1,78 @@
+"""Online backup, and restoration into a new cluster.
+
+A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`.
+"""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+from qpunet.deployment.bootstrap import get_bootstrap_directory, require_no_ledger
+from qpunet.errors import InvalidInputError
+from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
+from qpunet.ledger.database import Database
+from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
+from qpunet.ledger.files import (
+    copy_directory_durably,
+    sync_path,
+)
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.ledger.state import LedgerState
+from qpunet.ledger.transitions import apply_record
+from qpunet.network.identity import JOIN_FILE_NAME
+from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication.file_transfer import download_blob, download_snapshot
+from qpunet.replication.generations import EPOCHS_PER_GENERATION
+from qpunet.replication.replica_copy import create_directory_atomically
+
+_RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
+"""Separates a restored cluster's positions from those that the lost one gave to its clients."""
+
+
+def _read_contents(database: Database) -> tuple[Position, list[str]]:
+    """Return the position of the log's last record, and the blobs that are referenced there."""
+    state = LedgerState(database, database.metadata.position)
+    for record in database.iterate_records(state.position.index + 1):
+        apply_record(state, record)
+    return state.position, list(state.blob_references.rows)
+
+
+async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:
+    """Copy the ledger of the running host `source` to the new directory `target`."""
+    with create_directory_atomically(target) as directory:
+        await download_snapshot(rpc, source, directory / DATABASE_NAME)
+        with closing(Database(directory / DATABASE_NAME)) as database:
+            position, digests = _read_contents(database)
+        sync_path(directory / DATABASE_NAME)
+        blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
+        for digest in digests:
+            if not await download_blob(rpc, source, digest, blobs):
+                raise UnavailableError(f"host {source.name} lacks blob {digest}; try again")
+    return position
+
+
+async def restore_backup(backup: Path, data_directory: Path) -> Position:
+    """Verify `backup`, and make it the ledger of the cluster that `data_directory` gets next."""
+    if not (backup / DATABASE_NAME).is_file():
+        raise InvalidInputError(f"{backup} is not a backup: it has no {DATABASE_NAME}")
+    if (data_directory / JOIN_FILE_NAME).exists():
+        raise InvalidInputError(f"{data_directory} already holds a cluster")
+    require_no_ledger(data_directory)
+    with create_directory_atomically(get_bootstrap_directory(data_directory)) as directory:
+        copy_directory_durably(backup, directory)
+        shutil.rmtree(directory / "snapshots", ignore_errors=True)
+        try:
+            with closing(Database(directory / DATABASE_NAME)) as database:
+                position, digests = _read_contents(database)
+                epoch = max(position.epoch, database.metadata.promised_epoch) + _RESTORED_EPOCH_GAP
+                database.update_metadata(promised_epoch=epoch)
+        except CorruptReplicaError as error:
+            raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
+        if position.index == 0:
+            raise InvalidInputError(f"backup {backup} is empty")
+        blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
+        for digest in digests:
+            if await blobs.get(digest) is None:
+                raise InvalidInputError(f"blob {digest} of backup {backup} is missing or corrupt")
+    return position

@@ -1,0 +1,149 @@
+"""Creates the hosts of a new cluster, and those that join one."""
+
+import re
+import secrets
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+
+from qpunet.deployment.bootstrap import bootstrap_ledger
+from qpunet.errors import InvalidInputError
+from qpunet.ledger.entries import Entry
+from qpunet.ledger.files import create_private_directory, write_durably
+from qpunet.network.identity import (
+    JOIN_FILE_NAME,
+    PORTS_PER_HOST,
+    HostFile,
+    HostIdentity,
+    JoinFile,
+    list_identities,
+    load_identity,
+    read_document,
+    write_document,
+)
+from qpunet.network.tls import (
+    create_authority,
+    issue_host_certificate,
+)
+
+# Below Linux's ephemeral range, so that no outgoing connection takes a port while a host is down.
+_LOCAL_PORTS = range(20000, 30000)
+
+
+def _describe_host(data_directory: Path, address: str, port: int, name: str | None) -> HostIdentity:
+    """Validate the operator's values. `address` may be a DNS name; it is resolved once, here."""
+    if not 1 <= port <= 65536 - PORTS_PER_HOST:
+        raise InvalidInputError(f"port = {port} is not in [1, {65536 - PORTS_PER_HOST}]")
+    try:
+        family, *_, socket_address = socket.getaddrinfo(address, None)[0]
+        resolved = str(socket_address[0])
+        socket.create_server((resolved, 0), family=family).close()
+    except (OSError, UnicodeError) as error:
+        raise InvalidInputError(f"address {address!r} is not of this machine: {error}") from error
+    if resolved in ("0.0.0.0", "::"):
+        raise InvalidInputError(f"address {address!r} is a wildcard, which no host can connect to")
+    name = name or re.sub("[^a-z0-9]", "-", f"host-{resolved}-{port}")
+    if name == "identity" or not re.fullmatch("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", name):
+        raise InvalidInputError(
+            f"host name {name!r} is reserved, or is not 1 to 63 lowercase letters, digits and "
+            "inner hyphens"
+        )
+    return HostIdentity(data_directory.absolute(), name, resolved, port)
+
+
+def _write_identity(host: HostIdentity, join_file: JoinFile, address_text: str) -> HostIdentity:
+    """Write a host's files. `host.json` comes last, and marks the identity as complete."""
+    create_private_directory(host.identity_directory)
+    dns_names = [] if address_text == host.address else [address_text]
+    key_pair = issue_host_certificate(join_file.authority, host.name, host.address, dns_names)
+    write_durably(host.credentials.ca_path, join_file.authority.certificate.encode())
+    write_durably(host.credentials.certificate_path, key_pair.certificate.encode())
+    write_durably(host.credentials.key_path, key_pair.key.encode())
+    write_document(host.identity_directory / "host.json", HostFile(host.member, join_file.seeds))
+    return load_identity(host.data_directory, host.name)
+
+
+def _create_cluster(hosts: list[HostIdentity], initial_entries: Sequence[Entry]) -> JoinFile:
+    """Write the ledgers of `hosts`, then the join file, which marks the cluster as created."""
+    data_directory = hosts[0].data_directory
+    members = {host.name: host.member for host in hosts}
+    join_file = JoinFile(create_authority(), list(members.values()))
+    ledger_directories = [host.ledger_directory for host in hosts]
+    with bootstrap_ledger(data_directory, ledger_directories, members, initial_entries):
+        write_document(data_directory / JOIN_FILE_NAME, join_file)
+    return join_file
+
+
+def _describe_local_host(data_directory: Path, index: int, address: str, port: int) -> HostIdentity:
+    """Return host `index` of the local cluster whose first host has `address` and `port`."""
+    port += PORTS_PER_HOST * index
+    return HostIdentity(data_directory.absolute(), f"host-{index}", address, port)
+
+
+def create_local_hosts(
+    data_directory: Path, host_count: int, initial_entries: Sequence[Entry] = ()
+) -> list[HostIdentity]:
+    """Return the first `host_count` hosts of a one-machine cluster, creating whatever is missing.
+
+    Each cluster has a random loopback address, so that the ports of two clusters never collide.
+    `initial_entries` are used only if the cluster is new. Hosts that are added later join.
+    """
+    path = data_directory / JOIN_FILE_NAME
+    if path.exists():
+        join_file = read_document(path, JoinFile)
+        address, port = join_file.seeds[0].address, join_file.seeds[0].port
+    else:
+        address = "127." + ".".join(str(secrets.randbelow(254) + 1) for _ in range(3))
+        port = secrets.choice(_LOCAL_PORTS)
+    hosts = [_describe_local_host(data_directory, i, address, port) for i in range(host_count)]
+    if not path.exists():
+        _require_no_identity(data_directory)
+        join_file = _create_cluster(hosts, initial_entries)
+    for host in hosts:
+        if not (host.identity_directory / "host.json").exists():
+            _write_identity(host, join_file, address)
+    return [load_identity(data_directory, host.name) for host in hosts]
+
+
+def _require_no_identity(data_directory: Path) -> None:
+    if existing := list_identities(data_directory):
+        host = existing[0]
+        raise InvalidInputError(
+            f"{data_directory} already holds host {host.name} at {host.address} port {host.port}"
+        )
+
+
+def _is_created(host: HostIdentity) -> bool:
+    """Return whether `host` exists, and refuse a data directory that holds another host."""
+    if [other.member for other in list_identities(host.data_directory)] == [host.member]:
+        return True
+    _require_no_identity(host.data_directory)
+    return False
+
+
+def create_first_host(
+    data_directory: Path,
+    address: str,
+    port: int,
+    name: str | None = None,
+    initial_entries: Sequence[Entry] = (),
+) -> HostIdentity:
+    """Create a cluster of one host that others can join, or return the host if it exists."""
+    host = _describe_host(data_directory, address, port, name)
+    if _is_created(host):
+        return load_identity(data_directory, host.name)
+    return _write_identity(host, _create_cluster([host], initial_entries), address)
+
+
+def create_joining_host(
+    data_directory: Path, join_file: Path, address: str, port: int, name: str | None = None
+) -> HostIdentity:
+    """Create a host that joins the cluster of `join_file` once it starts, or return it."""
+    host = _describe_host(data_directory, address, port, name)
+    if _is_created(host):
+        return load_identity(data_directory, host.name)
+    contents = read_document(join_file, JoinFile)
+    create_private_directory(data_directory)
+    # With a copy on every host, the CA survives the loss of any minority.
+    write_document(data_directory / JOIN_FILE_NAME, contents)
+    return _write_identity(host, contents, address)

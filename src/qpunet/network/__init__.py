@@ -1,0 +1,1 @@
+"""Connections between hosts: identities, mutual TLS, RPC and chunked transfer."""

@@ -1,0 +1,163 @@
+"""A host's identity on disk.
+
+DATA_DIRECTORY/
+  join.json            the CA with its key, and hosts to contact: the secret needed to join
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
+  <name>/              the host's state, which it can rebuild from the other hosts
+  <name>.fork-<position>/   a backup of what the host ran alone, after this directory's rollback
+"""
+
+import fcntl
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+import msgspec
+
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.files import write_durably
+from qpunet.ledger.model import Member, Position
+from qpunet.network.tls import (
+    Credentials,
+    KeyPair,
+)
+
+Document = TypeVar("Document")
+
+JOIN_FILE_NAME = "join.json"
+_MEMBERSHIP_FILE_NAME = "membership.json"
+PORTS_PER_HOST = 3
+"""The agents' RPC port, then etcd's client and peer ports."""
+
+
+class JoinFile(msgspec.Struct, frozen=True):
+    authority: KeyPair
+    seeds: list[Member]
+    version: int = 1
+
+
+class HostFile(msgspec.Struct, frozen=True):
+    member: Member
+    seeds: list[Member]
+    version: int = 1
+
+
+class KnownMembership(msgspec.Struct, frozen=True):
+    """The members at the durable ledger `index` at which a host last saw them change.
+
+    It is kept apart from the host's state. A state from before a change has a former membership,
+    in which the host may be a majority by itself, so no other host could tell it that it is old.
+    """
+
+    index: int = 0
+    names: frozenset[str] = frozenset()
+    version: int = 1
+
+
+@dataclass(frozen=True)
+class HostIdentity:
+    """A host's name, address and files.
+
+    Attributes:
+        seeds: the hosts that it asks to join the cluster while its replica is empty.
+    """
+
+    data_directory: Path
+    name: str
+    address: str
+    port: int
+    seeds: tuple[Member, ...] = ()
+
+    @property
+    def member(self) -> Member:
+        """This host as a voting member."""
+        return Member(self.name, self.address, self.port)
+
+    @property
+    def identity_directory(self) -> Path:
+        """The directory of the files that the host cannot get from other hosts."""
+        return self.data_directory / "identity" / self.name
+
+    @property
+    def state_directory(self) -> Path:
+        """The directory of everything else."""
+        return self.data_directory / self.name
+
+    @property
+    def ledger_directory(self) -> Path:
+        """The directory of the replica and the blobs."""
+        return self.state_directory / "ledger"
+
+    @property
+    def credentials(self) -> Credentials:
+        """The TLS files."""
+        names = ("ca.pem", "certificate.pem", "key.pem", "revoked.txt", "revoked.crl")
+        return Credentials(*(self.identity_directory / name for name in names))
+
+    def get_split_brain_directory(self, position: Position) -> Path:
+        """Return the directory for the backup of a split brain that ended at `position`."""
+        return self.data_directory / f"{self.name}.fork-{position}"
+
+
+def read_document(path: Path, document_type: type[Document]) -> Document:
+    try:
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=document_type)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def write_document(path: Path, document: object) -> None:
+    write_durably(path, msgspec.json.format(msgspec.json.encode(document)))
+
+
+def load_identity(data_directory: Path, name: str) -> HostIdentity:
+    """Return the identity of host `name`."""
+    host = read_document(data_directory / "identity" / name / "host.json", HostFile)
+    address, port = host.member.address, host.member.port
+    return HostIdentity(data_directory.absolute(), name, address, port, tuple(host.seeds))
+
+
+def list_identities(data_directory: Path) -> list[HostIdentity]:
+    """Return the identities in `data_directory`, with `host-2` before `host-10`."""
+    names = [path.parent.name for path in data_directory.glob("identity/*/host.json")]
+    return [
+        load_identity(data_directory, name) for name in sorted(names, key=lambda n: (len(n), n))
+    ]
+
+
+def lock_identity(host: HostIdentity, *, is_blocking: bool) -> BinaryIO:
+    """Return a file that excludes other processes from acting as `host` until it is closed."""
+    file = (host.identity_directory / "host.json").open("rb")
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+    except BlockingIOError:
+        file.close()
+        raise QpunetError(f"host {host.name} is already running") from None
+    return file
+
+
+def delete_host(host: HostIdentity) -> None:
+    """Wait until `host` has stopped, and delete its identity and state."""
+    with lock_identity(host, is_blocking=True):
+        shutil.rmtree(host.identity_directory)
+        shutil.rmtree(host.state_directory, ignore_errors=True)
+
+
+def read_known_membership(host: HostIdentity) -> KnownMembership:
+    """Return what `write_known_membership` last stored, or index 0."""
+    path = host.identity_directory / _MEMBERSHIP_FILE_NAME
+    return read_document(path, KnownMembership) if path.exists() else KnownMembership()
+
+
+def write_known_membership(host: HostIdentity, membership: KnownMembership) -> None:
+    """Store `membership` beside the host's identity."""
+    write_document(host.identity_directory / _MEMBERSHIP_FILE_NAME, membership)
+
+
+def update_seeds(host: HostIdentity, members: list[Member]) -> None:
+    """Store the current `members` in the join file, so that it outlives the initial members."""
+    path = host.data_directory / JOIN_FILE_NAME
+    join_file = read_document(path, JoinFile)
+    seeds = {member.name: member for member in [*join_file.seeds, *members]}
+    write_document(path, msgspec.structs.replace(join_file, seeds=list(seeds.values())))

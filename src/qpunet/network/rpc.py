@@ -1,0 +1,285 @@
+"""Typed calls between hosts, multiplexed on one mutual-TLS connection per peer.
+
+A frame is a 4-byte length and a MessagePack `_Frame`, so integers are limited to 64 bits.
+"""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, Protocol
+
+import msgspec
+
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import Member
+from qpunet.network.concurrency import TaskSet
+from qpunet.network.identity import HostIdentity
+from qpunet.network.listener import AcceptedConnection, Listener
+from qpunet.network.methods import Method, PeerStoppedError, Reply, Request, Response
+from qpunet.network.tls import get_server_name
+from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
+
+_PROTOCOL = "qpunet/2"
+_REVOKED_LABEL = "RevokedCertificate"
+_MAX_FRAME_BYTES = 256 << 20
+_CONNECT_TIMEOUT_S = 2.0
+_MAX_UNRESPONSIVE_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+class EpochFence(Protocol):
+    """Lets every request tell its receiver of the caller's epoch."""
+
+    def get_epoch(self) -> int:
+        """Return the epoch to send with a request."""
+
+    async def observe_epoch(self, epoch: int) -> None:
+        """Return once a request that came with `epoch` may be served."""
+
+
+class _Frame(msgspec.Struct, array_like=True):
+    """`label` is the method's name in a request, and the error's class name or "" in a response.
+
+    `epoch` is the caller's, in a request.
+    """
+
+    call_id: int
+    label: str
+    body: msgspec.Raw
+    epoch: int = 0
+
+
+def _write_frame(
+    writer: asyncio.StreamWriter, call_id: int, label: str, body: object, epoch: int = 0
+) -> int:
+    """Return the number of bytes written."""
+    if writer.is_closing():
+        return 0
+    data = msgspec.msgpack.encode((call_id, label, body, epoch))
+    writer.write(len(data).to_bytes(4, "big") + data)
+    return 4 + len(data)
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> _Frame | None:
+    """Return the next frame, or None once the connection is closed or unusable."""
+    with suppress(OSError, EOFError, msgspec.DecodeError):
+        size = int.from_bytes(await reader.readexactly(4), "big")
+        if size <= _MAX_FRAME_BYTES:
+            return msgspec.msgpack.decode(await reader.readexactly(size), type=_Frame)
+    return None
+
+
+class _Connection:
+    """An outgoing connection, and the calls that await a response on it."""
+
+    def __init__(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sent_bytes: Counter[str]
+    ) -> None:
+        self.writer = writer
+        self._sent_bytes = sent_bytes
+        self._reader = reader
+        self._call_ids = itertools.count()
+        self._responses: dict[int, asyncio.Future[_Frame | None]] = {}
+        self._unanswered_since: float | None = None
+
+    async def receive_responses(self) -> None:
+        try:
+            while frame := await _read_frame(self._reader):
+                self._unanswered_since = None
+                if (future := self._responses.get(frame.call_id)) and not future.done():
+                    future.set_result(frame)
+        finally:
+            self.writer.transport.abort()
+            for future in self._responses.values():
+                if not future.done():
+                    future.set_result(None)
+
+    async def call(self, method_name: str, request: object, epoch: int) -> _Frame | None:
+        if self.writer.is_closing():
+            return None
+        call_id = next(self._call_ids)
+        self._sent_bytes[method_name] += _write_frame(
+            self.writer, call_id, method_name, request, epoch
+        )
+        unanswered_since = self._unanswered_since = self._unanswered_since or time.monotonic()
+        self._responses[call_id] = asyncio.get_running_loop().create_future()
+        try:
+            return await self._responses[call_id]
+        finally:
+            del self._responses[call_id]
+            # After a partition, a new connection is quicker than TCP's retransmission backoff.
+            is_unresponsive = self._unanswered_since == unanswered_since
+            if is_unresponsive and time.monotonic() - unanswered_since > _MAX_UNRESPONSIVE_S:
+                self.writer.transport.abort()
+
+
+class RpcEndpoint:
+    """Calls hosts and, after `listen`, serves calls; those from its own host use no socket.
+
+    Attributes:
+        sent_bytes: of requests and successful responses, by method name, without TLS framing.
+        is_revoked: says whether to refuse the calls of the certificate with a serial number.
+        is_refused: a peer has refused this endpoint's certificate as revoked.
+        handle_disconnection: called when a peer has closed its connection to this endpoint.
+    """
+
+    def __init__(self, identity: HostIdentity, fence: EpochFence | None = None) -> None:
+        self._fence = fence
+        self.sent_bytes: Counter[str] = Counter()
+        self.is_revoked: Callable[[str], bool] = lambda _: False
+        self.is_refused = False
+        self.handle_disconnection: Callable[[], object] = lambda: None
+        self._identity = identity
+        self._client_context = identity.credentials.create_context(is_server=False)
+        self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
+        self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | OSError]] = {}
+        self._listener: Listener | None = None
+        self._tasks = TaskSet()
+
+    def register(
+        self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
+    ) -> None:
+        """Serve `method` with `handler`. Calls run concurrently."""
+        if method.name in self._handlers:
+            raise ValueError(f"method {method.name!r} is already registered")
+        self._handlers[method.name] = (method, handler)
+
+    async def listen(self) -> None:
+        """Accept connections on the host's address and port."""
+        address = self._identity.address, self._identity.port
+        context = self._identity.credentials.create_context(is_server=True)
+        self._listener = Listener(address, self._create_protocol, context, HANDSHAKE_FILE_FRACTION)
+
+    async def close(self) -> None:
+        """Stop listening, and drop every connection and running handler."""
+        if self._listener:
+            await self._listener.close()
+        await self._tasks.cancel()
+
+    def _create_protocol(self, connection: AcceptedConnection) -> asyncio.Protocol:
+        def start_serving(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            connection.release()  # The handshake has verified the peer's certificate.
+            self._tasks.start(self._serve_connection(reader, writer))
+
+        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), start_serving)
+
+    async def _serve_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        try:
+            serial = writer.get_extra_info("peercert")["serialNumber"]
+            greeting = await _read_frame(reader)
+            while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
+                if self.is_revoked(serial):
+                    message = f"host {self._identity.name} refuses revoked certificate {serial}"
+                    _write_frame(writer, frame.call_id, _REVOKED_LABEL, message)
+                else:
+                    self._tasks.start(self._serve_frame(frame, writer))
+            self.handle_disconnection()
+        finally:
+            writer.transport.abort()
+
+    async def _serve_frame(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
+        reply = await self.serve_call(frame.label, frame.body, frame.epoch)
+        byte_count = _write_frame(writer, frame.call_id, reply.error_name, reply.body)
+        if not reply.error_name:
+            self.sent_bytes[frame.label] += byte_count
+
+    async def serve_call(self, method_name: str, body: msgspec.Raw, epoch: int = 0) -> Reply:
+        """Run the handler of `method_name` on the encoded request `body` of a caller in `epoch`."""
+        try:
+            if self._fence:
+                await self._fence.observe_epoch(epoch)
+            error_name, response = "", await self._invoke(method_name, body)
+        except UnavailableError as error:
+            error_name, response = type(error).__name__, str(error)
+        return Reply(error_name, msgspec.Raw(msgspec.msgpack.encode(response)))
+
+    async def _invoke(self, method_name: str, request: object) -> Any:
+        try:
+            method, handler = self._handlers[method_name]
+            if isinstance(request, msgspec.Raw):
+                request = msgspec.msgpack.decode(request, type=method.request_type)
+            return await handler(request)
+        except UnavailableError:
+            raise
+        except Exception as error:
+            _logger.exception("method %s failed", method_name)
+            raise UnavailableError(f"method {method_name} failed: {error!r}") from error
+
+    async def _connect(self, peer: Member) -> _Connection | OSError:
+        """Return a new connection, or the reason why there is none."""
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(
+                    peer.address,
+                    peer.port,
+                    ssl=self._client_context,
+                    server_hostname=get_server_name(peer.name),
+                    local_addr=(self._identity.address, 0),
+                )
+        except OSError as error:
+            return error
+        _write_frame(writer, 0, _PROTOCOL, None)
+        connection = _Connection(reader, writer, self.sent_bytes)
+        self._tasks.start(connection.receive_responses())
+        return connection
+
+    async def _get_connection(self, peer: Member) -> _Connection:
+        key = (peer.name, peer.address, peer.port)
+        task = self._connections.get(key)
+        if task and task.done():
+            previous = None if task.cancelled() else task.result()
+            if isinstance(previous, _Connection) and not previous.writer.is_closing():
+                return previous
+        if task is None or task.done():
+            task = self._connections[key] = self._tasks.start(self._connect(peer))
+        connection = await asyncio.shield(task)
+        if isinstance(connection, OSError):
+            is_refused = isinstance(connection, ConnectionRefusedError)
+            message = f"cannot connect to host {peer.name}: {connection!r}"
+            raise (PeerStoppedError if is_refused else UnavailableError)(message)
+        return connection
+
+    async def call(
+        self, peer: Member, method: Method[Request, Response], request: Request, timeout: float
+    ) -> Response:
+        """Call `method` on `peer` once. Every failure raises `UnavailableError`."""
+        try:
+            async with asyncio.timeout(timeout):
+                if self._listener and peer.name == self._identity.name:
+                    response: Response = await self._invoke(method.name, request)
+                    return response
+                connection = await self._get_connection(peer)
+                frame = await connection.call(
+                    method.name, request, self._fence.get_epoch() if self._fence else 0
+                )
+        except TimeoutError:
+            message = f"host {peer.name} did not answer {method.name} within {timeout:.3g} s"
+            raise UnavailableError(message) from None
+        if frame is None:
+            raise UnavailableError(f"the connection to host {peer.name} closed")
+        self.is_refused |= frame.label == _REVOKED_LABEL
+        return Reply(frame.label, frame.body).decode(method.response_type)
+
+    async def call_all(
+        self,
+        peers: list[Member],
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float,
+    ) -> dict[str, Response]:
+        """Call `method` on all `peers` at once, and return the responses of those that answer."""
+        responses = {}
+
+        async def call_peer(peer: Member) -> None:
+            with suppress(UnavailableError):
+                responses[peer.name] = await self.call(peer, method, request, timeout)
+
+        await asyncio.gather(*map(call_peer, peers))
+        return responses

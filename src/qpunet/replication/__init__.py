@@ -1,0 +1,1 @@
+"""Replication of the ledger: the protocol, its I/O driver, and etcd."""

@@ -1,0 +1,89 @@
+"""A host's own side of membership: it asks to join, and records the members beside its identity."""
+
+import asyncio
+import logging
+import random
+from contextlib import suppress
+
+from qpunet.errors import QpunetError
+from qpunet.ledger.errors import UnavailableError
+from qpunet.network.identity import (
+    HostIdentity,
+    KnownMembership,
+    read_known_membership,
+    update_seeds,
+    write_known_membership,
+)
+from qpunet.network.transfer import TRANSFER_TIMEOUT_S
+from qpunet.replication import messages
+from qpunet.replication.messages import (
+    HEARTBEAT_INTERVAL_S,
+    LEADER_TIMEOUT_S,
+    MemberChange,
+)
+from qpunet.replication.participant import Participant
+
+_logger = logging.getLogger(__name__)
+
+
+class Enrollment:
+    """The background tasks of one host.
+
+    Attributes:
+        durable_index: an index that was durable before this host started.
+        join_refusal: why the cluster refuses this host as a member.
+    """
+
+    def __init__(self, participant: Participant, identity: HostIdentity) -> None:
+        self._participant = participant
+        self._replica = participant.replica
+        self._identity = identity
+        self._membership = read_known_membership(identity)
+        self.durable_index = self._membership.index
+        self.join_refusal: str | None = None
+
+    async def join_cluster(self) -> None:
+        """Ask the seeds for membership, until a leader has filled this host's empty replica."""
+        if self._identity.name in self._membership.names:
+            return  # The leader calls a member, and a seed might be a fork that would admit it.
+        participant = self._participant
+        seeds = [seed for seed in self._identity.seeds if seed.name != self._identity.name]
+        change = MemberChange("join", participant.member)
+        while seeds and not participant.replica.metadata.is_intact:
+            if participant.leader is None:
+                with suppress(UnavailableError):
+                    seed = random.choice(seeds)
+                    outcome = await participant.rpc.call(
+                        seed, messages.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
+                    )
+                    self.join_refusal = outcome.reason
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def record_membership(self) -> None:
+        """Store each change of the members, so that a later start recognises an older disk."""
+        while True:
+            await self._participant.changed.wait_until(
+                lambda: (
+                    self._replica.state.position.index > self._membership.index
+                    and self._replica.state.members.keys() != self._membership.names
+                )
+            )
+            state = self._replica.state
+            membership = KnownMembership(state.position.index, frozenset(state.members))
+            try:
+                await asyncio.to_thread(write_known_membership, self._identity, membership)
+                self._membership = membership
+            except OSError as error:
+                _logger.warning("cannot store the membership: %s", error)
+                await asyncio.sleep(LEADER_TIMEOUT_S)
+
+    async def record_seeds(self) -> None:
+        """Keep the join file's list of hosts current."""
+        known_names = {seed.name for seed in self._identity.seeds}
+        while True:
+            await asyncio.sleep(LEADER_TIMEOUT_S)
+            current = self._replica.state.members
+            if members := [member for name, member in current.items() if name not in known_names]:
+                known_names.update(member.name for member in members)
+                with suppress(QpunetError, OSError):  # The operator may have removed the file.
+                    await asyncio.to_thread(update_seeds, self._identity, members)

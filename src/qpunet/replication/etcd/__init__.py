@@ -1,0 +1,1 @@
+"""The etcd program, its processes and its API."""

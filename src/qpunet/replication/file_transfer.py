@@ -1,0 +1,197 @@
+"""Copies blobs and snapshots between hosts, in chunks."""
+
+import asyncio
+import io
+import random
+import secrets
+import shutil
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from types import MappingProxyType
+from typing import BinaryIO, Literal
+
+from qpunet.ledger.blobs import BlobStore
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.files import create_private_directory
+from qpunet.ledger.model import Member
+from qpunet.ledger.replica import Replica
+from qpunet.network.concurrency import TaskSet
+from qpunet.network.rpc import RpcEndpoint
+from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_file, read_chunk
+from qpunet.replication import messages
+from qpunet.replication.messages import ChunkRequest, FetchRequest
+
+_SNAPSHOT_TIMEOUT_S = 300.0
+_SNAPSHOT_RETENTION_S = 30.0
+_CONCURRENT_FETCH_COUNT = 8
+_CONCURRENT_DISTRIBUTION_COUNT = 2
+"""A distribution makes a call to every host, and all hosts may have several plans at once."""
+
+
+class BlobLostError(UnavailableError):
+    """Every host answered, and none has the blob."""
+
+
+async def _download(
+    rpc: RpcEndpoint, source: Member, kind: Literal["blob", "snapshot"], name: str, file: BinaryIO
+) -> bool:
+    """Copy a file of `source` to `file`, and return whether `source` has it."""
+
+    async def fetch_chunk(offset: int) -> Chunk:
+        request = ChunkRequest(kind, name, offset)
+        return await rpc.call(source, messages.READ_CHUNK, request, TRANSFER_TIMEOUT_S)
+
+    return await download_file(fetch_chunk, file)
+
+
+async def download_blob(
+    rpc: RpcEndpoint, source: Member, digest: str, blobs: BlobStore, checksum: int | None = None
+) -> bool:
+    """Copy a blob to `blobs`, and return whether `source` has a correct copy."""
+    buffer = io.BytesIO()
+    is_found = await _download(rpc, source, "blob", digest, buffer)
+    return is_found and await blobs.put_compressed(digest, buffer.getvalue(), checksum)
+
+
+async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> None:
+    """Write a snapshot of the replica of `source` to `target`."""
+    snapshot_id = await rpc.call(source, messages.CREATE_SNAPSHOT, None, _SNAPSHOT_TIMEOUT_S)
+    try:
+        target.touch(mode=0o600)
+        with target.open("wb") as file:
+            if not await _download(rpc, source, "snapshot", snapshot_id, file):
+                raise UnavailableError(f"the snapshot of host {source.name} expired")
+    except OSError as error:
+        raise StorageFullError(f"cannot write {target}: {error}") from error
+
+
+class FileTransfer:
+    """Serves this host's blobs and snapshots, and fetches those of other hosts."""
+
+    def __init__(
+        self, rpc: RpcEndpoint, replica: Replica, blobs: BlobStore, tasks: TaskSet
+    ) -> None:
+        self._rpc = rpc
+        self._replica = replica
+        self._blobs = blobs
+        self._tasks = tasks
+        self._fetch_semaphore = asyncio.Semaphore(_CONCURRENT_FETCH_COUNT)
+        self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
+        self._snapshot_directory = replica.directory / "snapshots"
+        self._snapshot_read_times: dict[str, float] = {}
+        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        rpc.register(messages.CREATE_SNAPSHOT, self._serve_create_snapshot)
+        rpc.register(messages.READ_CHUNK, self._serve_read_chunk)
+        rpc.register(messages.FETCH_BLOBS, self._serve_fetch_blobs)
+
+    def _create_snapshot_path(self) -> Path:
+        create_private_directory(self._snapshot_directory)
+        return self._snapshot_directory / secrets.token_hex(8)
+
+    async def _serve_create_snapshot(self, _: None) -> str:
+        path = self._create_snapshot_path()
+        try:
+            await self._replica.write_snapshot(path)
+        except BaseException:
+            path.unlink(missing_ok=True)
+            raise
+        self._snapshot_read_times[path.name] = time.monotonic()
+        return path.name
+
+    async def _serve_read_chunk(self, request: ChunkRequest) -> Chunk:
+        name = request.name
+        if request.kind == "blob":
+            return await asyncio.to_thread(read_chunk, self._blobs.get_path(name), request.offset)
+        if name not in self._snapshot_read_times:
+            return Chunk(None, is_last=True)
+        self._snapshot_read_times[name] = time.monotonic()
+        chunk = await asyncio.to_thread(read_chunk, self._snapshot_directory / name, request.offset)
+        if chunk.is_last:
+            self._delete_snapshot(name)
+        return chunk
+
+    async def _serve_fetch_blobs(self, request: FetchRequest) -> None:
+        await self.fetch_blobs(request.checksums, request.source, request.checksums)
+
+    def _delete_snapshot(self, snapshot_id: str) -> None:
+        self._snapshot_read_times.pop(snapshot_id, None)
+        (self._snapshot_directory / snapshot_id).unlink(missing_ok=True)
+
+    def delete_abandoned_snapshots(self) -> None:
+        """Delete the snapshots whose reader has stopped."""
+        for snapshot_id, read_time in list(self._snapshot_read_times.items()):
+            if time.monotonic() - read_time > _SNAPSHOT_RETENTION_S:
+                self._delete_snapshot(snapshot_id)
+
+    async def install_snapshot(self, source: Member, epoch: int) -> None:
+        """Replace this host's replica with a snapshot of `source`, on the authority of `epoch`."""
+        path = self._create_snapshot_path()
+        try:
+            await download_snapshot(self._rpc, source, path)
+            await self._replica.install_snapshot(path, epoch)
+        finally:
+            path.unlink(missing_ok=True)
+
+    async def _fetch_blob(
+        self, digest: str, first_source: Member | None, checksum: int | None
+    ) -> None:
+        members = list(self._replica.members.values())
+        sources = [first_source] if first_source else []
+        sources += [
+            member for member in random.sample(members, len(members)) if member not in sources
+        ]
+        answer_count = 0
+        async with self._fetch_semaphore:
+            for source in sources:
+                try:
+                    with suppress(UnavailableError):
+                        if await download_blob(self._rpc, source, digest, self._blobs, checksum):
+                            return
+                        answer_count += 1
+                except OSError as error:
+                    raise StorageFullError(f"cannot store blob {digest}: {error}") from error
+        if answer_count == len(sources):
+            raise BlobLostError(f"no host has blob {digest}")
+        raise UnavailableError(f"no reachable host has blob {digest}")
+
+    async def fetch_blobs(
+        self,
+        digests: Iterable[str],
+        first_source: Member | None,
+        checksums: Mapping[str, int | None] = MappingProxyType({}),
+    ) -> None:
+        """Sync the blobs that this host lacks, from `first_source` or else from any member."""
+        fetches = [
+            self._tasks.start_once(
+                digest, partial(self._fetch_blob, digest, first_source, checksums.get(digest))
+            )
+            for digest in digests
+            if not self._blobs.retain(digest)
+        ]
+        if fetches:
+            await asyncio.wait(fetches)
+            for fetch in fetches:
+                fetch.result()
+
+    async def distribute_blobs(self, digests: Iterable[str], own_member: Member) -> bool:
+        """Return whether a majority has copied the blobs, which then delay no other entry."""
+        members = self._replica.members
+        checksums = {digest: await self._blobs.compute_checksum(digest) for digest in digests}
+        request = FetchRequest(own_member, checksums)
+        holder_names = set()
+
+        async def offer(peer: Member) -> None:
+            with suppress(UnavailableError):
+                await self._rpc.call(peer, messages.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S)
+                holder_names.add(peer.name)
+
+        async with self._distribution_semaphore:
+            offers = [self._tasks.start(offer(member)) for member in members.values()]
+            for offered in asyncio.as_completed(offers):
+                await offered
+                if messages.is_majority(members, holder_names):
+                    return True
+        return False

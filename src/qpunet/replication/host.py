@@ -1,0 +1,348 @@
+"""The ledger as an agent uses it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from qpunet.ledger.entries import CommitBatch, Entry, Outcome
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.files import create_private_directory
+from qpunet.ledger.model import Position
+from qpunet.ledger.state import LedgerState
+from qpunet.network.concurrency import run_first
+from qpunet.network.identity import HostIdentity, lock_identity
+from qpunet.network.methods import Method, PeerStoppedError, Request, Response
+from qpunet.replication import messages, peer_confirmation
+from qpunet.replication.election import Election
+from qpunet.replication.enrollment import Enrollment
+from qpunet.replication.etcd.binary import DEGRADED
+from qpunet.replication.leader import Leader
+from qpunet.replication.messages import (
+    LEADER_TIMEOUT_S,
+    RETRY_DELAY_S,
+    AppendRequest,
+    AppendResponse,
+    MemberChange,
+)
+from qpunet.replication.participant import Participant, Subscriber
+from qpunet.replication.revocation import Revocations
+from qpunet.replication.storage import StorageSettings
+
+MAX_ENTRY_BYTES = 64 << 20
+"""Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
+
+_RECOVERY_TIMEOUT_S = 30.0
+
+
+class HostStatus(msgspec.Struct, frozen=True):
+    """A host's view of the ledger. `reason` says why it is not ready, or why it is degraded."""
+
+    name: str
+    is_ready: bool
+    reason: str | None
+    position: Position
+    leader_name: str | None
+    has_space: bool
+    etcd_pid: int | None
+
+
+class LedgerHost:
+    """One host's access to the replicated ledger, and to the other hosts."""
+
+    def __init__(
+        self, identity: HostIdentity, etcd_path: Path, settings: StorageSettings | None = None
+    ) -> None:
+        self.name = identity.name
+        self._lock_file = lock_identity(identity, is_blocking=False)
+        create_private_directory(identity.ledger_directory)
+        self._participant = Participant(identity, etcd_path, settings or StorageSettings())
+        self._enrollment = Enrollment(self._participant, identity)
+        self._election = Election(self._participant, self._enrollment)
+        self._revocations = Revocations(self._participant, identity)
+        self._changed = self._participant.changed
+        self.register(messages.APPEND, self._serve_append)
+        self.register(messages.APPEND_BATCH, self._serve_append)
+        self.register(messages.REQUIRE_SPACE, self._serve_require_space)
+        self.register(messages.CONFIRM_POSITION, self._serve_confirm_position)
+        self.register(messages.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
+        self.register(messages.CHANGE_MEMBER, self.change_member)
+        self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
+        self.register(messages.RECOVER, lambda _: self.recover())
+
+    async def start(self) -> None:
+        """Load the replica and start replicating. It does not wait for other hosts."""
+        participant = self._participant
+        await participant.open()
+        await participant.rpc.listen()
+        participant.rpc.handle_disconnection = lambda: participant.tasks.start_once(
+            "probe leader", self._probe_leader
+        )
+        for loop in (
+            self._revocations.store_serials,
+            lambda: self._revocations.register_certificate(self.append),
+            participant.maintain,
+            participant.blobs.scrub,
+            self._election.run,
+            self._enrollment.join_cluster,
+            self._enrollment.record_seeds,
+            self._enrollment.record_membership,
+        ):
+            participant.tasks.start(loop())
+
+    async def stop(self) -> None:
+        """Stop replicating, and end the etcd process."""
+        with self._lock_file:
+            await self._participant.close()
+
+    @property
+    def state(self) -> LedgerState:
+        """The majority-durable state. It may be old: call `synchronize` before a client's read."""
+        return self._participant.replica.state
+
+    @property
+    def leader_name(self) -> str | None:
+        """The host that this one follows."""
+        return leader.name if (leader := self._participant.leader) else None
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this host leads, and its state holds every earlier commit."""
+        return self._election.leader is not None and self._election.leader.is_established
+
+    @property
+    def term(self) -> Position:
+        """Identifies the current leadership."""
+        return self._participant.term
+
+    @property
+    def etcd_pid(self) -> int | None:
+        """The process ID of this host's etcd member, if it runs one."""
+        return self._participant.etcd.pid
+
+    @property
+    def sent_bytes(self) -> Mapping[str, int]:
+        """The bytes that this host has sent to other hosts, by method name."""
+        return self._participant.rpc.sent_bytes
+
+    def get_status(self) -> HostStatus:
+        """Return this host's view, without asking any other host."""
+        participant = self._participant
+        reason = None
+        if participant.epoch_failure:
+            reason = f"no epoch can start: {participant.epoch_failure}"
+            if participant.leader is None and self._election.obstacle not in reason:
+                reason += f"; {self._election.obstacle}"
+        elif participant.leader is None:
+            reason = self._election.obstacle
+        elif participant.promised_epoch > self.term.epoch:
+            reason = f"epoch {participant.promised_epoch} is starting"
+        elif participant.admission != "admitted" or self.state.position < self.term:
+            reason = f"the host is catching up with leader {self.leader_name}"
+        elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
+            reason = "the host is joining the cluster"
+        etcd_failure = participant.etcd.get_report().failure
+        return HostStatus(
+            name=self.name,
+            is_ready=reason is None,
+            reason=reason or (etcd_failure and f"{DEGRADED}: {etcd_failure}"),
+            position=self.state.position,
+            leader_name=self.leader_name,
+            has_space=participant.disk.has_space,
+            etcd_pid=self.etcd_pid,
+        )
+
+    async def wait_until_ready(self) -> None:
+        """Wait until this host is a caught-up voter with a leader."""
+        while not await self._changed.wait_until(lambda: self.get_status().is_ready, RETRY_DELAY_S):
+            pass
+
+    def subscribe(self, callback: Subscriber) -> None:
+        """Call `callback` with the changed configurations' keys, or with None for "any"."""
+        self._participant.subscribers.append(callback)
+
+    async def wait_for_change(self, position: Position, timeout: float) -> bool:
+        """Wait until the state is past `position`, and return False after `timeout` seconds."""
+        return await self._changed.wait_until(lambda: self.state.position > position, timeout)
+
+    def register(
+        self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
+    ) -> None:
+        """Serve `method` to the other hosts."""
+        self._participant.rpc.register(method, handler)
+
+    async def call(
+        self,
+        host_name: str,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float = 2,
+    ) -> Response:
+        """Call `method` on a member once. Every failure raises `UnavailableError`."""
+        participant = self._participant
+        peer = (
+            participant.member
+            if host_name == self.name
+            else participant.replica.members.get(host_name)
+        )
+        if peer is None:
+            raise UnavailableError(f"host {host_name} is not a member")
+        return await participant.rpc.call(peer, method, request, timeout)
+
+    async def call_leader(
+        self, method: Method[Request, Response], request: Request, timeout: float = 2
+    ) -> Response:
+        """Call `method` on the leader once, and give up as soon as the leader is lost."""
+        participant = self._participant
+        leader = participant.leader
+        if leader is None:
+            raise UnavailableError(f"host {self.name} has no leader: {self._election.obstacle}")
+        call = asyncio.ensure_future(
+            participant.leader_calls.call(leader, method, request, timeout)
+        )
+        try:
+            while not call.done() and participant.leader == leader:
+                await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
+            if not call.done():
+                raise UnavailableError(f"host {self.name} lost leader {leader.name}")
+            return call.result()
+        except PeerStoppedError:
+            if participant.leader == leader:
+                participant.follow(None)  # The election need not wait for the leader's timeout.
+            raise
+        finally:
+            if not call.cancel() and not call.cancelled():
+                call.exception()  # Marks it as retrieved if this task was cancelled.
+
+    async def _probe_leader(self) -> None:
+        """Notice at once if the leader has ended. Its port may close just after its connections."""
+        await asyncio.sleep(RETRY_DELAY_S / 2)
+        with suppress(UnavailableError):
+            await self.call_leader(messages.REPORT, None)
+
+    async def _retry(self, attempt: Callable[[], Awaitable[Response]], timeout: float) -> Response:
+        """Repeat an idempotent `attempt` until it succeeds or `timeout` seconds pass."""
+        reason = None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while True:
+                    try:
+                        return await attempt()
+                    except StorageFullError:
+                        raise
+                    except UnavailableError as error:
+                        reason = str(error)
+                    await asyncio.sleep(RETRY_DELAY_S)
+        reason = self.get_status().reason or reason or "no majority of the hosts answered"
+        raise UnavailableError(f"the ledger is unavailable after {timeout:g} s: {reason}")
+
+    async def _wait_for_position(self, position: Position) -> None:
+        replica = self._participant.replica
+        await self._changed.wait_until(
+            lambda: self.state.position >= position and not replica.is_damaged
+        )
+
+    async def _confirm_with_leader(self, timeout: float = 5) -> Position:
+        async def attempt() -> Position:
+            position = await self.call_leader(messages.CONFIRM_POSITION, None, timeout)
+            await self._wait_for_position(position)
+            return self.state.position
+
+        return await self._retry(attempt, timeout)
+
+    async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
+        """Wait until `state` holds everything that any host showed or acknowledged before now."""
+        confirmations = [self._confirm_with_leader(timeout)]
+        if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
+            confirmations.append(peer_confirmation.confirm_with_peers(self._participant))
+        position = await run_first(*confirmations)
+        lost_ranges = self._participant.replica.metadata.lost_ranges
+        if minimum and (
+            not self.state.includes(minimum) or any(a < minimum < b for a, b in lost_ranges)
+        ):
+            raise UnavailableError(
+                f"the client has seen position {minimum}, which this ledger lacks: the cluster was "
+                "replaced, rolled back or restored from an older backup, so its counts may be lower"
+            )
+        return position
+
+    async def append(
+        self, entry: Entry, blobs: Iterable[bytes] = (), timeout: float = 10
+    ) -> Outcome:
+        """Return the outcome of `entry` once it and `blobs` are majority-durable and in `state`.
+
+        After an `UnavailableError` the entry may still commit. Repeating it is safe.
+        """
+        participant = self._participant
+        request = AppendRequest(participant.member, msgspec.json.encode(entry.pack()))
+        if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
+            return Outcome(
+                "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
+            )
+        try:
+            for data in blobs:
+                await participant.blobs.put(data)
+        except OSError as error:
+            # Only the leader knows whether another host could accept the entry.
+            await self.call_leader(messages.REQUIRE_SPACE, None)
+            raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
+
+        is_distributed = not entry.blob_digests
+        method = messages.APPEND_BATCH if isinstance(entry, CommitBatch) else messages.APPEND
+
+        async def attempt() -> Outcome:
+            # Without a leader, offers on every retry would load the hosts too much to elect one.
+            nonlocal is_distributed
+            if not is_distributed and participant.leader:
+                is_distributed = await participant.transfer.distribute_blobs(
+                    entry.blob_digests, participant.member
+                )
+            response = await self.call_leader(method, request, timeout)
+            await self._wait_for_position(response.position)
+            return response.outcome
+
+        return await self._retry(attempt, timeout)
+
+    async def get_blob(self, digest: str) -> bytes:
+        """Return a blob, from another host if this one lacks it or its copy is corrupt."""
+        participant = self._participant
+        data = await participant.blobs.get(digest)
+        if data is None:
+            await participant.transfer.fetch_blobs([digest], participant.leader)
+            data = await participant.blobs.get(digest)
+        if data is None:
+            raise UnavailableError(f"host {self.name} cannot read blob {digest}")
+        return data
+
+    async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
+        """Join, drain, resume or remove a host."""
+        method = messages.LEADER_CHANGE_MEMBER
+        return await self._retry(lambda: self.call_leader(method, change, timeout), timeout)
+
+    async def recover(self) -> Position:
+        """Resume service from a bare majority of intact hosts, if the cluster is waiting."""
+        with suppress(UnavailableError):
+            return await self._confirm_with_leader(LEADER_TIMEOUT_S)
+        await self._election.force_recovery()
+        return await self._confirm_with_leader(_RECOVERY_TIMEOUT_S)
+
+    def _get_own_term(self) -> Leader:
+        if self._election.leader is None:
+            raise UnavailableError(f"host {self.name} does not lead")
+        return self._election.leader
+
+    async def _serve_append(self, request: AppendRequest) -> AppendResponse:
+        return await self._get_own_term().serve_append(request)
+
+    async def _serve_require_space(self, _: None) -> None:
+        self._get_own_term().require_space()
+
+    async def _serve_confirm_position(self, _: None) -> Position:
+        return await self._get_own_term().confirm_position()
+
+    async def _serve_leader_change_member(self, change: MemberChange) -> Outcome:
+        if self._election.membership is None:
+            raise UnavailableError(f"host {self.name} does not lead")
+        return await self._election.membership.change_member(change)

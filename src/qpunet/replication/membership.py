@@ -1,0 +1,94 @@
+"""The leader's changes to the cluster's membership, one host at a time."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import Outcome, SetMembers
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import Member
+from qpunet.replication.generations import matches_generation
+from qpunet.replication.leader import Leader
+from qpunet.replication.messages import (
+    RETRY_DELAY_S,
+    MemberChange,
+)
+
+
+class Membership:
+    """A host joins without a vote, and gets one once it holds every record and blob.
+
+    A change takes effect when it is synced and is durable on a majority of the new membership.
+    The next one waits for that, so any two majorities in use share a host.
+    """
+
+    def __init__(self, leader: Leader) -> None:
+        self._leader = leader
+        self._replica = leader.participant.replica
+        self._lock = asyncio.Lock()
+
+    def _require_generation(self) -> None:
+        """Raise after a change to or from a sole voter, which only a new epoch can follow."""
+        if self._leader.is_established and not matches_generation(
+            self._replica.state.members, self._leader.term.epoch
+        ):
+            raise UnavailableError("the number of voters needs an epoch of the next generation")
+
+    async def _set_member(self, name: str, member: Member | None) -> Outcome:
+        members = dict(self._replica.members)
+        if members.get(name) == member:
+            return Outcome("duplicate")
+        self._require_generation()
+        if member:
+            members[name] = member
+        else:
+            del members[name]
+        if not await self._leader.has_running_majority(members):
+            reason = f"after this change to host {name}, no majority of the hosts would be running"
+            return Outcome("rejected", reason)
+        return (await self._leader.propose(SetMembers(members))).outcome
+
+    async def _apply_change(self, change: MemberChange) -> Outcome:
+        name = change.member.name
+        existing = self._replica.members.get(name)
+        if change.action == "join":
+            if existing is None:
+                return await self._set_member(name, replace(change.member, is_voter=False))
+            if (existing.address, existing.port) == (change.member.address, change.member.port):
+                return Outcome("duplicate")
+            reason = (
+                f"host {name} is already a member, at {existing.address} port {existing.port}; "
+                f"if that one is lost, run `qpunet cluster leave --host {name}` on a member"
+            )
+            return Outcome("rejected", reason)
+        if change.action == "remove":
+            return await self._set_member(name, None)
+        if existing is None:
+            return Outcome("rejected", f"host {name} is not a member")
+        return await self._set_member(name, replace(existing, is_draining=change.action == "drain"))
+
+    async def change_member(self, change: MemberChange) -> Outcome:
+        """Make `change` durable."""
+
+        async def run_exclusively() -> Outcome:
+            async with self._lock:
+                await self._leader.confirm_position()
+                return await self._apply_change(change)
+
+        # A caller's timeout must not release the lock while the change is still pending.
+        # Its retry shares the task: the retries of many joining hosts would outgrow the queue.
+        tasks = self._leader.participant.tasks
+        return await asyncio.shield(tasks.start_once(repr(change), run_exclusively))
+
+    async def promote_hosts(self) -> None:
+        """Give a vote to each host that has caught up, until this host cannot remain the leader."""
+        own_name = self._leader.participant.member.name
+        while own_name in self._replica.members or own_name in self._replica.state.members:
+            await asyncio.sleep(2 * RETRY_DELAY_S)
+            self._require_generation()
+            for name, link in list(self._leader.links.items()):
+                if not link.member.is_voter and link.acknowledged_index:
+                    async with self._lock:
+                        await self._leader.confirm_position()
+                        if member := self._replica.members.get(name):
+                            await self._set_member(name, replace(member, is_voter=True))

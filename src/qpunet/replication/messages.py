@@ -1,0 +1,233 @@
+"""The messages and timeouts of ledger replication. Timeouts affect progress, never correctness."""
+
+from collections.abc import Iterable, Mapping
+from types import NoneType
+from typing import Literal
+
+import msgspec
+
+from qpunet.ledger.entries import Outcome
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.records import Record, RecordId
+from qpunet.network.methods import Method, Reply
+from qpunet.network.transfer import Chunk
+
+HEARTBEAT_INTERVAL_S = 0.25
+LEADER_TIMEOUT_S = 1.25
+"""Silence after which a follower considers its leader lost."""
+ETCD_TIMEOUT_S = 2.0
+"""Time without an answer after which etcd is replaced. Its own election takes 0.6 to 1.2 s."""
+POLL_TIMEOUT_S = 0.5
+RETRY_DELAY_S = 0.05
+_MIN_BYTES_PER_S = 2e6
+
+MemberAction = Literal["join", "drain", "resume", "remove"]
+Admission = Literal["none", "pending", "admitted"]
+"""A host that starts may have an old or empty disk, so it counts towards no majority. It becomes
+`pending` once it is told a position that covers everything that it may have acknowledged before,
+and `admitted` once it has synced that position."""
+
+
+def list_voters(members: Mapping[str, Member]) -> list[Member]:
+    """Return the members that count towards a majority."""
+    return [member for member in members.values() if member.is_voter]
+
+
+def get_majority_size(members: Mapping[str, Member]) -> int:
+    """Return the smallest number of voters that is more than half of them."""
+    return len(list_voters(members)) // 2 + 1
+
+
+def is_majority(members: Mapping[str, Member], names: Iterable[str]) -> bool:
+    """Return whether the hosts `names` include more than half of the voters."""
+    voter_names = {member.name for member in list_voters(members)}
+    return len(voter_names.intersection(names)) > len(voter_names) // 2
+
+
+class EtcdReport(msgspec.Struct, frozen=True, array_like=True):
+    """A host's etcd member.
+
+    Attributes:
+        epoch: the epoch of the running process, or None if none runs.
+        start_token: permits one start. An empty member must never reuse an earlier one's ID.
+        minor_version: of the program, or 0 until it has been started.
+        failure: why it has lately failed to start, repeatedly.
+    """
+
+    epoch: int | None
+    start_token: str
+    minor_version: int = 0
+    failure: str | None = None
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    """A host's replication state.
+
+    Attributes:
+        incarnation: random, and new whenever the host opens its replica.
+        head: its last synced record.
+        term: the highest term that it has seen.
+        is_intact: its replica is not empty or half filled, though it may be old.
+        has_blobs: it holds every blob that its records refer to.
+        leader_name: the leader, or coordinator of a new epoch, that it has heard from lately.
+    """
+
+    member: Member
+    incarnation: str
+    head: RecordId
+    term: Position
+    promised_epoch: int
+    admission: Admission
+    is_intact: bool
+    has_blobs: bool
+    has_space: bool
+    is_writable: bool
+    leader_name: str | None
+    etcd: EtcdReport
+
+
+def find_highest_report(reports: Iterable[Report]) -> Report:
+    """Return the report whose last record has the highest position."""
+    return max(reports, key=lambda report: report.head.position)
+
+
+class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
+    """The leader's heartbeat, with the `records` that follow `previous` in its log.
+
+    Attributes:
+        trim_index: no host needs the records below it.
+        admission: an incarnation, and the position that it must sync to be admitted.
+        relay: the host through which this request comes, and through which to call the leader.
+    """
+
+    term: Position
+    leader: Member
+    previous: RecordId
+    records: list[Record]
+    durable_index: int
+    trim_index: int
+    admission: tuple[str, Position] | None
+    relay: Member | None
+
+    @property
+    def transfer_timeout_s(self) -> float:
+        """The part of a call's timeout that allows for the size of `records`."""
+        return sum(len(record.payload) for record in self.records) / _MIN_BYTES_PER_S
+
+
+class RelayRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a host to send `request` to `hosts`, and return the reports that come in `timeout_s`."""
+
+    request: SyncRequest
+    hosts: list[Member]
+    timeout_s: float
+
+
+class ForwardRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a relay to call `leader`, at least `interval_s` after its last call of the method."""
+
+    leader: Member
+    method_name: str
+    body: msgspec.Raw
+    interval_s: float
+    timeout_s: float
+
+
+class CombinedCalls(msgspec.Struct, frozen=True, array_like=True):
+    """The encoded requests of several hosts to one method."""
+
+    method_name: str
+    bodies: list[msgspec.Raw]
+
+
+class PromiseRequest(msgspec.Struct, frozen=True):
+    """Asks a host to refuse all epochs below `epoch`.
+
+    Attributes:
+        attempt: unique to one attempt.
+        previous_failure: why earlier attempts failed, for the hosts' status.
+    """
+
+    epoch: int
+    coordinator: Member
+    attempt: str
+    previous_failure: str | None = None
+
+
+class StartEtcdRequest(msgspec.Struct, frozen=True):
+    """Starts an empty etcd member, as a founder of `epoch`'s etcd or as a member added to it."""
+
+    epoch: int
+    start_token: str
+    peer_urls: dict[str, str]
+    is_founder: bool
+
+
+class LogPage(msgspec.Struct, frozen=True):
+    """`records` is None if the requested record is not in the log."""
+
+    records: list[Record] | None
+    head: RecordId
+    durable_index: int
+
+
+class ChunkRequest(msgspec.Struct, frozen=True):
+    """Asks for part of a blob, by digest, or of a snapshot, by ID."""
+
+    kind: Literal["blob", "snapshot"]
+    name: str
+    offset: int
+
+
+class FetchRequest(msgspec.Struct, frozen=True):
+    """Asks a host to copy blobs from `source`. `checksums` has their files' checksums by digest."""
+
+    source: Member
+    checksums: dict[str, int | None]
+
+
+class AppendRequest(msgspec.Struct, frozen=True, array_like=True):
+    """An entry as JSON, from a host that holds the entry's blobs."""
+
+    origin: Member
+    entry_json: bytes
+
+
+class AppendResponse(msgspec.Struct, frozen=True, array_like=True):
+    """An entry's outcome, and a majority-durable position that includes it."""
+
+    outcome: Outcome
+    position: Position
+
+
+class MemberChange(msgspec.Struct, frozen=True):
+    """A change to the membership. For any `action` but `join`, only `member.name` is used."""
+
+    action: MemberAction
+    member: Member
+
+
+REPORT = Method("ledger.report", NoneType, Report)
+LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
+SYNC = Method("ledger.sync", SyncRequest, Report)
+RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, Report])
+FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, Reply)
+PROMISE = Method("ledger.promise", PromiseRequest, Report)
+START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
+READ_LOG = Method("ledger.read_log", RecordId, LogPage)
+CREATE_SNAPSHOT = Method("ledger.create_snapshot", NoneType, str)
+READ_CHUNK = Method("ledger.read_chunk", ChunkRequest, Chunk)
+FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
+
+# Served by the leader.
+APPEND = Method("ledger.append", AppendRequest, AppendResponse)
+APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, relay_interval_s=0.25)
+COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[Reply])
+REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
+CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
+LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)
+
+# Served by every host, for the operator's commands and for joining hosts.
+CHANGE_MEMBER = Method("ledger.change_member", MemberChange, Outcome)
+SYNCHRONIZE = Method("ledger.synchronize", NoneType, Position)
+RECOVER = Method("ledger.recover", NoneType, Position)

@@ -1,0 +1,90 @@
+"""A survey of all hosts, and the rule that says when they hold every durable record."""
+
+from dataclasses import dataclass
+
+from qpunet.ledger.model import Member
+from qpunet.replication import messages
+from qpunet.replication.generations import get_generation
+from qpunet.replication.messages import (
+    POLL_TIMEOUT_S,
+    Report,
+    find_highest_report,
+    get_majority_size,
+    is_majority,
+    list_voters,
+)
+from qpunet.replication.participant import Participant
+
+
+@dataclass(frozen=True)
+class Poll:
+    """The reports of the hosts that answered, and the membership of the one that is furthest."""
+
+    reports: dict[str, Report]
+    members: dict[str, Member]
+
+    @property
+    def best(self) -> Report:
+        """The report with the highest position."""
+        return find_highest_report(self.reports.values())
+
+    @property
+    def has_admitted_majority(self) -> bool:
+        """Whether a majority has been running since it was admitted, and so forgot nothing.
+
+        A host of an earlier generation may be a fork, which has admitted itself.
+        """
+        generation = get_generation(self.best.head.position.epoch)
+        names = (
+            name
+            for name, report in self.reports.items()
+            if report.admission == "admitted"
+            and get_generation(report.head.position.epoch) == generation
+        )
+        return is_majority(self.members, names)
+
+    def find_obstacle(self, is_forced: bool) -> str | None:
+        """Return why these hosts may lack a durable record, or None if they hold them all.
+
+        A restarted host may have an old disk, so one host more than a majority is required.
+        """
+        voters = list_voters(self.members)
+        intact_count = sum(
+            v.name in self.reports and self.reports[v.name].is_intact for v in voters
+        )
+        majority_size = get_majority_size(self.members)
+        required_count = majority_size if is_forced else min(len(voters), majority_size + 1)
+        if self.has_admitted_majority or intact_count >= required_count:
+            return None
+        reason = (
+            f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, "
+            f"and {required_count} are required"
+        )
+        if intact_count >= majority_size:
+            reason += (
+                " after a restart; if the others are lost and no disk of these hosts was rolled "
+                "back, run `qpunet cluster recover`"
+            )
+        else:
+            reason += "; start the others, or use `qpunet cluster restore` if their disks are lost"
+        return reason
+
+
+async def create_poll(participant: Participant, reports: dict[str, Report]) -> Poll:
+    """Return `reports` with the membership of the host that is furthest."""
+    source = find_highest_report(reports.values()).member
+    return Poll(
+        reports, await participant.rpc.call(source, messages.LIST_MEMBERS, None, POLL_TIMEOUT_S)
+    )
+
+
+async def poll_hosts(participant: Participant) -> Poll:
+    """Ask every member for its report, including members that only other hosts know of."""
+    own_name = participant.member.name
+    poll = Poll({own_name: participant.get_report()}, participant.replica.members)
+    asked_names = {own_name}
+    while peers := [member for name, member in poll.members.items() if name not in asked_names]:
+        asked_names.update(poll.members)
+        reports = await participant.rpc.call_all(peers, messages.REPORT, None, POLL_TIMEOUT_S)
+        poll = await create_poll(participant, poll.reports | reports)
+    return poll

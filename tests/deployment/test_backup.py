@@ -1,0 +1,59 @@
+import asyncio
+import itertools
+import shutil
+
+import pytest
+
+from qpunet.deployment.administration import back_up_cluster
+from qpunet.deployment.backup import restore_backup
+from qpunet.errors import InvalidInputError
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.errors import UnavailableError
+from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_entries import create_batch
+
+
+@run_async
+async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
+    async def commit_batches():
+        for index in itertools.count(1):
+            await cluster.append(index % 3, create_batch(key, index))
+
+    backup = tmp_path / "backup"
+    async with LedgerCluster(tmp_path / "old", 3) as cluster:
+        key = await cluster.start_configuration()
+        await cluster.append(0, create_batch(key, 0))
+        load = asyncio.create_task(commit_batches())
+        await asyncio.sleep(0.3)
+        count_before = await cluster.count_batches(0)
+        backup_position = await back_up_cluster(cluster.directory, backup)
+        load.cancel()
+        await cluster.append(0, create_batch(key, 10**6))
+        with pytest.raises(InvalidInputError, match="already exists"):
+            await back_up_cluster(cluster.directory, backup)
+        old_position = (await cluster.read(0)).position
+        leader_directory = cluster.identities[await cluster.find_leader()].ledger_directory
+    with pytest.raises(InvalidInputError, match="already holds"):
+        await restore_backup(backup, tmp_path / "old")
+
+    for source, host_count in [(backup, 3), (leader_directory, 1)]:
+        await restore_backup(source, tmp_path / f"new-{host_count}")
+        async with LedgerCluster(tmp_path / f"new-{host_count}", host_count) as cluster:
+            view = await cluster.read(0, minimum=backup_position)
+            if source == backup:
+                with pytest.raises(UnavailableError, match="older backup"):
+                    await cluster.read(0, minimum=old_position)
+            else:
+                assert (await cluster.read(0, minimum=old_position)).position > old_position
+            assert list(view.members.values()) == [host.member for host in cluster.identities]
+            assert await cluster.count_batches(0) >= count_before
+            assert await cluster.get_blob(0, compute_digest(cluster.circuit)) == cluster.circuit
+            assert (await cluster.append(0, create_batch(key, 0))).status == "duplicate"
+
+    for pattern in ("replica.sqlite", "blobs/*"):
+        damaged = shutil.copytree(backup, tmp_path / "damaged", dirs_exist_ok=True)
+        path = next(damaged.glob(pattern))
+        path.write_bytes(path.read_bytes()[:-4])
+        with pytest.raises(InvalidInputError, match="corrupt"):
+            await restore_backup(damaged, tmp_path / "unused")
+        assert not list((tmp_path / "unused").iterdir())

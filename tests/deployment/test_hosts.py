@@ -1,0 +1,62 @@
+import shutil
+
+import pytest
+
+from qpunet.deployment.hosts import create_first_host, create_joining_host, create_local_hosts
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.network.identity import list_identities, lock_identity
+from qpunet.replication.host import LedgerHost
+from tests.support.ledger_cluster import run_async
+
+
+def test_creation_is_idempotent_and_never_refills_a_wiped_host(tmp_path):
+    hosts = create_local_hosts(tmp_path, 11)
+    shutil.rmtree(hosts[1].state_directory)
+    assert create_local_hosts(tmp_path, 11) == hosts == list_identities(tmp_path)
+    assert not hosts[1].state_directory.exists()
+
+
+def test_ledgers_without_their_identities_are_not_overwritten(tmp_path):
+    create_local_hosts(tmp_path, 3)
+    shutil.rmtree(tmp_path / "identity")
+    (tmp_path / "join.json").unlink()
+    with pytest.raises(InvalidInputError, match="already holds the ledger"):
+        create_local_hosts(tmp_path, 3)
+
+
+@pytest.mark.parametrize(
+    ("address", "port", "name", "message"),
+    [
+        ("0.0.0.0", 7000, None, "wildcard"),
+        ("127.0.0.1", 65534, None, "port = 65534"),
+        ("127.0.0.1", 7000, "../escape", "host name '../escape'"),
+        ("127.0.0.1", 7000, "identity", "reserved"),
+    ],
+)
+def test_invalid_host_is_refused(tmp_path, address, port, name, message):
+    with pytest.raises(InvalidInputError, match=message):
+        create_first_host(tmp_path, address, port, name)
+    assert not list(tmp_path.iterdir())
+
+
+def test_directory_holds_one_member(tmp_path):
+    host = create_first_host(tmp_path, "127.0.0.1", 7000)
+    assert create_first_host(tmp_path, "127.0.0.1", 7000) == host
+    with pytest.raises(InvalidInputError, match="already holds host"):
+        create_joining_host(tmp_path, tmp_path / "join.json", "127.0.0.1", 7010)
+
+
+@run_async
+async def test_host_that_never_started_stops_and_releases_its_identity(tmp_path):
+    (identity,) = create_local_hosts(tmp_path, 1)
+    host = LedgerHost(identity, tmp_path / "etcd")
+    with pytest.raises(QpunetError, match="already running"):
+        LedgerHost(identity, tmp_path / "etcd")
+    await host.stop()
+    lock_identity(identity, is_blocking=False).close()
+
+
+def test_malformed_join_file_is_named(tmp_path):
+    (tmp_path / "secret.json").write_text("{}")
+    with pytest.raises(InvalidInputError, match=r"secret\.json.*authority"):
+        create_joining_host(tmp_path / "host", tmp_path / "secret.json", "127.0.0.1", 7000)

@@ -1,0 +1,98 @@
+import asyncio
+
+import pytest
+
+from qpunet.deployment.administration import change_member
+from qpunet.deployment.hosts import create_joining_host
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.blobs import compute_digest
+from qpunet.network.identity import read_known_membership
+from qpunet.replication import messages
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
+from tests.support.ledger_entries import create_batch
+
+
+@run_async
+async def test_cluster_grows_from_one_host_to_five_and_outlives_its_founders(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await cluster.start_configuration()
+        cluster.add_hosts(2)
+        await cluster.wait_until_ready()
+        await cluster.wait_for_etcd_pids(3)
+        cluster.add_hosts(2)
+        await cluster.append(1, create_batch(key, 0))
+        await cluster.wait_until_ready()
+        await cluster.wait_for_etcd_pids(5)
+        cluster.kill(0, 1)
+        await cluster.append(4, create_batch(key, 1))
+        for name in ("host-0", "host-1"):
+            await change_member(tmp_path, "remove", name)
+        cluster.kill(2)
+        assert await cluster.count_batches(3) == 2
+        assert await cluster.get_blob(4, compute_digest(cluster.circuit)) == cluster.circuit
+
+
+@run_async
+async def test_disk_from_before_the_growth_does_not_start_a_cluster_of_one(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await cluster.start_configuration()
+        cluster.save_disk(0)
+        cluster.add_hosts(2)
+        await cluster.wait_until_ready()
+        await cluster.append(1, create_batch(key, 0))
+        await wait_until(lambda: len(read_known_membership(cluster.identities[0]).names) == 3)
+        cluster.kill(0, 1, 2)
+        cluster.roll_back(0)
+        cluster.start(0)
+        status = await cluster.wait_for_status(0, lambda s: s.is_ready or "rolled back" in s.reason)
+        assert not status.is_ready
+        cluster.start(1, 2)
+        assert await cluster.count_batches(0) == 1
+
+
+@run_async
+async def test_leader_drains_and_leaves_but_no_change_gives_up_the_majority(tmp_path):
+    async with LedgerCluster(tmp_path, 4) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        first, second, third = (index for index in range(4) if index != leader)
+        for action in ("drain", "resume"):
+            await change_member(tmp_path, action, f"host-{leader}")
+            members = (await cluster.read(first)).members
+            assert members[f"host-{leader}"].is_draining == (action == "drain")
+        await change_member(tmp_path, "remove", f"host-{leader}")
+        await cluster.wait_for_status(leader, lambda s: "not a voting member" in (s.reason or ""))
+        cluster.kill(leader)
+        await cluster.append(first, create_batch(key, 0))
+        await cluster.wait_for_etcd_pids(3)
+
+        cluster.kill(third)
+        await cluster.append(first, create_batch(key, 1))
+        with pytest.raises(QpunetError, match="no majority"):
+            await change_member(tmp_path, "remove", f"host-{second}")
+        with pytest.raises(InvalidInputError, match="'host-9' is not a member"):
+            await change_member(tmp_path, "remove", "host-9")
+        assert await cluster.count_batches(second) == 2
+
+
+@run_async
+async def test_retries_of_a_pending_change_share_its_outcome(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        leader = await cluster.find_leader()
+        change = messages.MemberChange("drain", cluster.identities[leader].member)
+        calls = [cluster.call(leader, messages.LEADER_CHANGE_MEMBER, change) for _ in range(5)]
+        assert [outcome.status for outcome in await asyncio.gather(*calls)] == ["applied"] * 5
+
+
+@run_async
+async def test_host_with_a_name_that_is_taken_cannot_join(tmp_path):
+    async with LedgerCluster(tmp_path / "first", 2) as cluster:
+        host = cluster.identities[1]
+        join_file = cluster.directory / "join.json"
+        identity = create_joining_host(
+            tmp_path / "second", join_file, host.address, host.port + 3, host.name
+        )
+        cluster.identities.append(identity)
+        cluster.start(2)
+        await cluster.wait_for_status(2, lambda status: "already a member" in status.reason)
+        assert (await cluster.read(0)).members[host.name].port == host.port

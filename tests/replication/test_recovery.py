@@ -1,0 +1,173 @@
+"""Hosts that crash, pause, and return with empty, old or corrupt disks."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.replication import messages
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
+from tests.support.ledger_entries import create_batch
+
+
+async def assert_unavailable(cluster, index, key):
+    read = cluster.read(index, timeout=3)
+    append = cluster.append(index, create_batch(key, 0), timeout=3)
+    for result in await asyncio.gather(read, append, return_exceptions=True):
+        assert isinstance(result, UnavailableError)
+        assert "the ledger is unavailable" in str(result)
+
+
+@run_async
+async def test_leader_fails_over_and_each_kind_of_bad_disk_catches_up(tmp_path):
+    def corrupt_disk(index):
+        for path in cluster.identities[index].ledger_directory.glob(f"{DATABASE_NAME}*"):
+            path.write_bytes(path.read_bytes()[::-1])
+
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        for index in range(3):
+            cluster.save_disk(index)
+        key = await cluster.start_configuration()
+        for batch_index, damage in enumerate([cluster.wipe, cluster.roll_back, corrupt_disk]):
+            leader = await cluster.find_leader()
+            cluster.kill(leader)
+            damage(leader)
+            await cluster.append(leader - 1, create_batch(key, batch_index))
+            cluster.start(leader)
+            await cluster.wait_until_ready()
+            assert await cluster.count_batches(leader) == batch_index + 1
+            blob_directory = cluster.identities[leader].ledger_directory / "blobs"
+            assert list(blob_directory.glob(f"{compute_digest(cluster.circuit)}*"))
+            await cluster.wait_for_etcd_pids(3)
+
+
+@run_async
+async def test_disk_that_is_wiped_under_a_running_host_is_rebuilt(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        cluster.send_signal(signal.SIGSTOP, leader)
+        cluster.wipe(leader)
+        cluster.send_signal(signal.SIGCONT, leader)
+        await cluster.append(leader, create_batch(key, 0))
+        directory = cluster.identities[leader].ledger_directory
+        await wait_until(lambda: len(list(directory.glob("blobs/*.zst"))) == 2)
+        assert await cluster.count_batches(leader) == 1
+
+
+@run_async
+async def test_leader_alone_neither_acknowledges_nor_answers_even_before_its_timeout(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        followers = [index for index in range(3) if index != leader]
+        cluster.send_signal(signal.SIGSTOP, *followers)
+        await assert_unavailable(cluster, leader, key)
+        cluster.send_signal(signal.SIGCONT, *followers)
+        await cluster.append(leader, create_batch(key, 0))
+        assert await cluster.count_batches(followers[0]) == 1
+
+
+@run_async
+async def test_paused_leader_serves_no_old_state(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        await cluster.read(leader)
+        cluster.send_signal(signal.SIGSTOP, leader)
+        await cluster.append(leader - 1, create_batch(key, 0))
+        read = asyncio.create_task(cluster.count_batches(leader))
+        await asyncio.sleep(0.1)
+        cluster.send_signal(signal.SIGCONT, leader)
+        assert await read == 1
+
+
+@run_async
+async def test_etcd_members_are_replaced_with_or_without_their_quorum(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        for killed_count in (1, 2, 3):
+            killed_pids = list((await cluster.wait_for_etcd_pids(3)).values())[:killed_count]
+            for pid in killed_pids:
+                os.kill(pid, signal.SIGKILL)
+            await cluster.append(0, create_batch(key, killed_count))
+            await cluster.wait_for_etcd_pids(3, excluded_pids=killed_pids)
+        assert await cluster.count_batches(1) == 3
+
+
+@pytest.mark.parametrize("damage", ["wipe", "roll_back"])
+@run_async
+async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(tmp_path, damage):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        holder = await cluster.find_leader()
+        lagging, damaged = (index for index in range(3) if index != holder)
+        await cluster.read(lagging)
+        cluster.save_disk(damaged)
+        cluster.kill(lagging)
+        await cluster.append(holder, create_batch(key, 1))
+        cluster.kill(holder, damaged)
+        getattr(cluster, damage)(damaged)
+        cluster.start(lagging, damaged)
+        await cluster.wait_for_status(lagging, lambda status: "are required" in status.reason)
+        await assert_unavailable(cluster, lagging, key)
+        if damage == "wipe":
+            with pytest.raises(UnavailableError, match="cannot recover: 1 of 3"):
+                await cluster.call(lagging, messages.RECOVER)
+        cluster.start(holder)
+        if damage == "wipe":
+            await cluster.wait_for_status(lagging, lambda status: "recover" in status.reason)
+            await cluster.call(lagging, messages.RECOVER)
+        await cluster.wait_until_ready()
+        assert [await cluster.count_batches(index) for index in range(3)] == [1, 1, 1]
+
+
+@run_async
+async def test_cold_start_of_five_hosts_needs_four_or_the_operator(tmp_path):
+    async with LedgerCluster(tmp_path, 5) as cluster:
+        key = await cluster.start_configuration()
+        await cluster.append(0, create_batch(key, 1))
+        cluster.kill(*range(5))
+        cluster.start(1, 2, 3, 4)
+        await cluster.wait_until_ready()
+        await cluster.append(1, create_batch(key, 2))
+        cluster.kill(1, 2, 3, 4)
+        cluster.start(0, 3, 4)
+        await cluster.wait_for_status(0, lambda status: "cluster recover" in status.reason)
+        await assert_unavailable(cluster, 0, key)
+        await cluster.call(0, messages.RECOVER)
+        assert await cluster.count_batches(0) == 2
+
+
+@run_async
+async def test_minority_with_the_etcd_quorum_is_lost_returns_and_loses_its_disks(tmp_path):
+    async with LedgerCluster(tmp_path, 9) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        etcd_hosts = await cluster.wait_for_etcd_pids(5)
+        minority = list(dict.fromkeys([leader, *etcd_hosts]))[:4]
+        majority = [index for index in range(9) if index not in minority]
+        old_epoch = (await cluster.read(leader)).position.epoch
+        cluster.send_signal(signal.SIGSTOP, *minority)
+        await cluster.append(majority[0], create_batch(key, 1))
+        assert (await cluster.read(majority[0])).position.epoch > old_epoch
+
+        # The old leader and its etcd quorum run again, and hear nothing of the new epoch.
+        cluster.send_signal(signal.SIGSTOP, *majority)
+        cluster.send_signal(signal.SIGCONT, *minority)
+        await assert_unavailable(cluster, leader, key)
+        cluster.send_signal(signal.SIGCONT, *majority)
+        await cluster.wait_until_ready()
+        await cluster.append(leader, create_batch(key, 0))
+        assert {await cluster.count_batches(index) for index in range(9)} == {2}
+
+        minority = list(await cluster.wait_for_etcd_pids(5))[:4]
+        cluster.kill(*minority)
+        cluster.wipe(*minority)
+        cluster.start(*minority)
+        await cluster.wait_until_ready()
+        assert await cluster.count_batches(minority[0]) == 2
