@@ -16,9 +16,10 @@ _SMOOTHING = 0.3
 _LONG_STEP_NS = 0.5e9
 _MAX_BLOCK_NS = 2e9
 """Slower decoders share a block of records, at the cost of receiving and scanning all of it."""
-_MIN_SLICE_NS = 20e6
-_MIN_SLICE_NS_PER_QPU = 1e6
-"""A slice takes one frame per QPU, of about 25 us. This keeps that cost at a few percent."""
+_MIN_SLICE_NS, _MAX_REQUIRED_SLICE_NS = 20e6, 1e9
+_MIN_SLICE_NS_PER_QPU = 4e6
+"""A slice takes one frame per QPU, of about 100 us at its two ends when caches are cold. This keeps
+that cost at a few percent."""
 
 _CONTROL_LATENCY_NS = 5e6
 _QPU_WAIT_FACTOR = 3
@@ -38,7 +39,8 @@ class CostModel:
         record_count = max(sum(program.qpu_record_counts), 1)
         self.shot_ns = {role: _INITIAL_RECORD_NS[role] * record_count for role in ROLES}
         self.measured_roles: set[Role] = set()
-        self.min_slice_ns = max(_MIN_SLICE_NS, _MIN_SLICE_NS_PER_QPU * program.qpu_count)
+        required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
+        self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
 
     @property
