@@ -24,10 +24,10 @@ from tests.support.simulation import (
 
 ACTION_NAMES = ["copy", "close", "move", "store", "release", "place", "promote"]
 PLANS = [
-    {},
-    {"remote_gate": "state"},
-    {"remote_gate": "gate", "packing": "full"},
-    {"objective": "ebits"},
+    {"effort": 0.1},
+    {"effort": 0.1, "remote_gate": "state", "partition": "graph"},
+    {"remote_gate": "gate", "packing": "full", "partition": "graph"},
+    {"effort": 0.1, "objective": "ebits"},
 ]
 CIRCUIT = "H 0\nCX 0 2 0 4\nMX 0\nR 0\nCX 0 2\nM 0 2 4"
 NETWORK = {"qpu_count": 2, "data_qubits": 3, "comm_qubits": 2}
