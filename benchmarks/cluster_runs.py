@@ -38,7 +38,7 @@ class ClusterRun:
 def get_shot_cpu_s(result: dict[str, Any], roles: tuple[str, ...] = ROLES) -> float:
     """Return the CPU time per shot that the nodes of `roles` spent on a configuration."""
     cpu_ns: int = sum(result["costs"][f"{role}_cpu_ns"] for role in roles)
-    return cpu_ns / 1e9 / int(result["committed_shots"])
+    return cpu_ns / 1e9 / max(result["committed_shots"] - result["reused_shots"], 1)
 
 
 def run_on_cluster(client: Client, sweep: Sweep) -> ClusterRun:
