@@ -22,6 +22,7 @@ NETWORK = IDEAL_NETWORK | {"network": {"qpu_count": 3}}
         ([(7, 1e-3)] * 6, {}),
         # The short code dominates the rate, and the long one at raised noise.
         ([(15, 0.002), (3, 1e-6)], {"has_one_observable": True}),
+        ([(25, 0.02), (11, 0.002), (3, 6e-8)], {"has_one_observable": True}),
         ([(15, 0.002), (5, 1e-4)], {"has_one_observable": True, "is_ring": True}),
     ],
 )

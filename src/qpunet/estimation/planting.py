@@ -7,16 +7,18 @@ vary widely, so planting counts a failing shot only up to a limit on its weight,
 counts the remaining fraction of each shot.
 """
 
+import itertools
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import create_constructors, store
+from qpunet.engine.simd import VECTOR_LANES, allocate_aligned, broadcast, load, select, store
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
-from qpunet.estimation.random_numbers import Generator, draw_uniform
+from qpunet.estimation.random_numbers import Generator, draw_uniform, resample_indices
 from qpunet.estimation.shots import (
     Noise,
     Shots,
@@ -27,116 +29,170 @@ from qpunet.estimation.shots import (
 )
 from qpunet.jit import kernel, leaf_kernel
 
-_LENGTH_FACTORS = (1.0, 0.6, 0.35, 0.18, 0.07, 0.015, 0.0005)
-"""A *proposal* draws a path in proportion to the product of `factor * sqrt(intensity)` over its
-edges, and plants a fault on half of them. The smaller the factor, the shorter its paths. One more
-proposal plants whole paths, which postselection does not see."""
-_PLANTED_FRACTIONS = np.array([0.5] * len(_LENGTH_FACTORS) + [1.0])
-_PROPOSAL_COUNT = len(_PLANTED_FRACTIONS)
-_MAX_PATH_SUM = 1e250
-_MIN_TOTAL, _MAX_TOTAL = 1e-200, 1e30
-_load, _broadcast, _ = create_constructors(_PROPOSAL_COUNT)
+_LENGTH_FACTORS = (1.0, 0.6, 0.35, 0.18, 0.05)
+"""Guesses of the factor, for each edge, between a path sum and the rate that it stands for."""
+_ROW_SIZE = VECTOR_LANES + 8
+"""Column `n + 1` of a row of path sums is for `n` edges, up to `VECTOR_LANES - 1`."""
+_MIN_PATH_SUM, _MAX_PATH_SUM = 1e-200, 1e250
 
 
-class _Proposals(NamedTuple):
+class _Edges(NamedTuple):
     graph: PathGraph
-    mean_intensities: Array
+    mean_intensities: Array  # by fault
     fault_edges: SetTable
     fault_weights: Array  # `accumulate_weights` of the graph's `edge_faults`
-    edge_weights: Array  # shape (edge_count, _PROPOSAL_COUNT)
-    path_sums: Array  # shape (vertex_count, _PROPOSAL_COUNT): over the paths from each vertex
-    usable: Array  # int64: the proposals whose sum is within the range of floats
+
+
+class _Proposal(NamedTuple):
+    """Draws a length, and then a path in proportion to the product of its edge weights."""
+
+    planted_fraction: float  # the probability that an edge of the path gets a fault
+    edge_weights: Array
+    path_sums: Array  # by vertex: the sums over the paths from there
+    column_probabilities: Array
 
 
 class PathPlanter:
     """Draws shots with planted paths, and computes the weight of any shot."""
 
-    def __init__(self, model: FaultModel, graph: PathGraph) -> None:
+    def __init__(self, model: FaultModel, graph: PathGraph, *, has_postselection: bool) -> None:
         edges = SetTable(graph.edge_offsets, graph.edge_faults)
         fault_weights = accumulate_weights(edges.offsets, model.intensities[edges.elements])
-        intensities = np.minimum(fault_weights[edges.offsets[1:] - 1, None], 0.25)
-        edge_weights = np.hstack((np.sqrt(intensities) * _LENGTH_FACTORS, intensities))
-        path_sums = np.ones((len(graph.arc_offsets) - 1, _PROPOSAL_COUNT))
-        _sum_paths(graph, edge_weights, path_sums)
         fault_edges = SetTable.from_sizes(
             np.bincount(edges.elements, minlength=len(model.intensities)),
             edges.list_rows()[np.argsort(edges.elements, kind="stable")],
         )
-        usable = np.flatnonzero((path_sums[0] > _MIN_TOTAL) & (path_sums[0] < _MAX_TOTAL))
-        self._proposals = _Proposals(
-            graph, model.intensities, fault_edges, fault_weights, edge_weights, path_sums, usable
-        )
-        self._empty_weights = edge_weights * (1 - _PLANTED_FRACTIONS)
-        self.has_paths = len(usable) > 0
+        self._edges = _Edges(graph, model.intensities, fault_edges, fault_weights)
+        intensities = np.minimum(fault_weights[edges.offsets[1:] - 1], 0.25)
+        # A decoder fails on half of a path. Postselection may discard all but whole ones.
+        proposals = [_build_proposal(graph, 0.5, np.sqrt(intensities))]
+        if has_postselection:
+            proposals.append(_build_proposal(graph, 1.0, intensities))
+        self._proposals = [item for item in proposals if item.column_probabilities.any()]
+        self._sums = _allocate_sums(graph)
+        self.has_paths = bool(self._proposals)
 
     def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> Shots:
-        """Return an independent shot with a planted path for each of `timelines`."""
-        background = draw_shots(generator, noise, timelines).faults
-        return Shots(_plant_paths(generator, self._proposals, background), timelines)
+        """Return a shot with a planted path for each of an even number of `timelines`."""
+        parts, count = [], len(self._proposals)
+        for index, proposal in enumerate(self._proposals):
+            shots = draw_shots(generator, noise, timelines[index::count].copy())
+            columns = resample_indices(generator, proposal.column_probabilities, shots.shot_count)
+            planted = _plant_paths(generator, self._edges, proposal, shots.faults, columns)
+            parts.append(shots._replace(faults=planted))
+        return Shots.from_parts(parts)
 
     def compute_weights(self, noise: Noise, shots: Shots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
-        return _compute_weights(self._proposals, noise, shots, self._empty_weights)
+        ratios = np.zeros(shots.shot_count)
+        for proposal in self._proposals:
+            _add_likelihood_ratios(self._edges, proposal, noise, shots, self._sums, ratios)
+        with np.errstate(divide="ignore", over="ignore"):
+            return len(self._proposals) / ratios
+
+
+def _allocate_sums(graph: PathGraph) -> Array:
+    sums = allocate_aligned((len(graph.arc_offsets) - 1) * _ROW_SIZE, np.float64)
+    sums[:] = 0
+    sums[1 - _ROW_SIZE] = 1  # The last vertex has the empty path.
+    return sums.reshape(-1, _ROW_SIZE)
+
+
+def _build_proposal(graph: PathGraph, planted_fraction: float, edge_weights: Array) -> _Proposal:
+    sums = _allocate_sums(graph)
+    _sum_paths(graph, edge_weights, sums)
+    totals = np.where((sums[0] > _MIN_PATH_SUM) & (sums[0] < _MAX_PATH_SUM), sums[0], 0)
+    shares = np.zeros(_ROW_SIZE)
+    for factor in _LENGTH_FACTORS:
+        shares += _divide_by_peaks(totals * np.cumprod(np.full(_ROW_SIZE, factor)))
+    return _Proposal(planted_fraction, edge_weights, sums, shares / (math.fsum(shares) or 1))
+
+
+def _divide_by_peaks(values: Array) -> Array:
+    """Divide by the local maximum that each value leads up to, so that every mode is sampled.
+
+    Neighbours are added first, because some graphs have paths of only every other length.
+    """
+    smoothed = values + np.roll(values, 1)
+    peaks = smoothed.copy()
+    for order in (range(len(values)), range(len(values))[::-1]):
+        for previous, index in itertools.pairwise(order):
+            if smoothed[index] < smoothed[previous]:
+                peaks[index] = max(peaks[index], peaks[previous])
+    shares: Array = values / np.maximum(peaks, 1e-300)
+    return shares
 
 
 @leaf_kernel
 def _sum_paths(graph: PathGraph, edge_weights: Array, sums: Array) -> None:
     """Fill all but the last row of `sums` with the sums of products of `edge_weights`."""
     for vertex in range(len(sums) - 2, -1, -1):
-        total = _broadcast(0.0)
+        total = broadcast(0.0)
         for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
-            weights = _load(edge_weights, graph.arc_edges[arc] * _PROPOSAL_COUNT)
-            total += weights * _load(sums, graph.arc_targets[arc] * _PROPOSAL_COUNT)
-        store(sums, vertex * _PROPOSAL_COUNT, min(total, _MAX_PATH_SUM))
+            total += (
+                load(sums, graph.arc_targets[arc] * _ROW_SIZE) * edge_weights[graph.arc_edges[arc]]
+            )
+        # Subnormal numbers would be slow.
+        store(
+            sums,
+            vertex * _ROW_SIZE + 1,
+            select(total < 1e-280, broadcast(0.0), min(total, _MAX_PATH_SUM)),
+        )
 
 
 @kernel
-def _plant_paths(generator: Generator, proposals: _Proposals, background: SetTable) -> SetTable:
-    graph, sums, usable = proposals.graph, proposals.path_sums, proposals.usable
+def _plant_paths(
+    generator: Generator, edges: _Edges, proposal: _Proposal, background: SetTable, columns: Array
+) -> SetTable:
+    graph, sums = edges.graph, proposal.path_sums
     offsets, size = np.zeros(len(background.offsets), np.int32), 0
-    faults = np.empty(len(background.elements) + len(offsets) * len(sums), np.int32)
-    for shot in range(len(offsets) - 1):
+    faults = np.empty(len(background.elements) + len(offsets) * _ROW_SIZE, np.int32)
+    for shot, first_column in enumerate(columns):
         for index in range(background.offsets[shot], background.offsets[shot + 1]):
             faults[size] = background.elements[index]
             size += 1
-        vertex, proposal = 0, usable[int(draw_uniform(generator) * len(usable))]
-        while graph.arc_offsets[vertex] < graph.arc_offsets[vertex + 1]:
-            remainder, arc = draw_uniform(generator) * sums[vertex, proposal], 0
+        vertex = 0
+        for column in range(first_column, 1, -1):
+            remainder, chosen = draw_uniform(generator) * sums[vertex, column], 0
             for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
-                weight = proposals.edge_weights[graph.arc_edges[arc], proposal]
-                remainder -= weight * sums[graph.arc_targets[arc], proposal]
-                if remainder < 0:
-                    break
-            vertex, edge = graph.arc_targets[arc], graph.arc_edges[arc]
-            entry = draw_entry(generator, graph.edge_offsets, proposals.fault_weights, edge)
+                term = (
+                    proposal.edge_weights[graph.arc_edges[arc]]
+                    * sums[graph.arc_targets[arc], column - 1]
+                )
+                if term > 0 and remainder >= 0:
+                    remainder, chosen = remainder - term, arc
+            vertex, edge = graph.arc_targets[chosen], graph.arc_edges[chosen]
+            entry = draw_entry(generator, graph.edge_offsets, edges.fault_weights, edge)
             faults[size] = graph.edge_faults[entry]
-            size += draw_uniform(generator) < _PLANTED_FRACTIONS[proposal]
+            size += draw_uniform(generator) < proposal.planted_fraction
         offsets[shot + 1] = size
     return SetTable(offsets, faults[:size])
 
 
 @kernel
-def _compute_weights(proposals: _Proposals, noise: Noise, shots: Shots, factors: Array) -> Array:
-    """Between calls, `factors` are the edge weights times the probability of no planted fault."""
-    graph, edges, edge_weights = proposals.graph, proposals.fault_edges, proposals.edge_weights
-    weights, sums = np.empty(len(shots.timelines)), proposals.path_sums.copy()
+def _add_likelihood_ratios(
+    edges: _Edges, proposal: _Proposal, noise: Noise, shots: Shots, sums: Array, ratios: Array
+) -> None:
+    """Add each shot's probability under `proposal`, divided by its real one, to `ratios`."""
+    graph, (edge_offsets, fault_edges), (offsets, faults) = (
+        edges.graph,
+        edges.fault_edges,
+        shots.faults,
+    )
+    fraction, edge_weights = proposal.planted_fraction, proposal.edge_weights
+    factors = np.empty(len(edge_weights))
     for shot, timeline in enumerate(shots.timelines):
-        faults = shots.faults.elements[shots.faults.offsets[shot] : shots.faults.offsets[shot + 1]]
-        for fault in faults:
-            ratio = proposals.mean_intensities[fault] / get_intensity(noise, timeline, fault)
-            for edge in edges.elements[edges.offsets[fault] : edges.offsets[fault + 1]]:
-                density = ratio / proposals.fault_weights[graph.edge_offsets[edge + 1] - 1]
-                for proposal, fraction in enumerate(_PLANTED_FRACTIONS):
-                    factors[edge, proposal] += edge_weights[edge, proposal] * fraction * density
+        for edge in range(len(factors)):
+            factors[edge] = edge_weights[edge] * (1 - fraction)
+        for fault in faults[offsets[shot] : offsets[shot + 1]]:
+            # A planted fault may be impossible in this timeline. The weight is then about 0.
+            ratio = edges.mean_intensities[fault] / max(
+                get_intensity(noise, timeline, fault), 1e-100
+            )
+            for edge in fault_edges[edge_offsets[fault] : edge_offsets[fault + 1]]:
+                edge_intensity = edges.fault_weights[graph.edge_offsets[edge + 1] - 1]
+                factors[edge] += edge_weights[edge] * fraction * ratio / edge_intensity
         _sum_paths(graph, factors, sums)
-        total = 0.0
-        for proposal in proposals.usable:
-            total += sums[0, proposal] / proposals.path_sums[0, proposal]
-        weights[shot] = len(proposals.usable) / total
-        for fault in faults:
-            if not get_intensity(noise, timeline, fault):
-                weights[shot] = 0  # The planted fault cannot occur in this timeline.
-            for edge in edges.elements[edges.offsets[fault] : edges.offsets[fault + 1]]:
-                for proposal, fraction in enumerate(_PLANTED_FRACTIONS):
-                    factors[edge, proposal] = edge_weights[edge, proposal] * (1 - fraction)
-    return weights
+        for column, probability in enumerate(proposal.column_probabilities):
+            if probability:
+                ratios[shot] += probability * sums[0, column] / proposal.path_sums[0, column]

@@ -36,11 +36,11 @@ class Sampler:
         self.model, self.decoder_model = FaultModel.from_arrays(arrays), decoder_model
         self.timeline_sampler = TimelineSampler(arrays)
         graph = PathGraph._make(arrays[name] for name in PathGraph._fields)
-        self.planter = PathPlanter(self.model, graph)
         self._hops = build_hop_table(self.model)
         self._predict = load_decoder(decoder_model, self.model.observable_count)
         self._node_words = -(-self.model.node_count // 64)
         self.has_postselection = 64 * self._node_words < self.model.observable_start
+        self.planter = PathPlanter(self.model, graph, has_postselection=self.has_postselection)
 
     def restart(self, key: int) -> None:
         """Make everything that follows a function of `key`."""

@@ -24,6 +24,8 @@ BAND_RATIO = 4.0
 _MIN_RUN_S = 0.4
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
+_MIN_LIMIT_FACTOR = 32
+"""The weight limit, relative to the mean weight. A higher one skews the runs more."""
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
@@ -92,6 +94,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * _MIN_PARTICLE_COUNT)
     particle_count = int(np.clip(_MIN_RUN_S / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
     planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
+    planted_count -= planted_count % 2
     first_limit, limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
@@ -171,8 +174,7 @@ def _choose_weight_limits(
     if not len(weights):
         return 0.0, 0.0
     first_limit = float(weights[min(2 * particle_count, len(weights) // 2)])
-    # One shot then counts for about a quarter of what all planted shots of a run do.
     limit = first_limit
-    while limit < math.fsum(weights) / 16:
+    while limit < _MIN_LIMIT_FACTOR * math.fsum(weights) / (2 * planted_count):
         limit *= BAND_RATIO
     return first_limit, limit
