@@ -31,7 +31,9 @@ def compute_mean_rate(estimator, run_count):
 
 @pytest.mark.parametrize("decoder", ["matching", "pymatching-correlated"])
 @pytest.mark.parametrize(
-    "codes", [[(9, 1e-3)], [(6, 1e-3)], [(5, 1e-3)] * 6], ids=["odd", "ties", "six observables"]
+    "codes",
+    [[(9, 1e-3)], [(4, 1e-2)] * 12, [(5, 1e-3)] * 6],
+    ids=["odd", "ties", "six observables"],
 )
 def test_splitting_matches_closed_form(codes, decoder, tmp_path):
     text, expected_rate = build_repetition_codes(*codes)
@@ -48,7 +50,7 @@ def test_splitting_alone_misses_the_short_chain_that_a_run_finds(tmp_path):
 
 
 def test_bands_recover_a_hidden_mode_beyond_the_weight_limit(tmp_path):
-    text, expected_rate = build_repetition_codes((15, 0.002), (5, 1e-4), has_one_observable=True)
+    text, expected_rate = build_repetition_codes((15, 0.002), (5, 1e-5), has_one_observable=True)
     write_uncut_model(parse_circuit(text), "matching", tmp_path)
     estimator = Estimator(tmp_path)
     limit = expected_rate / 4

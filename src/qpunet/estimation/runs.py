@@ -21,7 +21,7 @@ from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 ESTIMATION_FILE = "estimation.bin"
 _KEPT_SHOT_COUNT = 256
 _MIN_CHECKED_SHARE = 0.04
-"""If planting finds less than this share of what splitting does, it has seen no hidden mode."""
+"""Bands are skipped if both methods find that planting has less than this share of the rate."""
 
 
 class Estimator:
@@ -47,12 +47,14 @@ class Estimator:
                 sampler.timelines, *sampler.sample_planted_failures(settings.planted_count)
             )
             path_terms = np.minimum(planted.weights, limit) / settings.planted_count
-            if math.fsum(path_terms) > _MIN_CHECKED_SHARE * math.fsum(split_terms):
+            fractions = compute_band_fractions(weights, 0.0, limit)
+            shares = math.fsum(path_terms), math.fsum(split_terms * fractions)
+            if max(shares) > _MIN_CHECKED_SHARE * math.fsum(split_terms):
                 band_terms = split_terms * compute_band_fractions(
                     weights, limit, BAND_RANGE * limit
                 )
                 missed_rate = estimate_band_rate(sampler, settings, planted) - math.fsum(band_terms)
-            split_terms = split_terms * (1 - compute_band_fractions(weights, 0.0, limit))
+            split_terms = split_terms * (1 - fractions)
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()

@@ -21,7 +21,7 @@ MAX_RUN_S = 60.0
 BAND_RATIO = 4.0
 """The ratio of consecutive limits on the weight of planted shots."""
 
-_MIN_RUN_S = 0.4
+_MIN_RUN_S, _TARGET_RUN_S = 0.4, 20.0
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
 _MIN_LIMIT_FACTOR = 32
@@ -34,7 +34,7 @@ _DECODES_PER_LEVEL = 14
 _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
-_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 2e-5
+_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 3e-5
 
 
 class RunSettings(NamedTuple):
@@ -46,7 +46,7 @@ class RunSettings(NamedTuple):
         max_start_count: the most shots that are sampled to find them.
         level_factor: the ratio of the scales of consecutive levels, below 1.
         particle_count: the number of failing shots at each level.
-        timeline_move_count: the moves of each shot's timeline at each level and band.
+        timeline_move_count: the mean moves of each shot's timeline at each level and band.
         planted_count: the number of shots with a planted path, which may be 0.
         band_particle_count: the number of failing shots in each band of weights.
         first_band_limit: the weight at which the first band starts.
@@ -58,7 +58,7 @@ class RunSettings(NamedTuple):
     max_start_count: int
     level_factor: float
     particle_count: int
-    timeline_move_count: int
+    timeline_move_count: float
     planted_count: int
     band_particle_count: int
     first_band_limit: float
@@ -87,23 +87,27 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     fault_count = noise.total + 2
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s = _DECODES_PER_LEVEL * decode_s
+    start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
         level_s = _SINGLE_MOVES_S_PER_FAULT * fault_count
-    level_count = compute_log(noise.scale) * exponent / _LEVEL_LOG_RATIO
+        start_scale = max(start_scale * level_factor, 1.0)  # They are slowest near the threshold.
+    level_count = compute_log(start_scale) / -compute_log(level_factor)
     particle_s = level_count * level_s + shot_count * decode_s
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * _MIN_PARTICLE_COUNT)
-    particle_count = int(np.clip(_MIN_RUN_S / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
+    # A run's variance is proportional to its levels per particle.
+    run_s = np.clip(level_count * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
+    particle_count = int(np.clip(run_s / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
     planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
     planted_count -= planted_count % 2
     first_limit, limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
-        start_scale=noise.scale,
-        start_failure_count=2 * particle_count,
+        start_scale=start_scale,
+        start_failure_count=3 * particle_count // 2,
         max_start_count=32 * shot_count * particle_count,
         level_factor=1 - _LEVEL_LOG_RATIO / exponent,
         particle_count=particle_count,
-        timeline_move_count=int(np.clip(min(level_s / 2, 2e-3) / timeline_s, 1, 32)),
+        timeline_move_count=min(min(level_s / 2, 5e-4) / timeline_s, 32.0),
         planted_count=planted_count if first_limit else 0,
         band_particle_count=2 * particle_count,
         first_band_limit=first_limit,

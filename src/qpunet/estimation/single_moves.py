@@ -48,7 +48,7 @@ from qpunet.estimation.shots import (
 )
 from qpunet.jit import inline_int64_kernel, int64_kernel, kernel
 
-_HOP_RATE = 0.5
+_HOP_RATE = 1.5
 _SWEEP_COUNT = 2.0
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between

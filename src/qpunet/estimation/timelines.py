@@ -21,6 +21,7 @@ from qpunet.estimation.random_numbers import (
     draw_exponential,
     draw_integers,
     draw_uniform,
+    draw_uniforms,
 )
 from qpunet.estimation.shots import Shots, scale_intensity
 from qpunet.jit import kernel, leaf_kernel
@@ -97,15 +98,17 @@ class TimelineSampler:
         timelines: Timelines,
         shots: Shots,
         scale: float,
-        move_count: int,
+        move_count: float,
     ) -> tuple[Timelines, Shots]:
         """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
         if not self.size:
             return timelines, shots
         timelines = timelines.select(shots.timelines)
         shots = shots._replace(timelines=np.arange(shots.shot_count))
+        if not (count := int(move_count + draw_uniforms(generator, 1)[0])):
+            return timelines, shots
         likelihoods = _compute_log_likelihoods(timelines.intensities, shots, scale)
-        for _ in range(move_count):
+        for _ in range(count):
             draws = timelines.draws.copy()
             _move_draws(generator, draws)
             moved = self._simulate_timelines(generator, draws)
