@@ -5,10 +5,12 @@ It uses nothing that engine version 1 lacks, unless `--borrow-depths` is given.
 
 import argparse
 import itertools
+import tempfile
 import time
+from pathlib import Path
 from typing import Any
 
-from qpunet.compiler.link_sites import lower_link_program
+from qpunet.arrays import map_arrays
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.engine.links import LinkProgram
 from qpunet.engine.streams import TILE_SHOTS
@@ -61,7 +63,10 @@ def main() -> None:
         }
         compiled = compile_configuration(Configuration.model_validate(settings), None)
         evaluation = compiled.plan.evaluation
-        times = time_links(LinkProgram(lower_link_program(evaluation)[0]), options.repeats)
+        with tempfile.TemporaryDirectory() as directory:
+            compiled.write_programs(Path(directory))
+            program = LinkProgram(map_arrays(Path(directory, "link.bin")))
+        times = time_links(program, options.repeats)
         print(
             f"{case} {settings['link']}: {evaluation.pilot.ebits_per_shot:,.0f} ebits, "
             f"{evaluation.pilot.mean_duration_s:.3g} s, "

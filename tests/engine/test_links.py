@@ -6,7 +6,7 @@ import stim
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
-from qpunet.compiler.link_sites import lower_link_program
+from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.links import LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS

@@ -2,12 +2,16 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from qpunet.circuit.model import PAULI_Z
+from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler import routing_actions as actions
 from qpunet.errors import RefusalError
 from tests.support.distributions import assert_rate
+from tests.support.random_circuits import generate_random_circuit
+from tests.support.simulation import compile_text
 from tests.support.timelines import (
     CERTAIN_LINKS,
     compute_mean_decay,
@@ -100,3 +104,21 @@ def test_qubit_that_changes_its_qpu_still_waits_for_a_barrier(move):
 def test_delay_beyond_the_clock_range_is_refused():
     with pytest.raises(RefusalError, match="delays add up to 5e"):
         simulate_cut("REPEAT 5000 {\nI[delay=1000s] 0\n}", [0])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_delays_between_barriers_add_up_under_any_plan(seed):
+    generator, tick_barrier = np.random.default_rng(seed), ["none", "qpu", "global"][seed % 3]
+    parts = [generate_random_circuit(4 * seed + part, 6, 30) for part in range(4)]
+    qubits = parse_circuit("\n".join(parts)).qubit_labels.tolist()
+    barrier = "" if tick_barrier == "global" else "I[barrier] " + " ".join(map(str, qubits))
+    parts = [
+        f"{part}\nI[delay=100s] {generator.choice(qubits)}\nTICK\n{barrier}\n" for part in parts
+    ]
+    sections = {
+        "network": {"qpu_count": 3, "data_qubits": len(qubits) // 3 + 1},
+        "qpu": {"tick_barrier": tick_barrier},
+        "plan": {"remote_gate": ["gate", "state"][seed % 2], "packing": "full", "effort": 0.1},
+    }
+    pilot = compile_text("".join(parts), sections).plan.evaluation.pilot
+    assert 400 < pilot.mean_duration_s < 401 + 0.03 * pilot.ebits_per_shot

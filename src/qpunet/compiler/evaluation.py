@@ -9,10 +9,10 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_lowering import TimingProblem
-from qpunet.compiler.link_resources import Routes, check_links, order_routes
+from qpunet.compiler.lowering.link_timeline import TimingProblem
 from qpunet.compiler.pilot import Pilot, run_pilot
 from qpunet.compiler.protocols import DistributedCircuit, write_protocols
+from qpunet.compiler.routes import Routes, check_links, order_routes
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.schedule.clocks import Schedule

@@ -7,7 +7,7 @@ import numpy as np
 from qpunet.arrays import Array, map_arrays
 from qpunet.circuit.model import LINK_SAMPLED, PAULI_Z
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.link_lowering import to_ticks
+from qpunet.compiler.lowering.link_timeline import to_ticks
 from qpunet.compiler.pipeline import CompiledConfiguration
 from qpunet.errors import RefusalError
 from qpunet.estimation.fault_model import build_fault_model

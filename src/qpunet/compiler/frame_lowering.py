@@ -9,7 +9,7 @@ from qpunet.compiler.frame_blocks import build_noise
 from qpunet.compiler.frame_channels import collect_channels
 from qpunet.compiler.frame_dataflow import UNUSED, build_dataflow
 from qpunet.compiler.frame_instructions import build_instructions
-from qpunet.compiler.link_sites import LinkSites
+from qpunet.compiler.lowering.link_sites import LinkSites
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import MESSAGE, SIZES

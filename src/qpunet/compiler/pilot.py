@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.link_lowering import TimingProblem, choose_tick, lower_timeline
+from qpunet.compiler.lowering.link_timeline import TimingProblem, choose_tick, lower_timeline
 from qpunet.compiler.schedule.tasks import PICOSECONDS
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler

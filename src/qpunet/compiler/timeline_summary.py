@@ -4,7 +4,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.link_lowering import to_ticks
+from qpunet.compiler.lowering.link_timeline import to_ticks
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
 from qpunet.spec.aliases import Document
 

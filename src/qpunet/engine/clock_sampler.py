@@ -4,7 +4,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.engine.decoherence import create_error_sampler
-from qpunet.engine.timeline import create_workspace, simulate_shots
+from qpunet.engine.requests import create_workspace
+from qpunet.engine.timeline import simulate_shots
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals
 
 _TRACE_SIZE = 1 << 18

@@ -15,9 +15,10 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import can_use_window
 from qpunet.engine.decoherence import ErrorSampler, create_error_sampler, finish_tile
+from qpunet.engine.requests import Workspace, create_workspace
 from qpunet.engine.simd import load, store
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
-from qpunet.engine.timeline import Workspace, create_workspace, simulate_shots
+from qpunet.engine.timeline import simulate_shots
 from qpunet.engine.timeline_format import (
     LANE_COUNT,
     Timeline,

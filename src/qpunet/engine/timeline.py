@@ -1,34 +1,36 @@
 """Runs a link program (`timeline_format`), one group of `LANE_COUNT` shots at a time."""
 
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine import clock_window, stored_pairs
+from qpunet.engine import clock_window
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_never, is_behind_window
 from qpunet.engine.decoherence import (
-    ErrorSampler,
     finish_tile,
     sample_packed_sites,
     sample_sparse_sites,
     start_processes,
 )
-from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
 from qpunet.engine.link_totals import (
     ATTEMPT_SUM,
-    add_to_row,
     flush_sums,
     get_link_row,
     sum_ticks,
     update_maximum,
 )
-from qpunet.engine.pools import record_claims, release_slot, wait_for_own_slots
-from qpunet.engine.repeaters import Route, create_route
+from qpunet.engine.pools import release_slot
+from qpunet.engine.requests import (
+    DRAW_BLOCK,
+    Workspace,
+    prepare_draws,
+    serve_plain_request,
+    serve_request,
+)
 from qpunet.engine.simd import (
     Vector,
-    allocate_aligned,
     broadcast,
     convert,
     get_rows,
@@ -37,197 +39,14 @@ from qpunet.engine.simd import (
     prefetch,
     store,
 )
-from qpunet.engine.stored_pairs import START, PairScratch
-from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key, fill_exponentials
-from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, SEGMENT_STEPS, Timeline, Totals
+from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
+from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, Totals
 from qpunet.jit import inline_kernel, leaf_kernel
 
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
-_DRAW_BLOCK = 16
-"""The requests whose first draws are made together."""
-
-
-class _Claim(NamedTuple):
-    address: int
-    size: int
-    hold_time: int
-    rank: int
-    depth: int
-
-
-class Workspace(NamedTuple):
-    """Scratch space.
-
-    Attributes:
-        bases: see `clock_window`.
-        draws: float32, the first exponential samples of `_DRAW_BLOCK` requests.
-        first_draws: float32, empty or the same number of rows for each request, which replace the
-            stream's exponential samples for its first elementary pairs.
-        route: a `Route` without hops.
-    """
-
-    registers: Array
-    bases: Array
-    draws: Array
-    first_draws: Array
-    sampler: ErrorSampler
-    pairs: PairScratch
-    route: Route
-
-
-def create_workspace(
-    timeline: Timeline, register_type: type, sampler: ErrorSampler, max_draw_count: int
-) -> Workspace:
-    """Allocate scratch space.
-
-    A swapped or purified request stops after `max_draw_count` draws.
-    """
-    return Workspace(
-        allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
-        allocate_aligned(LANE_COUNT, np.int32),
-        allocate_aligned(_DRAW_BLOCK * LANE_COUNT, np.float32),
-        np.empty(0, np.float32),
-        sampler,
-        stored_pairs.create_pair_scratch(timeline),
-        create_route(timeline, max_draw_count),
-    )
-
-
-@inline_kernel
-def _prepare_draws(workspace: Workspace, request_count: int, stream: tuple[Any, int]) -> None:
-    """Fill `draws` for the block of requests that starts with `stream` = (key, request)."""
-    (key, index), first_draws = stream, workspace.first_draws
-    count = min(request_count - index, _DRAW_BLOCK)
-    if len(first_draws) == 0:
-        fill_exponentials(workspace.draws[: count * LANE_COUNT], key, index)
-    else:
-        stride = len(first_draws) // request_count
-        for row in range(count):
-            store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
-
-
-@inline_kernel
-def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
-    """Return how long the attempts of direct request `index` take, and count them."""
-    attempts = count_attempts(hop, load(workspace.draws, (index & _DRAW_BLOCK - 1) * LANE_COUNT))
-    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
-    return convert(to_ticks(hop, attempts), workspace.registers.dtype)
-
-
-@inline_kernel
-def _unroll_claim(claim: Row) -> _Claim:
-    return _Claim(
-        claim.address, columns.PLAIN_SIZE, max(claim.hold_time, 0), 0, columns.PLAIN_DEPTH
-    )
-
-
-@inline_kernel
-def _serve_plain_request(
-    timeline: Timeline, workspace: Workspace, claims: Array, index: int, ready: Vector
-) -> tuple[Vector, Vector, Vector]:
-    """Return the times of `Totals.trace`."""
-    hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
-    duration, unrolled = (
-        _draw_duration(workspace, hop, index),
-        (_unroll_claim(claims[0]), _unroll_claim(claims[1])),
-    )
-    ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
-    start, herald = herald_pairs(workspace.registers, unrolled, (ready, ready, duration), ticks)
-    record_claims(workspace.registers, unrolled, start, herald)
-    return herald - duration, herald, herald
-
-
-@inline_kernel
-def _herald_direct_pair(
-    timeline: Timeline,
-    workspace: Workspace,
-    claims: Array,
-    stream: tuple[Any, int],
-    trigger: Vector,
-) -> tuple[Vector, Vector, Vector]:
-    """Return when the request takes its slots, its traced start, and its heralding time."""
-    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
-    request = timeline.requests[np.uint64(index)]
-    hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
-    duration, ticks = (
-        _draw_duration(workspace, hop, index),
-        (timeline.parameters[0].protocol_time, hop.attempt_time),
-    )
-    start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
-    if not pack_mask(herald < ready):
-        return start, herald - duration, herald
-    store(times, READY, convert(ready, np.int32))
-    store(times, HERALD, convert(herald, np.int32))
-    stored_pairs.store_direct_pair(
-        workspace.pairs,
-        workspace.sampler,
-        timeline.decay_classes,
-        (request, hop),
-        derive_key(key, -1 - index),
-    )
-    return start, herald - duration, convert(load(times, HERALD), registers.dtype)
-
-
-@inline_kernel
-def _herald_repeated_pair(
-    timeline: Timeline,
-    workspace: Workspace,
-    stream: tuple[Any, int],
-    start: Vector,
-    totals: Totals,
-    shot_count: int,
-) -> Vector:
-    """Return the heralding time, or `get_never` after a failure that `totals` names."""
-    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
-    request = timeline.requests[np.uint64(index)]
-    store(times, START, convert(start, np.int32))
-    store(times, READY, convert(load(registers, request.ready_address), np.int32))
-    draws = get_rows(workspace.draws, (index & _DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
-    if len(workspace.first_draws):
-        stride = len(workspace.first_draws) // len(timeline.requests)
-        draws = get_rows(workspace.first_draws, index * stride, stride)
-    state, slots, _, pair_counts, _ = workspace.route
-    route = Route(
-        state, slots, draws, pair_counts, timeline.hops[request.hop_start : request.hop_stop]
-    )
-    state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
-    if not stored_pairs.deliver_repeated_pair(
-        route, times, request.site, workspace.sampler, totals, shot_count
-    ):
-        totals.scalars[columns.ABANDONED] = index + 1
-    elif pack_mask(
-        load(times, HERALD) >= np.iinfo(registers.dtype).max - timeline.parameters[0].max_offset
-    ):
-        totals.scalars[columns.OUT_OF_WINDOW] = 1
-    else:
-        return convert(load(times, HERALD), registers.dtype)
-    return get_never(registers)
-
-
-@inline_kernel
-def _serve_request(
-    timeline: Timeline,
-    workspace: Workspace,
-    claims: Array,
-    stream: tuple[Any, int],
-    totals: Totals,
-    shot_count: int,
-) -> tuple[Vector, Vector, Vector]:
-    """Serve the request of `stream` = (key, request), and return the times of `Totals.trace`."""
-    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
-    trigger = load(registers, request.trigger_address) + request.trigger_offset
-    if request.hop_start < timeline.parameters[0].link_count:
-        start, traced_start, herald = _herald_direct_pair(
-            timeline, workspace, claims, stream, trigger
-        )
-    else:
-        start = traced_start = wait_for_own_slots(registers, claims, trigger)
-        herald = _herald_repeated_pair(timeline, workspace, stream, start, totals, shot_count)
-    consume = max(herald, load(registers, request.ready_address))
-    store(registers, request.herald_address, herald)
-    record_claims(registers, claims, start, consume)
-    return traced_start, herald, consume
+_INPUT_LOOKAHEAD, _REQUEST_LOOKAHEAD = 24, 2
+_SITES_PER_CACHE_LINE = 64 // columns.IDLE_SITE.itemsize
 
 
 @inline_kernel
@@ -254,7 +73,9 @@ def _read_inputs(registers: Array, inputs: Array, index: int) -> tuple[Vector, V
 
 @inline_kernel
 def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int) -> None:
-    for index in range(start + 24, min(stop + 24, len(timeline.inputs))):
+    for index in range(
+        start + _INPUT_LOOKAHEAD, min(stop + _INPUT_LOOKAHEAD, len(timeline.inputs))
+    ):
         address = timeline.inputs[np.uint64(index)].address & -LANE_COUNT
         for offset in range(0, LANE_COUNT, 512 // np.iinfo(registers.dtype).bits):
             prefetch(registers, address + offset)
@@ -263,7 +84,7 @@ def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int
 @inline_kernel
 def _prefetch_link(timeline: Timeline, sums: Array, request_index: int) -> None:
     link = timeline.requests[
-        np.uint64(min(request_index + 2, len(timeline.requests) - 1))
+        np.uint64(min(request_index + _REQUEST_LOOKAHEAD, len(timeline.requests) - 1))
     ].hop_start
     prefetch(timeline.hops, link)
     for offset in range(0, LANE_COUNT, 16):
@@ -308,7 +129,7 @@ def _run_steps(
         for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
             step = timeline.steps[np.uint64(step_index)]
             prefetch(timeline.idle_sites, prefetched_site)
-            prefetched_site += 3
+            prefetched_site += _SITES_PER_CACHE_LINE
             time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
             if is_large:
                 _prefetch_inputs(timeline, registers, input_index, input_stop)
@@ -318,14 +139,14 @@ def _run_steps(
                 claims = get_rows(timeline.claims, claim_start, request.claim_count)
                 if is_large:
                     _prefetch_link(timeline, workspace.pairs.sums, request_index)
-                if request_index & _DRAW_BLOCK - 1 == 0:
-                    _prepare_draws(workspace, len(timeline.requests), stream)
+                if request_index & DRAW_BLOCK - 1 == 0:
+                    prepare_draws(workspace, len(timeline.requests), stream)
                 if step.kind == columns.PLAIN_REQUEST:
-                    times = _serve_plain_request(timeline, workspace, claims, request_index, time)
+                    times = serve_plain_request(timeline, workspace, claims, request_index, time)
                 else:
                     store(registers, request.ready_address, time)
                     earliest_read = min(earliest_read, load(registers, request.trigger_address))
-                    times = _serve_request(timeline, workspace, claims, stream, totals, shot_count)
+                    times = serve_request(timeline, workspace, claims, stream, totals, shot_count)
                 if traced_count:  # Each row overwrites the surplus lanes of the one before.
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column

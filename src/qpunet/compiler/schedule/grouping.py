@@ -8,7 +8,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
-from qpunet.compiler.link_resources import Routes
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import Schedule
 from qpunet.jit import kernel
 

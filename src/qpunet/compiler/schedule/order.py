@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.link_resources import Routes
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest

@@ -6,8 +6,8 @@ import numpy as np
 
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_resources import Routes, order_routes
 from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.routes import Routes, order_routes
 from qpunet.compiler.schedule.clocks import Schedule, assign_clocks
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests

@@ -12,8 +12,8 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_resources import Routes
 from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.tasks import DEPENDENCY, ORDER_ONLY, add_dependency
 from qpunet.jit import kernel
 

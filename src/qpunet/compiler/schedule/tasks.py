@@ -16,7 +16,8 @@ import numpy as np
 from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.protocols import CAT_PAIR, DistributedCircuit
+from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.protocols.writer import CAT_PAIR
 from qpunet.engine.sorting import sort_by_key
 from qpunet.jit import inline_int64_kernel, inline_kernel, int64_kernel, leaf_kernel
 

@@ -7,7 +7,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.link_resources import Routes, allocate_pools, build_claims, build_hops
+from qpunet.compiler.lowering.link_resources import allocate_pools, build_claims, build_hops
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import TIME, Schedule
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time

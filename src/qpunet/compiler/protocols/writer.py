@@ -1,10 +1,5 @@
-"""Writes a routing out as explicit protocols on physical qubits, in the input circuit's order.
+"""The kernels that write each routing action and each input operation on physical qubits."""
 
-This is the only definition of gate teleportation and state teleportation. The export, the error
-model and the node programs all come from its output.
-"""
-
-import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -19,12 +14,9 @@ from qpunet.compiler.hardware import (
     Hardware,
     LinkGraph,
     RouteSearch,
-    create_route_search,
     search_routes,
 )
-from qpunet.compiler.protocol_slots import Slots, allocate_slot, create_slots, free_slot, get_qpu
-from qpunet.compiler.routing_actions import Routing
-from qpunet.errors import RefusalError
+from qpunet.compiler.protocols.slots import Slots, allocate_slot, create_slots, free_slot, get_qpu
 from qpunet.jit import int64_kernel
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
@@ -60,41 +52,7 @@ _STATE = np.dtype(
 )
 
 
-class MissingRouteError(RefusalError):
-    """The pair of the routing's action `action_index` has no route."""
-
-    def __init__(self, message: str, action_index: int = -1) -> None:
-        super().__init__(message)
-        self.action_index = action_index
-
-
-@dataclasses.dataclass(frozen=True)
-class DistributedCircuit:
-    """A circuit on physical qubits in which only `PAIR` and noise span QPUs.
-
-    Attributes:
-        qubit_qpus: int32, the QPU of each physical qubit.
-        is_comm_qubit: bool, by physical qubit.
-        record_qpus: int32, the QPU that produces each record.
-        route_offsets: int64, shape (pair_count + 1,). Pair p, the `argument` of its `PAIR`, follows
-            `route_qpus[route_offsets[p]:route_offsets[p + 1]]` from source to destination.
-        remote_gate_count: two-qubit gates that run on a cat copy.
-        packed_pair_count: cat copies that serve more than one gate.
-        waits: `QUBIT_WAIT` rows in order. A qubit's cat copies take part in its waits.
-    """
-
-    circuit: Circuit
-    qubit_qpus: Array
-    is_comm_qubit: Array
-    record_qpus: Array
-    route_offsets: Array
-    route_qpus: Array
-    remote_gate_count: int
-    packed_pair_count: int
-    waits: Array
-
-
-class _Writer(NamedTuple):
+class Writer(NamedTuple):
     """Output buffers, whose overflow is counted and dropped, and where each qubit is.
 
     Attributes:
@@ -120,7 +78,7 @@ class _Writer(NamedTuple):
     has_waited: Array
 
 
-class _Router(NamedTuple):
+class Router(NamedTuple):
     graph: LinkGraph
     hop_count: Array
     search: RouteSearch
@@ -130,7 +88,7 @@ class _Router(NamedTuple):
 
 
 @int64_kernel
-def _emit(writer: _Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
+def _emit(writer: Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
     state = writer.state[0]
     row = writer.operations[min(state.operation_count, len(writer.operations) - 1)]
     row.kind, row.code, row.duration, row.flags, row.a, row.b, row.argument = fields
@@ -138,7 +96,7 @@ def _emit(writer: _Writer, fields: tuple[int, int, int, int, int, int, int]) -> 
 
 
 @int64_kernel
-def _emit_protocol(writer: _Writer, fields: tuple[int, int, int, int, int, int]) -> None:
+def _emit_protocol(writer: Writer, fields: tuple[int, int, int, int, int, int]) -> None:
     kind, code, duration, a, b, argument = fields
     _emit(writer, (kind, code, duration, model.PROTOCOL, a, b, argument))
     channel = writer.channels[get_qpu(writer.slots, a), 1]
@@ -147,7 +105,7 @@ def _emit_protocol(writer: _Writer, fields: tuple[int, int, int, int, int, int])
 
 
 @int64_kernel
-def _emit_wait(writer: _Writer, qubit: int, duration_s: float, continues: bool) -> None:
+def _emit_wait(writer: Writer, qubit: int, duration_s: float, continues: bool) -> None:
     state = writer.state[0]
     row = writer.waits[min(state.wait_count, len(writer.waits) - 1)]
     row.position, row.qubit = state.operation_count, qubit
@@ -156,7 +114,7 @@ def _emit_wait(writer: _Writer, qubit: int, duration_s: float, continues: bool) 
 
 
 @int64_kernel
-def _measure_and_correct(writer: _Writer, fields: tuple[int, int, int, int, int]) -> None:
+def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int]) -> None:
     """Measure a qubit, free its slot, and send the result to the qubit that it corrects."""
     qubit, basis, duration, corrected_qubit, correction = fields
     state = writer.state[0]
@@ -169,7 +127,7 @@ def _measure_and_correct(writer: _Writer, fields: tuple[int, int, int, int, int]
 
 
 @int64_kernel
-def _route_pair(writer: _Writer, router: _Router, source: int, target: int) -> bool:
+def _route_pair(writer: Writer, router: Router, source: int, target: int) -> bool:
     """Append the least congested shortest route with enough free communication qubits."""
     state, groups = writer.state[0], writer.slots.groups
     is_direct = router.hop_count[source, target] == 1
@@ -205,7 +163,7 @@ def _route_pair(writer: _Writer, router: _Router, source: int, target: int) -> b
 
 
 @int64_kernel
-def _write_pair_protocol(writer: _Writer, action: Row) -> None:
+def _write_pair_protocol(writer: Writer, action: Row) -> None:
     """Cat-entangle or teleport over the pair that was routed last."""
     slots, qubit = writer.slots, action.qubit
     root = int(writer.roots[qubit])
@@ -228,7 +186,7 @@ def _write_pair_protocol(writer: _Writer, action: Row) -> None:
 
 
 @int64_kernel
-def _find_copy(writer: _Writer, qubit: int, qpu: int) -> int:
+def _find_copy(writer: Writer, qubit: int, qpu: int) -> int:
     copy = int(writer.first_copies[qubit])
     while copy >= 0 and get_qpu(writer.slots, copy) != qpu:
         copy = writer.slots.qubits[copy].next
@@ -236,7 +194,7 @@ def _find_copy(writer: _Writer, qubit: int, qpu: int) -> int:
 
 
 @int64_kernel
-def _unlink_copy(writer: _Writer, qubit: int, copy: int) -> None:
+def _unlink_copy(writer: Writer, qubit: int, copy: int) -> None:
     if copy < 0:
         raise ValueError("the routing closes or stores a cat copy that is not open")
     qubits, previous = writer.slots.qubits, writer.first_copies[qubit]
@@ -249,7 +207,7 @@ def _unlink_copy(writer: _Writer, qubit: int, copy: int) -> None:
 
 
 @int64_kernel
-def _write_local_action(writer: _Writer, action: Row) -> None:
+def _write_local_action(writer: Writer, action: Row) -> None:
     slots, kind, qubit, qpu = writer.slots, action.kind, action.qubit, action.qpu
     root = int(writer.roots[qubit])
     if kind == routing_actions.RELEASE:
@@ -288,14 +246,14 @@ def _write_local_action(writer: _Writer, action: Row) -> None:
 
 
 @int64_kernel
-def _use_copy(writer: _Writer, copy: int) -> int:
+def _use_copy(writer: Writer, copy: int) -> int:
     writer.slots.qubits[copy].gate_count += 1
     writer.state[0].packed_pair_count += writer.slots.qubits[copy].gate_count == 2
     return copy
 
 
 @int64_kernel
-def _locate_gate(writer: _Writer, operation: Row) -> tuple[int, int, int]:
+def _locate_gate(writer: Writer, operation: Row) -> tuple[int, int, int]:
     """Return the code and the physical operands of a two-qubit gate. A copy controls with Z."""
     slots, code = writer.slots, operation.code
     qubit_a, qubit_b = operation.a, operation.b
@@ -319,7 +277,7 @@ def _locate_gate(writer: _Writer, operation: Row) -> tuple[int, int, int]:
 
 
 @int64_kernel
-def _update_copies(writer: _Writer, operation: Row, qubit: int, pauli: int) -> None:
+def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> None:
     """Keep each copy of `qubit` equal to its root's basis Pauli through an input operation."""
     kind, root = operation.kind, int(writer.roots[qubit])
     copy = int(writer.first_copies[qubit])
@@ -341,7 +299,7 @@ def _update_copies(writer: _Writer, operation: Row, qubit: int, pauli: int) -> N
 
 
 @int64_kernel
-def _write_operation(writer: _Writer, operation: Row) -> None:
+def _write_operation(writer: Writer, operation: Row) -> None:
     kind, code = operation.kind, operation.code
     qubit_a, qubit_b = operation.a, operation.b
     physical_code, a, b = code, int(writer.roots[qubit_a]) if qubit_a >= 0 else -1, qubit_b
@@ -358,9 +316,7 @@ def _write_operation(writer: _Writer, operation: Row) -> None:
 
 
 @int64_kernel
-def _write_waits(
-    writer: _Writer, operations: Array, waits: Array, index: int, position: int
-) -> int:
+def _write_waits(writer: Writer, operations: Array, waits: Array, index: int, position: int) -> int:
     """Write what `waits[index:]` requests before `position`. Returns the first unfinished wait."""
     while index < len(waits) and waits[index].start <= position:
         wait = waits[index]
@@ -382,9 +338,9 @@ def _write_waits(
 
 
 @int64_kernel
-def _write_all(
-    writer: _Writer,
-    router: _Router,
+def write_operations(
+    writer: Writer,
+    router: Router,
     source_arrays: tuple[Array, Array],
     routing: tuple[Array, Array],
 ) -> int:
@@ -413,9 +369,9 @@ def _write_all(
     return -1
 
 
-def _create_writer(
+def create_writer(
     circuit: Circuit, hardware: Hardware, action_count: int, sizes: tuple[int, int, int]
-) -> _Writer:
+) -> Writer:
     state = np.zeros(1, _STATE)
     state["record_count"] = circuit.record_count
     errors = hardware.qpu_table["protocol_error"]
@@ -423,7 +379,7 @@ def _create_writer(
     channels = np.add.outer(rows, [len(circuit.channels1), len(circuit.channels2)])
     channels[errors == 0] = -1
     max_qubit_count = circuit.qubit_count + 2 * action_count
-    return _Writer(
+    return Writer(
         state,
         np.empty(sizes[0], model.OPERATION),
         np.zeros(action_count + 1, np.int64),
@@ -435,84 +391,4 @@ def _create_writer(
         channels,
         np.empty(sizes[2], QUBIT_WAIT),
         np.zeros(circuit.qubit_count, np.bool_),
-    )
-
-
-def _describe_missing_route(hardware: Hardware, source: int, target: int) -> str:
-    demand = hardware.hop_end_slots[[source, target]].max()
-    return (
-        f"the plan needs a pair between QPUs {source} and {target}, but no route has {demand} free "
-        f"network.comm_qubits at each end and {2 * demand} at each QPU between them "
-        f"(link.purification_rounds = {demand - 1})"
-    )
-
-
-def _find_record_qpus(circuit: Circuit, qubit_qpus: Array) -> Array:
-    """Return each record's QPU. A `PAD` record has no qubit and belongs to the first used QPU."""
-    operations = circuit.operations
-    record_qpus = np.full(
-        circuit.record_count, qubit_qpus.min() if len(qubit_qpus) else 0, np.int32
-    )
-    writes = operations[np.isin(operations["kind"], (model.MEASURE, model.HERALD, model.PROBE))]
-    record_qpus[writes["argument"]] = qubit_qpus[writes["a"]]
-    return record_qpus
-
-
-def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> DistributedCircuit:
-    """Return `circuit` on physical qubits, with protocol noise but no link or waiting noise.
-
-    Raises:
-        RefusalError: a pair has no route with enough free communication qubits.
-        ValueError: `routing` breaks a rule of `routing_actions`.
-    """
-    actions, qpu_count = routing.actions, hardware.qpu_count
-    placement = routing.placement.astype(np.int32)
-    router = _Router(
-        hardware.graph,
-        hardware.hop_count,
-        create_route_search(qpu_count),
-        np.empty(qpu_count),
-        hardware.purification_rounds,
-        hardware.hop_end_slots,
-    )
-    waits = circuit.waits
-    sizes = (
-        len(circuit.operations) * 5 // 4 + 7 * len(actions) + 1,
-        4 * len(actions) + 1,
-        len(waits) + 2 * int((waits["stop"] - waits["start"]).sum()) + 1,
-    )
-    while True:
-        writer = _create_writer(circuit, hardware, len(actions), sizes)
-        failed_index = _write_all(writer, router, (circuit.operations, waits), (placement, actions))
-        if failed_index >= 0:
-            action = actions[failed_index]
-            source = get_qpu(writer.slots, int(writer.roots[action["qubit"]]))
-            message = _describe_missing_route(hardware, source, action["qpu"])
-            raise MissingRouteError(message, failed_index)
-        state = writer.state[0]
-        counts = (state["operation_count"], state["route_length"], state["wait_count"])
-        if np.less_equal(counts, sizes).all():
-            break
-        sizes = counts
-
-    groups = writer.slots.qubits["group"][: writer.slots.created_count[0]]
-    errors = np.unique(hardware.qpu_table["protocol_error"])
-    physical = dataclasses.replace(
-        circuit,
-        operations=writer.operations[: state["operation_count"]],
-        qubit_labels=np.arange(len(groups), dtype=np.int32),
-        channels1=np.vstack([circuit.channels1, np.outer(errors, [0, 1, 0, 0])]),
-        channels2=np.vstack([circuit.channels2, np.outer(errors / 15, [0] + [1] * 15)]),
-        record_count=int(state["record_count"]),
-    )
-    return DistributedCircuit(
-        physical,
-        groups >> 1,
-        (groups & 1).astype(bool),
-        _find_record_qpus(physical, groups >> 1),
-        writer.route_offsets[: state["pair_count"] + 1],
-        writer.route_qpus[: state["route_length"]],
-        int(state["remote_gate_count"]),
-        int(state["packed_pair_count"]),
-        writer.waits[: state["wait_count"]],
     )

@@ -6,7 +6,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.link_registers import reuse_registers
+from qpunet.compiler.lowering.link_registers import reuse_registers
 from qpunet.compiler.pilot import Pilot
 from qpunet.engine.sorting import sort_by_key
 from qpunet.engine.timeline_format import IDLE_SITE, LANE_COUNT, PAIR_CLASS, SEGMENT_STEPS, Timeline
