@@ -52,7 +52,10 @@ def get_duration(compiled):
 def test_random_circuits_pass_the_verifier(objective, topology, comm_qubits):
     network = {"qpu_count": 4, "data_qubits": [3, 2, 3, 3], "comm_qubits": comm_qubits}
     for seed, generate in enumerate([generate_random_circuit, generate_reuse_circuit]):
-        sections = {"network": network | {"topology": topology}, "plan": {"objective": objective}}
+        sections = {
+            "network": network | {"topology": topology},
+            "plan": {"objective": objective, "effort": 0.1},
+        }
         compiled = compile_text(generate(seed, 10, 60), sections)
         verify_plan(compiled.plan.evaluation)
         assert [row["outcome"] for row in compiled.summary["alternatives"]].count("selected") == 1
@@ -114,9 +117,9 @@ def test_disconnected_network_is_refused():
 def test_plan_does_not_depend_on_the_cache_or_on_other_configurations(tmp_path):
     text = generate_memory(5)
     variants = [
-        {"plan": plan, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}}
+        {"plan": plan | {"effort": 0.1}, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}}
         for plan, fidelity, t2 in itertools.product(
-            [{}, {"partition": "graph"}, {"objective": "duration"}], [0.95, 0.99], [1, "inf"]
+            [{}, {"partition": "graph", "objective": "duration"}], [0.95, 0.99], [1, "inf"]
         )
     ]
     for variant in variants:

@@ -253,7 +253,7 @@ class CandidateBuilder:
         qubit_count, faults = problem.planning.circuit.qubit_count, problem.faults
         # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
         # harm, so the generator of shared copies ignores it, and the others avoid them.
-        is_ignored = faults.has_graph or (faults.edges and candidate.generator.mode == SHARED)
+        is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
             faults, hardware, routes, self._options.objective, self._timing, qubit_count, weight

@@ -42,6 +42,8 @@ _FAULT = np.dtype(
     [("signature", "i8"), ("ends", "i8", 2), ("observables", "u8"), ("detector_count", "i8")]
 )
 _MAX_SOURCE_WORK = 50_000
+_MIN_COVERAGE = 0.5
+"""With less of the logical errors listed, the search finds the plans that hide the rest."""
 
 
 class Predictor(NamedTuple):
@@ -216,7 +218,7 @@ def _build_error_list(
     keys = ~np.arange(model.faults.set_count, dtype=np.uint64)
     np.minimum.at(keys, pin_indices, pin_keys)
     classes, ones = number_distinct(keys[indices]), np.ones(len(indices))
-    errors = LogicalErrors(model.select(indices), ones / 2)
+    errors = LogicalErrors(model.select(indices), ones / 16)
     return Predictor(errors, {}, classes, ones, sum(map(len, errors.classes))), classes
 
 
@@ -299,7 +301,10 @@ def build_fault_model(
             predictor, classes = _build_error_list(
                 model, inner_indices, pin_keys[inner_pins], indices
             )
-        if has_graph or predictor.work:
+        if (
+            isinstance(predictor.errors, DetectorGraph)
+            or predictor.errors.coverage >= _MIN_COVERAGE
+        ):
             table["fault_class"][rows] = FIRST_EDGE + classes
             counts, fault_classes = (
                 np.bincount(classes),

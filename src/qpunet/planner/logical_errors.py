@@ -16,7 +16,7 @@ from qpunet.estimation.prediction_walks import EXPONENT
 from qpunet.jit import inline_kernel, leaf_kernel
 from qpunet.planner.layers import mix_bits, number_distinct
 
-MAX_DETECTOR_COUNT = 384
+_MAX_DETECTOR_COUNT = 256
 """In a larger connected part of a model, the bases find too few of the logical errors."""
 _BASIS_COUNT = 128
 _MAX_FAULT_COUNT = 16
@@ -83,8 +83,11 @@ def _multiply_weights(errors: Array, weights: Array, products: Array, gradient: 
             gradient[fault] += product / weights[fault]
 
 
-def _find_errors(model: ErrorModel, weights: Array) -> Array:
-    """Return the likeliest distinct logical errors that `_BASIS_COUNT` random bases give."""
+def _find_errors(model: ErrorModel, weights: Array) -> tuple[Array, float]:
+    """Return the likeliest distinct logical errors that `_BASIS_COUNT` random bases give.
+
+    Also return the share of their sum that was found twice or more, which estimates the coverage.
+    """
     offsets, elements = model.list_detectors()
     detectors = SetTable(offsets, number_distinct(elements))
     observables = np.bitwise_xor.reduce(model.pack_observables(), axis=1).view(np.int64)
@@ -98,19 +101,21 @@ def _find_errors(model: ErrorModel, weights: Array) -> Array:
         found.append(buffer[:count].copy())
     errors = np.concatenate(found)
     hashes = mix_bits(np.arange(len(weights) + 1)).take(errors).sum(axis=1)
-    errors = errors[np.unique(hashes, return_index=True)[1]]
-    products = np.empty(len(errors))
+    _, firsts, counts = np.unique(hashes, return_index=True, return_counts=True)
+    errors, products = errors[firsts], np.empty(len(firsts))
     _multiply_weights(errors, weights, products, np.zeros(len(weights)))
-    return errors[np.argsort(-products, kind="stable")[:_MAX_ERROR_COUNT]]
+    coverage = float(products[counts > 1].sum() / (products.sum() or 1))
+    return errors[np.argsort(-products, kind="stable")[:_MAX_ERROR_COUNT]], coverage
 
 
 class LogicalErrors:
     """The counterpart of `DetectorGraph`, with a class for each connected part of `model`.
 
-    It has no class if a part is too large.
-
     Args:
         weights: per fault. The listed errors are those that are likely under them.
+
+    Attributes:
+        coverage: about the share of the true sum that the listed errors have.
     """
 
     def __init__(self, model: ErrorModel, weights: Array) -> None:
@@ -126,9 +131,11 @@ class LogicalErrors:
         parts = np.where(detectors.sizes > 0, labels[firsts], -1)
         logical_parts = np.unique(parts[(model.faults.sizes > detectors.sizes) & (parts >= 0)])
         self.classes: list[Array] = []
-        if (np.bincount(labels)[logical_parts] <= MAX_DETECTOR_COUNT).all():
+        self.coverage = 0.0
+        if (np.bincount(labels)[logical_parts] <= _MAX_DETECTOR_COUNT).all():
             for faults in (np.flatnonzero(parts == part) for part in logical_parts):
-                errors = _find_errors(model.select(faults), weights[faults])
+                errors, coverage = _find_errors(model.select(faults), weights[faults])
+                self.coverage += coverage / len(logical_parts)
                 self.classes.append(np.append(faults, -1).astype(np.int32)[errors])
 
     def count_errors(self, weights: Array, gradient: Array | None = None) -> float:

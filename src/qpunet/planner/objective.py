@@ -12,9 +12,8 @@ from qpunet.estimation.prediction_walks import compute_weight
 from qpunet.planner.faults import FaultModel, describe_faults, find_rows
 from qpunet.planner.logical_errors import LogicalErrors
 
-COMPOUND_FAULT_WEIGHT = 8
-"""How many faults a compound one counts as without a prediction. It saves a logical error one
-fault, and this is about the inverse of that fault's weight in a walk sum."""
+COMPOUND_FAULT_WEIGHT = 4
+"""How many faults a compound one counts as without a prediction, for the distance it costs."""
 _MAX_SOURCE_WORK = 200_000
 
 

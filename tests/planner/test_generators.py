@@ -1,0 +1,89 @@
+"""Each generator is the only one that finds the best plan of some circuit."""
+
+import itertools
+import random
+
+import pytest
+import stim
+
+from qpunet.circuit.generators import generate_circuit_text
+from tests.support.plans import sample_error_rate
+from tests.support.simulation import compile_text
+
+EBITS = {"plan": {"objective": "ebits", "effort": 0.1}}
+BASELINE = {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"}}
+
+
+def generate_memory(distance, rounds):
+    return generate_circuit_text("surface_code:rotated_memory_x", distance, rounds, 0.001)
+
+
+def format_gates(pairs):
+    """Return gates of which no two can share a copy."""
+    return "\n".join(f"CZ {a} {b}\nH {a} {b}" for a, b in pairs)
+
+
+def generate_patch_phases(pairings, rounds=6):
+    """Return repetition codes of 5 data qubits, with transversal gates between paired patches."""
+    ancillas = [9 * patch + offset for patch in range(6) for offset in (1, 3, 5, 7)]
+    targets = " ".join(map(str, ancillas))
+    checks = [f"CX {' '.join(f'{a + side} {a}' for a in ancillas)}" for side in (-1, 1)]
+    lines = []
+    for pairing in pairings:
+        data = " ".join(f"{9 * a + i} {9 * b + i}" for a, b in pairing for i in range(0, 9, 2))
+        lines += [f"R {targets}", *checks, f"M {targets}", f"CX {data}", f"H {data}"] * rounds
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("objective", ["accuracy", "ebits"])
+def test_patches_move_between_phases_and_their_ancillas_follow_free(objective):
+    text = generate_patch_phases(
+        [[(0, 1), (2, 3), (4, 5)], [(1, 2), (3, 4), (5, 0)], [(0, 2), (1, 4), (3, 5)]]
+    )
+    sections = {"network": {"qpu_count": 3, "data_qubits": 20}, "plan": {"objective": objective}}
+    assert compile_text(text, sections).summary["ebits_per_shot"] <= 2 * 3 * 5
+
+
+def test_tiles_fit_a_lattice_to_a_grid_of_qpus():
+    sections = {"network": {"qpu_count": 25, "topology": "grid"}}
+    text = generate_memory(20, 3)
+    default, irregular = (
+        compile_text(text, sections, EBITS, {"plan": {"partition": name}})
+        for name in ("auto", "hypergraph")
+    )
+    assert default.summary["alternatives"][0]["partition"] == "tiles"
+    assert 1.1 * default.summary["ebits_per_shot"] < irregular.summary["ebits_per_shot"]
+
+
+@pytest.mark.parametrize(("packing", "expected"), [("none", 64), ("full", 8 * 7)])
+def test_graph_and_hypergraph_cuts_each_find_their_planted_partition(packing, expected):
+    # Each row is a fan-out of many gates, which one copy serves. Each column is a ring.
+    labels = random.Random(0).sample(range(64), 64)
+    rows = [labels[8 * row : 8 * row + 8] for row in range(8)]
+    fans = [f"CZ {row[0]} {qubit}" for row in rows for qubit in row[1:] * 9]
+    rings = [(rows[i - 1][j], rows[i][j]) for i, j in itertools.product(range(8), repeat=2)]
+    sections = {"network": {"qpu_count": 8, "data_qubits": 8, "comm_qubits": 20}}
+    plan = {"plan": {"remote_gate": "gate", "packing": packing}}
+    compiled = compile_text("\n".join([*fans, format_gates(rings)]), sections, EBITS, plan)
+    assert compiled.summary["ebits_per_shot"] <= expected
+
+
+def test_effort_buys_a_better_plan():
+    text, sections = generate_memory(11, 3), {"network": {"qpu_count": 7}}
+    low, high = (
+        compile_text(text, sections, {"plan": {"effort": effort}}).summary["alternatives"][0]
+        for effort in (0.1, 1)
+    )
+    assert 1.1 * high["objective"] < low["objective"]
+
+
+def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
+    text, sections = generate_memory(9, 180), {"network": {"qpu_count": 4}, "qpu": {"t2": 60}}
+    assert (
+        sum(
+            len(item.targets_copy()) for item in stim.Circuit(text).flattened() if item.name == "CX"
+        )
+        > 100_000
+    )
+    default, baseline = compile_text(text, sections), compile_text(text, sections, BASELINE)
+    assert 1.3 * sample_error_rate(default, 10_000) < sample_error_rate(baseline, 10_000)

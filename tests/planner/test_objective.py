@@ -1,0 +1,140 @@
+"""Each term of the objective changes the plan, and Stim with PyMatching confirms the gain."""
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit import codes
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.routing_actions import OPEN_COPY
+from tests.support.plans import sample_error_rate
+from tests.support.simulation import compile_text
+
+BASELINE = {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"}}
+
+
+def compile_memories(distance, *layers):
+    name = "surface_code:rotated_memory_"
+    return [
+        compile_text(generate_circuit_text(name + b, distance, 5, 0.001), *layers) for b in "xz"
+    ]
+
+
+def sample_both_bases(distance, *layers):
+    return sum(map(sample_error_rate, compile_memories(distance, *layers)))
+
+
+def get_duration(compiled):
+    return compiled.summary["predicted"]["mean_duration_s"]
+
+
+def test_bases_share_a_plan_that_keeps_pair_errors_from_lining_up():
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.93}, "qpu": {"t2": "inf"}}
+    x, z = compile_memories(7, sections)
+    assert (x.plan.routing.placement == z.plan.routing.placement).all()
+    fields = ["kind", "qubit", "qpu"]
+    assert (x.plan.routing.actions[fields] == z.plan.routing.actions[fields]).all()
+    assert 2.5 * (sample_error_rate(x) + sample_error_rate(z)) < sample_both_bases(
+        7, sections, BASELINE
+    )
+
+
+def test_measured_protects_the_observables_at_the_other_class_s_expense():
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.9}}
+    text = generate_circuit_text("surface_code:rotated_memory_z", 5, 5, 0.001)
+    measured = compile_text(text, sections, {"plan": {"objective": "measured"}})
+    assert 3 * sample_error_rate(measured) < sample_error_rate(compile_text(text, sections))
+
+
+def test_dephasing_moves_pairs_away_from_the_slowest_qpu():
+    sections = {
+        "network": {"qpu_count": 4, "comm_qubits": [1, 8, 8, 8]},
+        "link": {"fidelity": 0.99},
+    }
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 5, 0.001)
+    hurried, relaxed = (compile_text(text, sections, {"qpu": {"t2": t2}}) for t2 in (5, "inf"))
+    assert 1.5 * get_duration(hurried) < get_duration(relaxed)
+
+
+@pytest.mark.parametrize(("bias", "copies_ancilla"), [([0, 0, 1], True), ([1, 0, 0], False)])
+def test_copied_operand_turns_pair_errors_into_measurement_errors(bias, copies_ancilla):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 5, 0.001)
+    compiled = compile_text(
+        text, BASELINE, {"network": {"qpu_count": 2}, "link": {"pair_bias": bias}}
+    )
+    actions, coordinates = (
+        compiled.plan.routing.actions,
+        stim.Circuit(text).get_final_qubit_coordinates(),
+    )
+    copied = compiled.circuit.qubit_labels[actions["qubit"][actions["kind"] == OPEN_COPY]]
+    is_ancilla = np.array([coordinates[label][0] % 2 == 0 for label in copied])
+    assert np.mean(is_ancilla == copies_ancilla) >= 0.75
+
+
+@pytest.mark.parametrize("values", [{"t2": 0.3}, {"protocol_error": 0.1}])
+def test_poor_qpu_gets_less_of_what_it_harms(values):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 5, 0.001)
+    column = "qubit_count" if "t2" in values else "pairs_per_shot"
+    for qpu in (0, 1):
+        override = {"t2": 100, "override": [{"qpus": [qpu]} | values]}
+        sections = {"network": {"qpu_count": 3}, "qpu": override, "plan": {"max_imbalance": 0.3}}
+        loads = [row[column] for row in compile_text(text, sections).summary["qpus"]]
+        assert loads.pop(qpu) < min(loads)
+
+
+def test_only_the_poor_link_purifies():
+    link = {"fidelity": 0.999, "override": [{"qpus": [0, 1], "fidelity": 0.9}]}
+    sections = {"network": {"qpu_count": 3, "topology": "line"}, "link": link, "qpu": {"t2": 100}}
+    sections["plan"] = BASELINE["plan"] | {"partition": "contiguous"}
+    plans = compile_memories(5, sections, {"link": {"purification_rounds": "auto"}})
+    assert plans[0].plan.routing.purification.tolist() == [[0, 1, 1]]
+    for rounds in (0, 1):
+        uniform_rate = sample_both_bases(5, sections, {"link": {"purification_rounds": rounds}})
+        assert sum(map(sample_error_rate, plans)) < uniform_rate
+
+
+def test_nothing_purifies_where_waiting_costs_more():
+    sections = {
+        "network": {"qpu_count": 2},
+        "qpu": {"t2": 1},
+        "link": {"purification_rounds": "auto"},
+    }
+    assert not len(compile_memories(5, sections, BASELINE)[0].plan.routing.purification)
+
+
+@pytest.mark.parametrize(("memory_t2", "t2", "expected"), [(0.2, "inf", False), ("inf", 2, True)])
+def test_pairs_are_prefetched_only_if_they_keep_better_than_data(memory_t2, t2, expected):
+    sections = {"network": {"qpu_count": 2}, "qpu": {"t2": t2}, "link": {"memory_t2": memory_t2}}
+    assert compile_memories(3, sections, BASELINE)[0].plan.options.prefetch == expected
+
+
+def test_duration_objective_unloads_a_line():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 5, 0.001)
+    sections = {"network": {"qpu_count": 4, "topology": "line"}, "plan": {"objective": "duration"}}
+    assert 1.7 * get_duration(compile_text(text, sections)) < get_duration(
+        compile_text(text, sections, BASELINE)
+    )
+
+
+def compute_optimal_failure_rate(compiled):
+    """Return the exact failure rate of maximum-likelihood decoding of Stim's error model."""
+    model = stim.Circuit(compiled.export()).detector_error_model(approximate_disjoint_errors=True)
+    states = np.arange(2 << model.num_detectors)
+    probabilities = (states == 0) * 1.0
+    for error in (item for item in model.flattened() if item.type == "error"):
+        mask = sum(2 << t.val if t.is_relative_detector_id() else 1 for t in error.targets_copy())
+        probabilities += error.args_copy()[0] * (probabilities[states ^ mask] - probabilities)
+    return probabilities.reshape(-1, 2).min(axis=1).sum()
+
+
+def test_plan_with_hyperedges_beats_the_one_with_the_fewest_faults():
+    texts = [codes.generate_code_memory(codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"]
+    sections = {"network": {"qpu_count": 3}, "link": {"fidelity": 0.97}, "qpu": {"t2": "inf"}}
+    accurate, fewest = (
+        sum(
+            compute_optimal_failure_rate(compile_text(text, sections, {"plan": plan}))
+            for text in texts
+        )
+        for plan in ({}, {"objective": "ebits"})
+    )
+    assert 1.5 * accurate < fewest
