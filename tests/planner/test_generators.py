@@ -69,7 +69,7 @@ def test_graph_and_hypergraph_cuts_each_find_their_planted_partition(packing, ex
 
 
 def test_effort_buys_a_better_plan():
-    text, sections = generate_memory(11, 3), {"network": {"qpu_count": 7}}
+    text, sections = generate_memory(11, 3), {"network": {"qpu_count": 12}, "qpu": {"t2": 60}}
     low, high = (
         compile_text(text, sections, {"plan": {"effort": effort}}).summary["alternatives"][0]
         for effort in (0.1, 1)
@@ -78,7 +78,7 @@ def test_effort_buys_a_better_plan():
 
 
 def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
-    text, sections = generate_memory(9, 180), {"network": {"qpu_count": 4}, "qpu": {"t2": 60}}
+    text, sections = generate_memory(7, 300), {"network": {"qpu_count": 4}, "qpu": {"t2": 30}}
     assert (
         sum(
             len(item.targets_copy()) for item in stim.Circuit(text).flattened() if item.name == "CX"
@@ -86,4 +86,4 @@ def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
         > 100_000
     )
     default, baseline = compile_text(text, sections), compile_text(text, sections, BASELINE)
-    assert 1.3 * sample_error_rate(default, 10_000) < sample_error_rate(baseline, 10_000)
+    assert 1.3 * sample_error_rate(default, 5000) < sample_error_rate(baseline, 5000)

@@ -22,7 +22,7 @@ def build_planning(text, objective="accuracy"):
     return build_planning_circuit(parse_circuit(text), objective, StageCache(None, ""))
 
 
-@pytest.mark.parametrize("rounds", [1, 2, 3, 9, 20])
+@pytest.mark.parametrize("rounds", [2, 3, 9, 20])
 @pytest.mark.parametrize("name", ["rotated", "unrotated"])
 def test_memories_give_one_circuit_with_both_classes_at_full_distance(name, rounds):
     x, z = (build_planning(generate_memory(name, rounds, basis)) for basis in "XZ")

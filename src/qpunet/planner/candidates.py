@@ -24,7 +24,7 @@ from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
 from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.nets import SHARED, Usage
 from qpunet.planner.refinement.problem import Problem
-from qpunet.planner.refinement.refiner import anneal_level
+from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
 from qpunet.spec.configuration import Configuration
@@ -138,6 +138,9 @@ class CandidateBuilder:
         costs = self._build_costs(problem, candidate)
         limits = self.placer.compute_limits(solution.placement)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
+        seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode())
+        for level in levels[:1]:
+            solution = exchange_qpus(level, solution, costs, limits, work // 4, seed)
         for level in levels:
             solution = anneal_level(
                 level,
@@ -147,7 +150,7 @@ class CandidateBuilder:
                 modes=modes if candidate.refinement_count or is_final else (mode,),
                 temperature=temperature,
                 work=work // len(levels),
-                seed=xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode()),
+                seed=seed,
             )
         placement = enforce_load_limits(solution.placement, limits.initial_maximum)
         if (resorted := self.problem.sort_products(placement)) is not problem:

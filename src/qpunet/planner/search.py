@@ -22,7 +22,7 @@ from qpunet.spec.configuration import Configuration
 _RUNG_SIZES = (8, 4, 2, 1)
 _TEMPERATURES = (0.3, 0.1)
 """Each survivor is refined from each of these: one rearranges the cut, and one polishes it."""
-_RUNG_WORK_PER_PIN = 12_000
+_RUNG_WORK_PER_PIN = 24_000
 _MAX_RUNG_WORK = 50_000_000
 _RUNG_OPERATION_COUNT = 300_000
 """The operations that one rung pilots. Candidates with better estimates come first."""
@@ -44,9 +44,7 @@ class Search:
         self.refusals: dict[Generator, str] = {}
         self._effort, planning = configuration.plan.effort, problem.planning
         pin_count = 2 * planning.period or len(problem.interactions.qubits)
-        self._rung_work = int(
-            min(_RUNG_WORK_PER_PIN * (pin_count + 50), _MAX_RUNG_WORK) * self._effort
-        )
+        self._rung_work = int(min(_RUNG_WORK_PER_PIN * pin_count, _MAX_RUNG_WORK) * self._effort)
         operation_count = len(planning.circuit.operations)
         self._estimate_objective = functools.cache(self.builder.estimate_objective)
         self._max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
@@ -130,12 +128,12 @@ def list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
 
 
 def _select_survivors(ranked: list[Candidate], count: int) -> list[Candidate]:
-    """Return the first candidates. Unrefined ones take turns by mode and purification rounds,
-    because their ranks say little about how much refinement gains with each."""
+    """Return the first candidates. Unrefined ones take turns by mode, because their ranks say
+    little about how much refinement gains with each."""
     if any(candidate.refinement_count for candidate in ranked):
         return ranked[:count]
-    kinds = [candidate.generator._replace(partition="") for candidate in ranked]
-    order = sorted(range(len(ranked)), key=lambda index: kinds[:index].count(kinds[index]))
+    modes = [candidate.generator.mode for candidate in ranked]
+    order = sorted(range(len(ranked)), key=lambda index: modes[:index].count(modes[index]))
     return [ranked[index] for index in order[:count]]
 
 
@@ -159,12 +157,16 @@ def search_candidates(
     ranked = searches[0].start_candidates()
     finalists: list[Candidate] = []
     sizes = _RUNG_SIZES if _has_choices(configurations[0]) else ()
-    starts = list_best_of_generators(searches[0].run_rungs(ranked, sizes[:-1]))
+    # Purification changes which cut is best, so the two best values have rungs of their own.
+    starts: list[Candidate] = []
+    for rounds in list(dict.fromkeys(item.generator.purification_rounds for item in ranked))[:2]:
+        group = [item for item in ranked if item.generator.purification_rounds == rounds]
+        starts += list_best_of_generators(searches[0].run_rungs(group, sizes[:-1]))
     for search in searches:
         if starts and not search.trials:
             search.run_trial(starts[0])
         ranked = search.run_rungs(
-            search.rank_candidates(starts, 1), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
+            search.rank_candidates(starts, 2), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
         )
         if ranked and ranked[0].generator.purification_rounds is not None:
             mixed = search.choose_purification(search.trials[ranked[0]])

@@ -105,6 +105,15 @@ class CostModel:
         charge_nets(usage, nets)
         return usage
 
+    def list_unequal_qpus(self) -> Array:
+        """Return shape (n, 2): the pairs of QPUs whose exchange can change the objective."""
+        links = self.routes["cost"] + self.routes["load"] + self.routes["flip"]
+        np.fill_diagonal(links, links.max(axis=1))
+        values = (self._qpus[name] for name in QPU.names or ())
+        rows = np.column_stack([links, self._resources["scale"][self._loads], *values])
+        kinds = np.unique(rows, axis=0, return_inverse=True)[1]
+        return np.argwhere(kinds[:, None] < kinds)
+
     def compute_load(self, resources: Array) -> float:
         """Return a smooth maximum of the seconds that each QPU needs to generate its pairs."""
         times = (resources["amount"] * resources["scale"])[self._loads]

@@ -13,7 +13,9 @@ from qpunet.planner.refinement.annealing import (
 )
 from qpunet.planner.refinement.costs import CostModel
 from qpunet.planner.refinement.levels import Level, Solution
+from qpunet.planner.refinement.nets import charge_nets
 
+_CALL_WORK = 5_000
 _MIN_STAGE_WORK = 30_000
 _MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
 _PRICE_MEMORY = 4
@@ -38,6 +40,33 @@ def _count_qubits(level: Level, values: Array, limits: QubitLimits) -> Array:
 def _count_violations(occupancies: Array) -> int:
     counts = occupancies["count"]
     return int(np.abs(counts.clip(occupancies["minimum"], occupancies["maximum"]) - counts).sum())
+
+
+def exchange_qpus(
+    level: Level, solution: Solution, costs: CostModel, limits: QubitLimits, work: int, seed: int
+) -> Solution:
+    """Exchange all qubits of two QPUs that differ in their values or links, wherever that pays."""
+    values, (nets, entries, _) = level.encode_solution(solution), level.nets
+    if values is None or level.frozen_count or not len(pairs := costs.list_unequal_qpus()):
+        return solution
+    usage, qpus = costs.create_usage(entries, nets, values), values[: level.variables.choices.min()]
+
+    def rate_values() -> tuple[int, float]:
+        charge_nets(usage, nets)
+        return _count_violations(_count_qubits(level, values, limits)), costs.linearize(
+            usage.resources
+        )
+
+    order = np.argsort(np.random.PCG64(seed).random_raw(len(pairs)), kind="stable")
+    best_rating, count = rate_values(), work // (_CALL_WORK + len(entries) + costs.walk_work)
+    for first, second in pairs[order[:count]]:
+        is_first, is_second = qpus == first, qpus == second
+        qpus[is_first], qpus[is_second] = second, first
+        if (rating := rate_values()) < best_rating:
+            best_rating = rating
+        else:
+            qpus[is_first], qpus[is_second] = first, second
+    return level.decode_solution(values)
 
 
 def anneal_level(
