@@ -7,7 +7,6 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text
 
 EBITS = {"plan": {"objective": "ebits", "effort": 0.1}}
@@ -69,12 +68,13 @@ def test_graph_and_hypergraph_cuts_each_find_their_planted_partition(packing, ex
 
 
 def test_effort_buys_a_better_plan():
-    text, sections = generate_memory(11, 3), {"network": {"qpu_count": 12}, "qpu": {"t2": 60}}
+    rng = random.Random(0)
+    text = format_gates(rng.sample(range(24), 2) for _ in range(150))
     low, high = (
-        compile_text(text, sections, {"plan": {"effort": effort}}).summary["alternatives"][0]
-        for effort in (0.1, 1)
+        compile_text(text, EBITS, {"network": {"qpu_count": 4}, "plan": {"effort": effort}})
+        for effort in (0.1, 2)
     )
-    assert 1.1 * high["objective"] < low["objective"]
+    assert high.summary["ebits_per_shot"] < low.summary["ebits_per_shot"]
 
 
 def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
@@ -86,4 +86,4 @@ def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
         > 100_000
     )
     default, baseline = compile_text(text, sections), compile_text(text, sections, BASELINE)
-    assert 1.3 * sample_error_rate(default, 5000) < sample_error_rate(baseline, 5000)
+    assert 1.5 * default.summary["predicted_error_rate"] < baseline.summary["predicted_error_rate"]

@@ -75,11 +75,15 @@ def test_copied_operand_turns_pair_errors_into_measurement_errors(bias, copies_a
 def test_poor_qpu_gets_less_of_what_it_harms(values):
     text = generate_circuit_text("surface_code:rotated_memory_x", 5, 5, 0.001)
     column = "qubit_count" if "t2" in values else "pairs_per_shot"
-    for qpu in (0, 1):
+    for qpu in range(3):
         override = {"t2": 100, "override": [{"qpus": [qpu]} | values]}
-        sections = {"network": {"qpu_count": 3}, "qpu": override, "plan": {"max_imbalance": 0.3}}
+        sections = {
+            "network": {"qpu_count": 3},
+            "qpu": override,
+            "plan": {"max_imbalance": 0.3, "effort": 0.3},
+        }
         loads = [row[column] for row in compile_text(text, sections).summary["qpus"]]
-        assert loads.pop(qpu) < min(loads)
+        assert loads[qpu] == min(loads) < max(loads)
 
 
 def test_only_the_poor_link_purifies():

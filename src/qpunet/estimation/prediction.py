@@ -29,9 +29,9 @@ _RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
 _MAX_SOURCE_WORK = 2_000_000
 
 
-def is_graphlike(detector_counts: Array) -> bool:
+def is_graphlike(detector_counts: Array, max_share: float = MAX_HYPEREDGE_SHARE) -> bool:
     """Return whether walks describe the logical errors of faults with these `detector_counts`."""
-    return bool(np.count_nonzero(detector_counts > 2) <= MAX_HYPEREDGE_SHARE * detector_counts.size)
+    return bool(np.count_nonzero(detector_counts > 2) <= max_share * detector_counts.size)
 
 
 def list_edge_ends(detectors: SetTable) -> Array:

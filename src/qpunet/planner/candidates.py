@@ -136,7 +136,7 @@ class CandidateBuilder:
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
         costs = self._build_costs(problem, candidate)
-        limits = self.placer.compute_limits(solution.placement)
+        limits = self.placer.compute_limits(solution.placement, guest_count=int(is_fine))
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode())
         for level in levels[:1]:

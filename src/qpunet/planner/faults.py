@@ -21,6 +21,7 @@ from qpunet.decoding.sensitivities import propagate_sensitivities
 from qpunet.decoding.set_table import SetTable
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import (
+    MAX_HYPEREDGE_SHARE,
     DetectorGraph,
     build_prediction_model,
     is_graphlike,
@@ -44,6 +45,8 @@ _FAULT = np.dtype(
 _MAX_SOURCE_WORK = 50_000
 _MIN_COVERAGE = 0.5
 """With less of the logical errors listed, the search finds the plans that hide the rest."""
+_MAX_SPLIT_SHARE = 1 / 3
+"""Up to this share of hyperedges, walks still predict better than the number of faults."""
 
 
 class Predictor(NamedTuple):
@@ -222,7 +225,9 @@ def _build_error_list(
     return Predictor(errors, {}, classes, ones, sum(map(len, errors.classes))), classes
 
 
-def _list_faults(planning: PlanningCircuit, positions: Array) -> tuple[ErrorModel, Array, bool]:
+def _list_faults(
+    planning: PlanningCircuit, positions: Array, max_share: float
+) -> tuple[ErrorModel, Array, bool]:
     """Return every single-qubit fault with probability 0, and then the window's noise.
 
     Also return the indices of an X and a Z after each pin, and whether the noise forms a graph.
@@ -233,7 +238,7 @@ def _list_faults(planning: PlanningCircuit, positions: Array) -> tuple[ErrorMode
     whole = build_prediction_model(circuit, sensitivities)
     noise = build_prediction_model(circuit, propagate_window(circuit, planning.window))
     judged = whole if len(whole.probabilities) else whole._replace(faults=sets)
-    if has_graph := is_graphlike(judged.list_detectors().sizes):
+    if has_graph := is_graphlike(judged.list_detectors().sizes, max_share):
         try:
             split_hyperedges(whole)
             noise = split_hyperedges(noise)
@@ -247,9 +252,16 @@ def _list_faults(planning: PlanningCircuit, positions: Array) -> tuple[ErrorMode
 
 
 def build_fault_model(
-    planning: PlanningCircuit, interactions: Interactions, layers: Layers
+    planning: PlanningCircuit,
+    interactions: Interactions,
+    layers: Layers,
+    max_share: float = MAX_HYPEREDGE_SHARE,
 ) -> FaultModel:
-    """Return the model. A gate outside the window has the faults of an equal gate inside."""
+    """Return the model. A gate outside the window has the faults of an equal gate inside.
+
+    Args:
+        max_share: of hyperedges, up to which they are split into edges.
+    """
     circuit, pin_count = planning.circuit, len(interactions.qubits)
     depths = np.repeat(layers.depths / (layers.depths.max() + 1), 2)
     waits = (depths[interactions.next_pins] - depths) * (interactions.relations != UNRELATED)
@@ -258,7 +270,7 @@ def build_fault_model(
     if not len(circuit.detectors) + len(circuit.observables):
         return alike
     try:
-        model, pin_indices, has_graph = _list_faults(planning, interactions.positions)
+        model, pin_indices, has_graph = _list_faults(planning, interactions.positions, max_share)
     except RefusalError:
         return alike
     offsets = np.arange(pin_count // 2) - interactions.groups
@@ -319,5 +331,7 @@ def build_fault_model(
                 / counts
             )
             edge_model = EdgeModel(predictor, is_inside.mean() / counts, means[0], means[1:])
+        elif max_share < _MAX_SPLIT_SHARE:
+            return build_fault_model(planning, interactions, layers, _MAX_SPLIT_SHARE)
     classes = table["fault_class"][find_rows(table, signatures)]
     return FaultModel(signatures, classes, waits, table, edge_model)

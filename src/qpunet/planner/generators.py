@@ -153,13 +153,15 @@ class Placer:
             )
         )
 
-    def compute_limits(self, placement: Array) -> QubitLimits:
-        """Return refinement's limits: a guest may exceed the load limit, and no QPU is emptied."""
+    def compute_limits(self, placement: Array, guest_count: int) -> QubitLimits:
+        """Return refinement's limits: guests may exceed the load limit, and no QPU is emptied."""
         (load_limits, _, is_spread), data_slots = self._shape, self._network.data_slots
         loads = np.bincount(placement, minlength=len(data_slots))
         initial_maximum = np.maximum(load_limits, loads)
         minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
-        return QubitLimits(minimum, initial_maximum, np.minimum(data_slots, initial_maximum + 1))
+        return QubitLimits(
+            minimum, initial_maximum, np.minimum(data_slots, initial_maximum + guest_count)
+        )
 
     @cached_property
     def _gate_edges(self) -> partitions.Hyperedges:
