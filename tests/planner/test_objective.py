@@ -6,6 +6,7 @@ import stim
 
 from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.pipeline import compile_configuration
 from qpunet.compiler.routing_actions import OPEN_COPY
 from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text
@@ -72,18 +73,20 @@ def test_copied_operand_turns_pair_errors_into_measurement_errors(bias, copies_a
 
 
 @pytest.mark.parametrize("values", [{"t2": 0.3}, {"protocol_error": 0.1}])
-def test_poor_qpu_gets_less_of_what_it_harms(values):
-    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 5, 0.001)
-    column = "qubit_count" if "t2" in values else "pairs_per_shot"
+def test_plan_for_a_poor_qpu_beats_the_plan_that_ignores_it(values):
+    sections = {"network": {"qpu_count": 3}, "qpu": {"t2": 100}, "plan": {"effort": 0.3}}
+    ignorant_plans, aware_rate, ignorant_rate = compile_memories(5, sections), 0, 0
     for qpu in range(3):
-        override = {"t2": 100, "override": [{"qpus": [qpu]} | values]}
-        sections = {
-            "network": {"qpu_count": 3},
-            "qpu": override,
-            "plan": {"max_imbalance": 0.3, "effort": 0.3},
-        }
-        loads = [row[column] for row in compile_text(text, sections).summary["qpus"]]
-        assert loads[qpu] == min(loads) < max(loads)
+        override = {"qpu": {"override": [{"qpus": [qpu]} | values]}}
+        for aware, ignorant in zip(
+            compile_memories(5, sections, override), ignorant_plans, strict=True
+        ):
+            replayed = compile_configuration(
+                aware.configuration, aware.circuit_text, recipe=ignorant.recipe
+            )
+            aware_rate += sample_error_rate(aware, 20_000)
+            ignorant_rate += sample_error_rate(replayed, 20_000)
+    assert 1.25 * aware_rate < ignorant_rate
 
 
 def test_only_the_poor_link_purifies():
