@@ -27,7 +27,7 @@ from benchmarks import estimator_cases as cases
 from benchmarks.exact_rates import enumerate_error_rate
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
-from qpunet.compiler.pipeline import compile_configuration
+from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
@@ -52,7 +52,9 @@ def measure_estimate(compiled, directory, key):
 
 
 def sample_directly(compiled, directory, key, seconds):
-    """Run the simulator itself. `directory` holds `decoder.bin`."""
+    """Run the simulator itself."""
+    if not (directory / "decoder.bin").exists():
+        write_decoder_file(compiled.build_decoder_model(), directory)
     compiled.write_programs(directory)
     tallier = Tallier(map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin"))
     stop, error_count, shot_count = time.thread_time() + seconds, 0, 0
@@ -100,7 +102,9 @@ def run_job(options, index):
         else:
             sweep = Sweep.from_file(Path(__file__).parents[1] / "examples" / "reference_sweep.toml")
             name, compiled = f"#{index}", compile_configuration(sweep.configurations[index], None)
-        row |= {"name": name, **measure_estimate(compiled, directory, key)}
+        row["name"] = name
+        if not options.no_estimate:
+            row |= measure_estimate(compiled, directory, key)
         if options.suite == "exact" and row["exact_rate"] is None:
             row["exact_rate"] = enumerate_error_rate(
                 compiled, map_arrays(directory / "decoder.bin")
@@ -116,6 +120,9 @@ def compare_case(rows):
     A sampled rate is uncertain itself, so the second test of coverage adds its error in quadrature.
     """
     errors, shots = (sum(row.get(name, 0) for row in rows) for name in ("errors", "shots"))
+    rows = [row for row in rows if row.get("confidence_interval")]
+    if not rows:
+        return []
     expected, margin, comparisons = rows[0].get("exact_rate"), 0.0, []
     if errors:
         low, high = compute_confidence_interval(errors, shots)
@@ -144,7 +151,7 @@ def print_summary(rows):
         suites[row["suite"]][row["name"]].append(row)
     for suite, groups in suites.items():
         comparisons = [item for group in groups.values() for item in compare_case(group)]
-        members = [row for group in groups.values() for row in group]
+        members = [row for group in groups.values() for row in group if "state" in row]
         states = collections.Counter(row["state"] for row in members)
         print(
             f"{suite}: {len(groups)} cases, {dict(states)},",
@@ -166,7 +173,8 @@ def main():
     parser.add_argument("--indices", default="0:1", help="START:STOP[:STEP]")
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=300)
-    parser.add_argument("--fidelity", type=float, nargs="+", default=[0.975])
+    parser.add_argument("--fidelity", type=float, nargs="+", default=[0.9792])
+    parser.add_argument("--no-estimate", action="store_true", help="only sample directly")
     options = parser.parse_args()
     if options.suite == "summary":
         print_summary([json.loads(line) for line in sys.stdin])

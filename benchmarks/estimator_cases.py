@@ -28,7 +28,7 @@ FAMILIES = {
         "auto",
         6.5,
     ),
-    "colour 3": (lambda p: generate_code_memory(build_color_code(3), 2, p, basis="X"), "bposd", 6),
+    "colour 3": (lambda p: generate_code_memory(build_color_code(3), 2, p, basis="X"), "auto", 7),
 }
 """By name: the circuit for a noise strength, its decoder, and the decades that sampling reaches."""
 
