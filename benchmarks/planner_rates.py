@@ -121,8 +121,7 @@ def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limit
     tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
     max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
     can_estimate = get_decoder_name(compiled.decoder_model) == "matching"
-    tallier.tally(run_batch(directory, derive_batch_key(0, 0), 1)[0], 1)  # Loads the kernels.
-    start = time.process_time()
+    times = [time.process_time()]
     error_count = shot_count = 0
     while True:
         batch_size = min(max(shot_count // 4, 64), max_batch_size)
@@ -134,7 +133,10 @@ def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limit
         is_beaten = limits.rival and rate.exceeds_multiple(limits.rival, 2)
         if is_beaten or max(rate.deviation, 3 / shot_count) < limits.negligible_deviation:
             return rate
-        used_fraction = (time.process_time() - start) / limits.max_seconds
+        times.append(time.process_time())
+        # The slowest batch does not count, because it may have compiled kernels.
+        slowest_s = max(end - start for start, end in itertools.pairwise(times))
+        used_fraction = (times[-1] - times[0] - slowest_s) / limits.max_seconds
         can_converge = 3 * used_fraction / shot_count < limits.negligible_deviation
         if (
             can_estimate
