@@ -54,7 +54,7 @@ def test_noise_of_a_noiseless_circuit_can_be_swept():
 
 def test_non_clifford_gate_is_refused_with_its_file(tmp_path):
     (tmp_path / "t.qasm").write_text(QASM_2.replace("h q[0]", "t q[0]"))
-    with pytest.raises(InvalidInputError, match=r"t\.qasm: instruction 0.*: t.* not a Clifford"):
+    with pytest.raises(InvalidInputError, match=r"t\.qasm: line 4, .*: t.* not a Clifford"):
         Sweep(circuit=tmp_path / "t.qasm", network=NETWORK)
 
 
