@@ -16,8 +16,8 @@ from qpunet.spec.batches import Tally
 MAX_OUTCOME_BITS = 16
 """Circuits without observables count whole outcomes up to this many measurements."""
 
-_CHUNK_BYTES = 1 << 20
-"""A chunk of shots should fit in the L2 cache, unless that leaves less than one block."""
+_CHUNK_BYTES = 1 << 22
+"""The working set of a chunk, unless one block needs more. Each costs about 0.3 ms of Python."""
 
 
 class ScannedChunk(NamedTuple):

@@ -128,6 +128,11 @@ class FrameRun:
     def is_finished(self) -> bool:
         return self._next_phase == len(self._awaited_counts)
 
+    @property
+    def can_advance(self) -> bool:
+        """Whether the next phase of an unfinished run has all of its corrections."""
+        return self._awaited_counts[self._next_phase] == 0
+
     def deliver(self, peer: int, sequence: int, payload: Any) -> None:
         """Copy in a message from QPU `peer`. `payload` is a contiguous buffer of bytes."""
         phase, first_row, row_count = self._awaited.pop((peer, sequence))

@@ -107,7 +107,8 @@ class QpuTask(Task):
             state.early_corrections.append((peer, sequence, retain_payload(payload)))
         else:
             state.run.deliver(peer, sequence, payload)
-            self._runnable_qpus[qpu] = None
+            if state.run.can_advance:
+                self._runnable_qpus[qpu] = None
 
     def _start_run(self, qpu: int) -> FrameRun:
         state, header = self._states[qpu], self.header
