@@ -5,7 +5,7 @@ import pytest
 from scipy import stats
 
 from qpunet.arrays import map_arrays
-from qpunet.compiler.frame_channels import split_depolarization
+from qpunet.compiler.lowering.frame_channels import split_depolarization
 from qpunet.engine.frame_format import DENSITY_BITS
 from qpunet.engine.frames import FrameProgram, FrameRun
 from qpunet.engine.links import LinkProgram

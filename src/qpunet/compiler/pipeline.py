@@ -20,8 +20,8 @@ from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.export import export_circuit, format_circuit
-from qpunet.compiler.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.program_files import (
     compute_program_digest,

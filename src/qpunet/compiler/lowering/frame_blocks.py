@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
-from qpunet.compiler.frame_channels import OperationChannels, select_channels
+from qpunet.compiler.lowering.frame_channels import OperationChannels, select_channels
 from qpunet.engine.frame_format import MAX_BLOCK_SITES, NOISE_BLOCK
 from qpunet.engine.streams import TILE_SHOTS
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.frame_dataflow import UNUSED
+from qpunet.compiler.lowering.frame_dataflow import UNUSED
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import FLIP, INSTRUCTION
 from qpunet.engine.sorting import sort_by_key

@@ -14,7 +14,7 @@ from qpunet.arrays import Array, Row
 from qpunet.circuit import model
 from qpunet.circuit.gates import CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z
-from qpunet.compiler.frame_channels import HERALD_BIT, OperationChannels
+from qpunet.compiler.lowering.frame_channels import HERALD_BIT, OperationChannels
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
 from qpunet.jit import int64_kernel

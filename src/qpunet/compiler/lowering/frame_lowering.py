@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.frame_blocks import build_noise
-from qpunet.compiler.frame_channels import collect_channels
-from qpunet.compiler.frame_dataflow import UNUSED, build_dataflow
-from qpunet.compiler.frame_instructions import build_instructions
+from qpunet.compiler.lowering.frame_blocks import build_noise
+from qpunet.compiler.lowering.frame_channels import collect_channels
+from qpunet.compiler.lowering.frame_dataflow import UNUSED, build_dataflow
+from qpunet.compiler.lowering.frame_instructions import build_instructions
 from qpunet.compiler.lowering.link_sites import LinkSites
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
