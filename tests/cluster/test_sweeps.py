@@ -7,14 +7,11 @@ import pytest
 import stim
 
 from qpunet.cluster.launcher import ClusterSize
-from qpunet.compiler.pipeline import compile_configuration
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.spec.batches import combine_digests
 from tests.support.cluster import (
     ENDLESS_SHOTS,
     SMALL_SIZE,
     RunningCluster,
+    compute_outcomes,
     create_sweep,
     get_outcomes,
     wait_until,
@@ -25,26 +22,9 @@ pytestmark = pytest.mark.xdist_group("shared_cluster")
 STYLES = {"plan.remote_gate": ["gate", "state"]}
 
 
-def compute_outcome_digest(configuration, directory):
-    """Run a configuration in this process, without a cluster."""
-    compiled = compile_configuration(configuration, None)
-    compiled.write_programs(directory)
-    digests = []
-    for batch, first_shot in enumerate(range(0, configuration.shots, compiled.batch_size)):
-        shot_count = min(compiled.batch_size, configuration.shots - first_shot)
-        _, records, _ = run_batch(
-            directory, derive_batch_key(compiled.stream_key, batch), shot_count
-        )
-        digests.append(combine_digests(record.digest for record in records))
-    return combine_digests(digests)
-
-
-def test_a_cluster_commits_the_shots_of_a_single_process(shared_cluster, tmp_path):
+def test_a_cluster_commits_the_shots_of_a_single_process(shared_cluster):
     sweep = create_sweep(sweep=STYLES)
-    results = shared_cluster.client.run(sweep).configurations
-    for configuration, result in zip(sweep.configurations, results, strict=True):
-        assert (result["state"], result["committed_shots"]) == ("completed", 10_001)
-        assert result["outcome_digest"] == compute_outcome_digest(configuration, tmp_path)
+    assert get_outcomes(shared_cluster.client.run(sweep)) == compute_outcomes(sweep)
 
 
 @pytest.mark.parametrize(
@@ -87,7 +67,7 @@ def test_max_errors_stops_at_the_shortest_prefix(shared_cluster):
     [stopped] = get_outcomes(client.run(create_sweep(shots=10**8, batch_size=256, max_errors=300)))
     shot_counts = [stopped["committed_shots"] - 256, stopped["committed_shots"]]
     sweep = create_sweep(batch_size=256, sweep={"shots": shot_counts})
-    shorter, equal = get_outcomes(client.run(sweep))
+    shorter, equal = compute_outcomes(sweep)
     assert shorter["errors"] < 300 <= equal["errors"]
     assert stopped == equal
 
