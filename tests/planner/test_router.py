@@ -74,13 +74,12 @@ def test_random_assignments_pass_the_verifier(data_qubits, comm_qubits, topology
         policy = RoutingPolicy(may_copy, SAME_SEGMENT, bool(seed % 2))
         limits = build_network(hardware, "ebits", circuit.qubit_count)
         try:
-            routing, pair_counts = route_assignment(interactions, assignment, limits, policy)
+            routing = route_assignment(interactions, assignment, limits, policy)
         except RefusalError:
             refusal_count += 1
             continue
         evaluation = evaluate_routing(circuit, routing, hardware)
         verify_plan(evaluation)
-        assert pair_counts.sum() == len(evaluation.request_pairs)
     # One communication qubit allows neither a swap at a relay nor an exchange between full QPUs.
     may_be_refused = comm_qubits == 1 and (
         topology == "ring" or (data_qubits, may_copy) == (3, False)

@@ -195,7 +195,7 @@ class CandidateBuilder:
         policy = RoutingPolicy(
             options.remote_gate != "state", sharing, options.objective == "ebits"
         )
-        routing, _ = route_assignment(interactions, assignment, network, policy)
+        routing = route_assignment(interactions, assignment, network, policy)
         return dataclasses.replace(routing, purification=candidate.purification)
 
     def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:

@@ -23,8 +23,11 @@ _RUNG_SIZES = (8, 4, 2, 1)
 _TEMPERATURES = (0.3, 0.1)
 """Each survivor is refined from each of these: one rearranges the cut, and one polishes it."""
 _RUNG_WORK_PER_PIN = 24_000
-_MAX_RUNG_WORK = 50_000_000
-_RUNG_OPERATION_COUNT = 300_000
+_MAX_RUNG_WORK = 40_000_000
+_MAX_RUNG_WORK_PER_QUBIT = 15_000
+_MIN_WORK_PER_PIN = 200
+"""A rung is skipped if a survivor would get less, which cannot recover from the heating."""
+_RUNG_OPERATION_COUNT = 200_000
 """The operations that one rung pilots. Candidates with better estimates come first."""
 _FINAL_WORK_SHARE = 1.5
 """The last rung's work over all configurations, relative to another rung's."""
@@ -44,10 +47,13 @@ class Search:
         self.refusals: dict[Generator, str] = {}
         self._effort, planning = configuration.plan.effort, problem.planning
         pin_count = 2 * planning.period or len(problem.interactions.qubits)
-        self._rung_work = int(min(_RUNG_WORK_PER_PIN * pin_count, _MAX_RUNG_WORK) * self._effort)
+        max_work = max(_MAX_RUNG_WORK, _MAX_RUNG_WORK_PER_QUBIT * planning.circuit.qubit_count)
+        self._rung_work = int(min(_RUNG_WORK_PER_PIN * pin_count, max_work) * self._effort)
+        max_size = max(self._rung_work // (_MIN_WORK_PER_PIN * pin_count), 1)
+        self.rung_sizes = tuple(size for size in _RUNG_SIZES if size <= max_size)
         operation_count = len(planning.circuit.operations)
         self._estimate_objective = functools.cache(self.builder.estimate_objective)
-        self._max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
+        self.max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
 
     def list_trials(self) -> list[Trial]:
         """Return every trial, from the best."""
@@ -71,7 +77,7 @@ class Search:
             distinct.setdefault(candidate.compute_digest(), candidate)
         pending = [item for item in distinct.values() if item not in self.trials]
         pending.sort(key=self._estimate_objective)
-        stop_count = len(self.trials) + min(trial_count, self._max_trial_count)
+        stop_count = len(self.trials) + min(trial_count, self.max_trial_count)
         while pending and len(self.trials) < stop_count:
             self.run_trial(pending.pop(0))
         piloted = [item for item in distinct.values() if item in self.trials]
@@ -153,15 +159,17 @@ def search_candidates(
 
     The first gets the whole search. The others rerank its candidates and repeat the last rung.
     """
-    searches = [Search(problem, configuration, cache) for configuration in configurations]
-    ranked = searches[0].start_candidates()
+    first = Search(problem, configurations[0], cache)
+    others = configurations[1 : first.max_trial_count]
+    searches = [first, *(Search(problem, configuration, cache) for configuration in others)]
+    ranked = first.start_candidates()
     finalists: list[Candidate] = []
-    sizes = _RUNG_SIZES if _has_choices(configurations[0]) else ()
+    sizes = first.rung_sizes if _has_choices(configurations[0]) else ()
     # Purification changes which cut is best, so the two best values have rungs of their own.
     starts: list[Candidate] = []
     for rounds in list(dict.fromkeys(item.generator.purification_rounds for item in ranked))[:2]:
         group = [item for item in ranked if item.generator.purification_rounds == rounds]
-        starts += list_best_of_generators(searches[0].run_rungs(group, sizes[:-1]))
+        starts += list_best_of_generators(first.run_rungs(group, sizes[:-1]))
     for search in searches:
         if starts and not search.trials:
             search.run_trial(starts[0])
@@ -171,5 +179,5 @@ def search_candidates(
         if ranked and ranked[0].generator.purification_rounds is not None:
             mixed = search.choose_purification(search.trials[ranked[0]])
             ranked = search.rank_candidates([ranked[0], mixed], 1)
-        finalists += list_best_of_generators(ranked)[: 1 if finalists else 2]
-    return list(dict.fromkeys(finalists)), searches[0].refusals
+        finalists += ranked[:1]
+    return list(dict.fromkeys(finalists + starts[:2]))[: first.max_trial_count], first.refusals

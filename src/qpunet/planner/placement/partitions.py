@@ -1,6 +1,7 @@
 """The fixed partition strategies. Each returns a placement: int32, the QPU of each qubit."""
 
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -18,9 +19,8 @@ from qpunet.planner.routing.assignment import select_sides
 Hyperedges = Mapping[tuple[int, ...], int]
 """The weight of each set of qubits."""
 
-_MIN_PLAIN_GRAPH_EDGE_COUNT = 50_000
-"""From this size Mt-KaHyPar's graph structure pays: it is 2.5 times as fast on a dense graph, but
-its cuts of a surface code are about 1% larger."""
+_BASE_PIN_COUNT, _PINS_PER_QUBIT = 16_000, 8
+"""The most pins that a partitioner gets. The heaviest edges come first, then a random sample."""
 
 
 def _compute_even_loads(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
@@ -98,6 +98,12 @@ def build_segment_edges(interactions: Interactions) -> Hyperedges:
     }
 
 
+def _sample_edges(edges: Hyperedges, max_pin_count: int) -> Hyperedges:
+    order = np.lexsort((mix_bits(np.arange(len(edges))), -np.array(list(edges.values()))))
+    is_kept = np.cumsum(np.array([*map(len, edges)])[order]) <= max_pin_count
+    return dict(itertools.compress(edges.items(), is_kept[np.argsort(order)]))
+
+
 @functools.cache
 def _initialize_partitioner() -> Any:
     return mtkahypar.initialize(1, False)
@@ -133,13 +139,11 @@ def partition_hypergraph(
         return partition_contiguously(load_limits, qubit_count, is_spread)
     partitioner = _initialize_partitioner()
     context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
-    is_graph = len(edges) >= _MIN_PLAIN_GRAPH_EDGE_COUNT and all(len(edge) == 2 for edge in edges)
-    objective = mtkahypar.Objective.CUT if is_graph else mtkahypar.Objective.KM1
-    context.set_partitioning_parameters(len(qpus), 0.0, objective)
+    context.set_partitioning_parameters(len(qpus), 0.0, mtkahypar.Objective.KM1)
     context.set_individual_target_block_weights(load_limits[qpus].tolist())
     context.logging = False
-    create = partitioner.create_graph if is_graph else partitioner.create_hypergraph
-    hypergraph = create(
+    edges = _sample_edges(edges, _BASE_PIN_COUNT + _PINS_PER_QUBIT * qubit_count)
+    hypergraph = partitioner.create_hypergraph(
         context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
     )
     return enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)

@@ -62,8 +62,8 @@ class _Inputs(NamedTuple):
 
 def route_assignment(
     interactions: Interactions, assignment: Assignment, network: Network, policy: RoutingPolicy
-) -> tuple[Routing, Array]:
-    """Return actions that make every gate local, and their `Slots.pair_counts`.
+) -> Routing:
+    """Return actions that make every gate local.
 
     Raises:
         RefusalError: some gate cannot be made local under `policy`.
@@ -83,9 +83,7 @@ def route_assignment(
             raise RefusalError(_describe_failure(network, *sorted(qpus.tolist())))
         action_count = slots.counters[ACTION_COUNT]
         if action_count <= action_capacity:
-            return Routing(
-                assignment.placement, slots.actions[:action_count].copy()
-            ), slots.pair_counts
+            return Routing(assignment.placement, slots.actions[:action_count].copy())
         action_capacity = action_count
 
 

@@ -38,7 +38,6 @@ class Slots(NamedTuple):
         free_counts: int32 per QPU: its free data slots.
         held_counts: int32 per QPU: its occupied communication slots.
         hosted_counts: int32 per QPU: its copies.
-        pair_counts: int32, shape (qpu_count, qpu_count): the pairs so far, by source and target.
         actions: `ACTION`. Actions beyond its length are counted and not stored.
         counters: int64: the current position and the number of actions.
     """
@@ -49,7 +48,6 @@ class Slots(NamedTuple):
     free_counts: Array
     held_counts: Array
     hosted_counts: Array
-    pair_counts: Array
     actions: Array
     counters: Array
 
@@ -67,7 +65,6 @@ def create_slots(network: Network, placement: Array, action_capacity: int) -> Sl
         free_counts=(network.data_slots - loads).astype(np.int32),
         held_counts=np.zeros(qpu_count, np.int32),
         hosted_counts=np.zeros(qpu_count, np.int32),
-        pair_counts=np.zeros((qpu_count, qpu_count), np.int32),
         actions=np.zeros(action_capacity, ACTION),
         counters=np.zeros(2, np.int64),
     )
@@ -107,8 +104,6 @@ def _set_content(slots: Slots, qubit: int, qpu: int, content: int) -> None:
 def apply_action(slots: Slots, kind: int, qubit: int, qpu: int, basis: int) -> None:
     """Append one action, whose preconditions the caller has checked, and update `slots`."""
     _append_action(slots, kind, basis, qubit, qpu)
-    if kind in (OPEN_COPY, TELEPORT):
-        slots.pair_counts[slots.locations[qubit], qpu] += 1
     content = 0
     if kind == OPEN_COPY:
         content = COPY | HELD
