@@ -13,6 +13,7 @@ from qpunet.cluster.gang_program import BatchFailedError, ProgramUnavailableErro
 from qpunet.cluster.gang_slices import balance_units, count_units, split_ranges
 from qpunet.cluster.gangs import Gang
 from qpunet.cluster.node_handle import NodeHandle
+from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.nodes import messages
 from qpunet.nodes.messages import Report, Role, ShotRange
 from qpunet.spec.batches import LinkStatistics
@@ -137,10 +138,12 @@ class Attempt:
         loads = [(node.estimate_backlog_ns(now_ns), node) for node in nodes]
         loads.sort(key=lambda load: load[0])
         backlogs_ns, min_share_ns = [load[0] for load in loads], self._cost_model.min_slice_ns
+        shot_ns, unit_shots = self._cost_model.shot_ns[role], self._cost_model.get_unit_shots(role)
         if role == "decoder" and role not in self._cost_model.measured_roles:
             # Decoders differ in speed by five orders of magnitude, so assume a slow one.
             backlogs_ns, min_share_ns = [0.0] * len(loads), 0.0
-        shot_ns, unit_shots = self._cost_model.shot_ns[role], self._cost_model.get_unit_shots(role)
+            if 2 * count_units(ranges, BLOCK_SHOTS) >= len(nodes):
+                unit_shots = BLOCK_SHOTS  # Shared blocks would multiply the records in memory.
         unit_count = count_units(ranges, unit_shots)
         shares = balance_units(unit_count, shot_ns * unit_shots, backlogs_ns, min_share_ns)
         parts = zip(loads, split_ranges(ranges, unit_shots, shares), strict=False)
