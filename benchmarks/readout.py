@@ -1,6 +1,6 @@
 """Times the error model beside Stim's, and readout, on distributed surface-code memories.
 
-Readout is `Tallier.tally` without the time inside the matcher, which `decoder.py` measures.
+Readout is a decoder node's tally without the time inside the matcher, which `decoder.py` measures.
 """
 
 import argparse
@@ -17,11 +17,14 @@ from qpunet.arrays import Array, map_arrays
 from qpunet.compiler.pipeline import CompiledConfiguration, compile_configuration
 from qpunet.decoding.matching import Matcher
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.decoding.packed_rows import convert_to_blocks
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
+from qpunet.nodes.decoder_task import RecordSlice
+from qpunet.nodes.messages import ShotRange
 from qpunet.spec.configuration import Configuration
 
-CASES = {3: (3, 2, 1 << 20), 5: (5, 4, 1 << 17), 11: (11, 6, 1 << 13), 31: (54, 48, 256)}
+CASES = {3: (3, 2, 1 << 20), 5: (5, 4, 1 << 17), 11: (11, 6, 1 << 13), 31: (54, 48, 512)}
 """By distance: rounds, QPUs, and about as many shots as a decoder node takes in one step."""
 
 
@@ -44,8 +47,14 @@ def measure_seconds(function: Callable[[], object]) -> float:
 
 
 def measure_readout_seconds(tallier: Tallier, records: Array, shot_count: int) -> float:
-    profile = cProfile.Profile()
-    total_s = measure_seconds(lambda: profile.runcall(tallier.tally, records, shot_count))
+    profile, record_slice = cProfile.Profile(), RecordSlice(ShotRange(0, shot_count))
+    record_slice.add_records(0, convert_to_blocks(records, shot_count))
+
+    def tally_slice() -> None:
+        while record_slice.next_shot < shot_count:
+            record_slice.tally_shots(tallier, shot_count)
+
+    total_s = measure_seconds(lambda: profile.runcall(tally_slice))
     code = Matcher.decode.__code__
     return total_s - sum(entry.totaltime for entry in profile.getstats() if entry.code is code)
 
