@@ -6,6 +6,7 @@ are also posted to the cluster of QPUNET_CONFIG, whose memory is not limited.
 
 import argparse
 import json
+import os
 import resource
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import qpunet
+from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
 from qpunet.spec.configuration import hash_circuit_text
 
 NETWORK = "\nnetwork.qpu_count = 2\n"
@@ -87,6 +89,7 @@ def time_process(directory: Path, *arguments: str) -> tuple[float, str]:
     process = subprocess.run(
         [sys.executable, *arguments],
         cwd=directory,
+        env=os.environ | SINGLE_THREAD_ENVIRONMENT,  # OpenBLAS reserves memory for each thread.
         capture_output=True,
         text=True,
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (1 << 30, 1 << 30)),

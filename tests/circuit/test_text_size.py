@@ -8,7 +8,7 @@ import stim
 from qpunet.circuit import limits, text
 from qpunet.circuit.importers.qasm_size import check_program_size
 from qpunet.circuit.parser import validate_circuit_text
-from qpunet.circuit.text_size import check_text_size
+from qpunet.circuit.text import check_text_size
 from qpunet.errors import InvalidInputError
 from tests.support.random_circuits import generate_random_circuit
 

@@ -18,12 +18,14 @@ from qpunet.circuit import limits
 from qpunet.circuit.gates import GATE_DATA
 from qpunet.circuit.model import PAULI_X, PAULI_Y, PAULI_Z
 from qpunet.circuit.text import (
+    BLOCK_DELIMITER,
+    TAG_PATTERN,
     build_line_error,
+    check_text_size,
     normalize_circuit_text,
     parse_arguments,
     split_chunks,
 )
-from qpunet.circuit.text_size import check_text_size
 from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import decode_lines
@@ -55,13 +57,9 @@ _TYPE_BY_PREFIX = np.zeros(256, np.uint8)
 _TYPE_BY_PREFIX[list(b"xyz-[")] = PAULI_X, PAULI_Y, PAULI_Z, RECORD_TARGET, SWEEP_TARGET
 _KEEP_DIGITS = bytes(byte if byte in b"0123456789" else ord(" ") for byte in range(256))
 
-# Groups are atomic rather than possessive: before Python 3.11.5, a possessive group that fails
-# partway leaves the position corrupt, and `split` then allocates without end.
-_TAG = r"(?>\[[^\]\n]*+\]|)"
-_DELIMITER = re.compile(rf"\}}|repeat{_TAG}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
 _LINE = re.compile(
-    rf"^((?>(?:[ \t]*+(?:\}}|repeat{_TAG}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*))[ \t]*+"
-    rf"([a-z][a-z0-9_]*+(?={_TAG}(?![\[a-z0-9_]))|)((?>(?<=\w){_TAG}|))"
+    rf"^((?>(?:[ \t]*+(?:\}}|repeat{TAG_PATTERN}[ \t]++[0-9]{{1,19}}[ \t]*+\{{))*))[ \t]*+"
+    rf"([a-z][a-z0-9_]*+(?={TAG_PATTERN}(?![\[a-z0-9_]))|)((?>(?<=\w){TAG_PATTERN}|))"
     r"((?>\([^)\n]*+\)|))([^#\n]*+).*+",
     re.MULTILINE | re.IGNORECASE | re.ASCII,
 )
@@ -246,7 +244,7 @@ class _Scanner:
                 raise build_line_error(self.text, self.next_line + row, problem)
 
     def _scan_delimiters(self, source: str, instruction: int, line: int) -> None:
-        for match in _DELIMITER.finditer(source):
+        for match in BLOCK_DELIMITER.finditer(source):
             if match[1] is None:
                 if not self.open_block_lines:
                     raise build_line_error(self.text, line, "'}' closes no REPEAT block")

@@ -6,12 +6,21 @@ A `str` takes four bytes a character once it holds one emoji, so only chunks are
 import re
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
 from qpunet.circuit import limits
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import normalize_text
 
 _CHUNK_SIZE = 1 << 18
 _MAX_QUOTED_LENGTH = 60
+
+# Groups are atomic rather than possessive: before Python 3.11.5, a possessive group that fails
+# partway leaves the position corrupt, and `split` then allocates without end.
+TAG_PATTERN = r"(?>\[[^\]\n]*+\]|)"
+BLOCK_DELIMITER = re.compile(rf"\}}|repeat{TAG_PATTERN}[ \t]++([0-9]{{1,19}})[ \t]*+\{{")
+_ANNOTATIONS = [*map(re.compile, (rb"\[(?<!rec\[)[^\]\n]*+\]?", rb"#.*+", rb"\([^)\n]*+"))]
+"""Tags, comments and arguments. A pattern that starts with a literal is searched 3 times faster."""
 
 
 def normalize_circuit_text(text: str | bytes) -> bytes:
@@ -60,3 +69,56 @@ def parse_arguments(source: str) -> list[float]:
 def format_arguments(values: Sequence[float]) -> str:
     """Return an instruction's parenthesized arguments in full precision, or "" for none."""
     return f"({', '.join(repr(value).removesuffix('.0') for value in values)})" if values else ""
+
+
+def _count_words(code: bytes) -> int:
+    """Return the number of instruction names and targets in text without `_ANNOTATIONS`."""
+    data = np.frombuffer(b" " + code, np.uint8)
+    is_word = (data > ord(" ")) & (data != ord("*"))
+    return int(np.count_nonzero(is_word[1:] > is_word[:-1]))
+
+
+def _split_at_delimiters(text: bytes) -> Iterator[tuple[int, re.Match[str] | None, int]]:
+    """Yield word counts, each with the block delimiter that follows, if any, and its line."""
+    line = 0
+    for code in split_chunks(text):
+        for annotation in _ANNOTATIONS:
+            code = annotation.sub(b"", code)
+        start, line = 0, line + 1
+        if b"{" in code or b"}" in code:
+            for delimiter in BLOCK_DELIMITER.finditer(code.lower().decode("latin-1")):
+                line += code.count(b"\n", start, delimiter.start())
+                yield _count_words(code[start : delimiter.start()]), delimiter, line
+                start = delimiter.end()
+        line += code.count(b"\n", start)
+        yield _count_words(code[start:]), None, line
+        limits.check_limit(line - 1, limits.MAX_LINE_COUNT, "or more lines")
+
+
+def check_text_size(text: bytes) -> None:
+    """Raise `InvalidInputError` if normalized `text` exceeds a limit on lines, blocks or size.
+
+    This keeps no arrays, and ignores malformed text, which the scanner describes.
+    """
+    expanded_size = delimiter_count = 0
+    open_blocks = [(1, 0)]  # Total iterations and line. The first entry is the whole text.
+    for word_count, delimiter, line in _split_at_delimiters(text):
+        expanded_size += word_count * open_blocks[-1][0]
+        if delimiter and expanded_size <= limits.MAX_EXPANDED_SIZE:
+            delimiter_count += 1
+            limits.check_limit(delimiter_count // 2, limits.MAX_BLOCK_COUNT, "or more blocks")
+            if delimiter[1]:
+                open_blocks.append((int(delimiter[1]) * open_blocks[-1][0], line))
+                expanded_size += open_blocks[-1][0]
+            elif len(open_blocks) > 1:
+                open_blocks.pop()
+        if len(open_blocks) - 1 > limits.MAX_REPEAT_DEPTH:
+            raise build_line_error(text, line, limits.NESTING_PROBLEM)
+        if expanded_size > limits.MAX_EXPANDED_SIZE:
+            problem = (
+                f"the circuit expands to {expanded_size:,} or more instructions and targets; "
+                f"the limit is {limits.MAX_EXPANDED_SIZE:,}"
+            )
+            if block_line := open_blocks[-1][1]:
+                raise build_line_error(text, block_line, problem)
+            raise InvalidInputError(problem)

@@ -5,8 +5,7 @@ import time
 
 import msgspec
 
-from qpunet.circuit.text import normalize_circuit_text
-from qpunet.circuit.text_size import check_text_size
+from qpunet.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
