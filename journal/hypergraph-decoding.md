@@ -43,7 +43,8 @@ leave small slices waiting for one shot. A hard shot gets all lanes instead.
 With observables of both bases, a third pass repeats the first in full: 0.24 ms against 1.9 for the whole model of
 [[72,12,6]] (14 and 15 errors), and 1.5 against 11 for [[144,12,12]].
 
-**Merging clusters.** `experiments/whole_lane_selection.patch` takes the best whole lane instead:
+**Merging clusters.** `experiments/whole_lane_selection.patch` of commit 011f099, where it applies,
+takes the best whole lane instead:
 
 | Errors, ms | Whole lanes | Clusters |
 |---|---|---|

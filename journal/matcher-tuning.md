@@ -33,16 +33,16 @@ Time relative to the version before; differences under 3% are noise.
 | 16 levels, not 8 | 0.98 to 0.84 | Rejected: 27 MB and 0.6 s more for each configuration, on every host |
 | Near rows of two cache lines | 1.12 | Rejected |
 | Levels of 16 entries, not 32 | 1.06 | Rejected |
-| AVX-512 gather and compress for rows (`experiments/matcher/gather_row_scan.py`) | 0.97 | Rejected: the gather alone took as long as 14 scalar tests |
+| AVX-512 gather and compress for rows (`experiments/matcher/gather_row_scan.py` in e80f4d3) | 0.97 | Rejected: the gather alone took as long as 14 scalar tests |
 | Row hits as bit masks, not an array | 0.97 | Kept: less code |
 | Lists as (start, stop) at a stride of 16 | 0.97 | Kept |
 | Lists of 8 candidates | 1.02 | Rejected |
 | Event queue of 16 slots, not 32 | 0.97 | Kept |
 | No vectorising or unrolling in the inlined loops | 1.03 | Kept: it compiles about 1 s faster, and avoids gathers |
 | Leaders, so that a blossom's largest child is not relabelled | 1.00 | Kept for `matcher-worst-case.md` |
-| Second greedy pass (`experiments/matcher/greedy_second_pass.patch`) | 0.97 in two runs | Rejected: a second copy of the matching logic |
-| Prefetching the next root (`prefetch_next_root.patch`) | 1.00 | Rejected |
-| Non-temporal row prefetch (`non_temporal_prefetch.patch`) | 1.00 | Rejected |
+| Second greedy pass (`experiments/matcher/greedy_second_pass.patch` in e80f4d3) | 0.97 in two runs | Rejected: a second copy of the matching logic |
+| Prefetching the next root (`prefetch_next_root.patch` in e80f4d3) | 1.00 | Rejected |
+| Non-temporal row prefetch (`non_temporal_prefetch.patch` in e80f4d3) | 1.00 | Rejected |
 | Prefetch distance 12 or 64, not 24 | 1.00, 1.02 | Unchanged |
 
 The patches apply to commit d24e65e.

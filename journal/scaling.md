@@ -52,7 +52,7 @@ The scheduler was sized for 100 batches a second. The engine delivers 238.
 
 The first guess, from 32 hosts, was that the number of replication requests dominates. Pausing three times
 as long changed nothing but latency, and throughput went from 93.0% to 93.6%, which is noise. It was
-dropped, and is `experiments/busy_pacing.patch`.
+dropped, and is `experiments/busy_pacing.patch` of commit d94a9dc, where it applies.
 
 Equal figures were the clue. `/proc/PID/schedstat` showed the leader running for 3.8 s and waiting for a
 core for 4.2 s of 8 s. It is saturated, and 0.57 is its share against 32 nodes at niceness 3. Rounds and
