@@ -6,6 +6,7 @@ import time
 from typing import Protocol, cast
 
 from qpunet.cluster.stragglers import NodeHealth, Usage
+from qpunet.network.framing import FrameReader
 from qpunet.nodes import messages
 from qpunet.nodes.messages import FRAME_HEADER, NodeAddress, Report
 from qpunet.nodes.task_marker import RunningTask
@@ -62,7 +63,9 @@ class NodeHandle(asyncio.Protocol):
         self.has_cancelled_task = False
         self.is_connected = False
         self._listener = listener
-        self._buffer = bytearray()
+        self._reader = FrameReader(
+            FRAME_HEADER, messages.FRAME_SIZE_FIELD, messages.MAX_PAYLOAD_SIZE
+        )
         self._foreign_work_end_ns = 0
         self._reservations: dict[messages.Reserve, asyncio.Future[bool]] = {}
 
@@ -116,15 +119,8 @@ class NodeHandle(asyncio.Protocol):
         self.fail_attempts("has disconnected")
 
     def data_received(self, data: bytes) -> None:
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= FRAME_HEADER.size:
-            end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(buffer)[1]
-            if len(buffer) < end:
-                return
-            reply = messages.REPLY_DECODER.decode(buffer[FRAME_HEADER.size : end])
-            del buffer[:end]
-            self._handle_reply(reply)
+        for _, payload in self._reader.split_frames(memoryview(data)):
+            self._handle_reply(messages.REPLY_DECODER.decode(payload))
 
     def _handle_reply(self, reply: messages.Reply) -> None:
         match reply:

@@ -22,7 +22,7 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.methods import Method
-from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, read_chunk
+from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_file, read_chunk
 from qpunet.replication.host import LedgerHost
 
 _POLL_INTERVAL_S = 0.25
@@ -116,16 +116,15 @@ class ProgramTransfer:
     async def _download_programs(
         self, host_name: str, key: ConfigurationKey, plan: Plan, directory: Path
     ) -> None:
+        async def fetch_chunk(file_index: int, offset: int) -> Chunk:
+            request = _ReadRequest(key, file_index, offset)
+            return await self._host.call(host_name, _READ, request, TRANSFER_TIMEOUT_S)
+
         _logger.warning("fetching programs %s from %s", plan.program_digest, host_name)
         for file_index, file_name in enumerate(_list_files(plan)):
             with (directory / file_name).open("wb") as file:
-                chunk = Chunk(b"", is_last=False)
-                while not chunk.is_last:
-                    request = _ReadRequest(key, file_index, file.tell())
-                    chunk = await self._host.call(host_name, _READ, request, TRANSFER_TIMEOUT_S)
-                    if chunk.data is None:
-                        raise UnavailableError(f"{host_name} no longer has {file_name}")
-                    file.write(chunk.data)
+                if not await download_file(partial(fetch_chunk, file_index), file):
+                    raise UnavailableError(f"{host_name} no longer has {file_name}")
         digest = await asyncio.to_thread(read_program_digest, directory, plan.qpu_count)
         if digest != plan.program_digest:
             raise UnavailableError(f"{host_name} sent programs with digest {digest}")

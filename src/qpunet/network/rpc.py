@@ -6,9 +6,10 @@ A frame is a 4-byte length and a MessagePack `_Frame`, so integers are limited t
 import asyncio
 import itertools
 import logging
+import struct
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from typing import Any, Protocol
 
@@ -17,6 +18,7 @@ import msgspec
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Member
 from qpunet.network.concurrency import TaskSet
+from qpunet.network.framing import FrameReader
 from qpunet.network.identity import HostIdentity
 from qpunet.network.listener import AcceptedConnection, Listener
 from qpunet.network.methods import Method, PeerStoppedError, Reply, Request, Response
@@ -25,6 +27,7 @@ from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
 _PROTOCOL = "qpunet/2"
 _REVOKED_LABEL = "RevokedCertificate"
+_FRAME_HEADER = struct.Struct(">I")
 _MAX_FRAME_BYTES = 256 << 20
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_UNRESPONSIVE_S = 2.0
@@ -61,17 +64,17 @@ def _write_frame(
     if writer.is_closing():
         return 0
     data = msgspec.msgpack.encode((call_id, label, body, epoch))
-    writer.write(len(data).to_bytes(4, "big") + data)
-    return 4 + len(data)
+    writer.write(_FRAME_HEADER.pack(len(data)) + data)
+    return _FRAME_HEADER.size + len(data)
 
 
-async def _read_frame(reader: asyncio.StreamReader) -> _Frame | None:
-    """Return the next frame, or None once the connection is closed or unusable."""
-    with suppress(OSError, EOFError, msgspec.DecodeError):
-        size = int.from_bytes(await reader.readexactly(4), "big")
-        if size <= _MAX_FRAME_BYTES:
-            return msgspec.msgpack.decode(await reader.readexactly(size), type=_Frame)
-    return None
+async def _read_frames(reader: asyncio.StreamReader) -> AsyncIterator[_Frame]:
+    """Yield frames until the connection is closed or unusable."""
+    frame_reader = FrameReader(_FRAME_HEADER, 0, _MAX_FRAME_BYTES)
+    with suppress(OSError, msgspec.DecodeError):
+        while data := await reader.read(_MAX_FRAME_BYTES):
+            for _, payload in frame_reader.split_frames(memoryview(data)):
+                yield msgspec.msgpack.decode(payload, type=_Frame)
 
 
 class _Connection:
@@ -89,7 +92,7 @@ class _Connection:
 
     async def receive_responses(self) -> None:
         try:
-            while frame := await _read_frame(self._reader):
+            async for frame in _read_frames(self._reader):
                 self._unanswered_since = None
                 if (future := self._responses.get(frame.call_id)) and not future.done():
                     future.set_result(frame)
@@ -173,8 +176,9 @@ class RpcEndpoint:
     ) -> None:
         try:
             serial = writer.get_extra_info("peercert")["serialNumber"]
-            greeting = await _read_frame(reader)
-            while greeting and greeting.label == _PROTOCOL and (frame := await _read_frame(reader)):
+            frames = _read_frames(reader)
+            greeting = await anext(frames, None)
+            while greeting and greeting.label == _PROTOCOL and (frame := await anext(frames, None)):
                 if self.is_revoked(serial):
                     message = f"host {self._identity.name} refuses revoked certificate {serial}"
                     _write_frame(writer, frame.call_id, _REVOKED_LABEL, message)

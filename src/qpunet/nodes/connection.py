@@ -11,13 +11,13 @@ from itertools import islice
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.nodes.messages import FRAME_HEADER, Label
+from qpunet.network.framing import FrameReader
+from qpunet.nodes.messages import FRAME_HEADER, FRAME_SIZE_FIELD, MAX_PAYLOAD_SIZE, Label
 
 _HEADER_SIZE = FRAME_HEADER.size
 _SEND_TIME = struct.Struct("<Q")
 _MAX_FRAMES_PER_SEND = 256
 _TLS_RECORD_SIZE = 16384
-_MAX_PAYLOAD_SIZE = 1 << 40
 
 FrameHandler = Callable[["Connection", int, Label, memoryview], None]
 """Takes the connection, attempt ID, label and payload. See `retain_payload` for its lifetime."""
@@ -49,9 +49,12 @@ class Connection:
         self.is_waiting_for_input = False
         self._frames: deque[tuple[int, bytearray, memoryview]] = deque()
         self._sent_size = 0  # Of the first frame in `_frames`.
-        self._partial_header = b""
-        self._partial_frame: tuple[int, Label, memoryview] | None = None
-        self._received_size = 0  # Of the payload of `_partial_frame`.
+        self._reader = FrameReader(
+            FRAME_HEADER,
+            FRAME_SIZE_FIELD,
+            MAX_PAYLOAD_SIZE,
+            lambda size: np.empty(size, np.uint8).data,
+        )
 
     def enqueue(self, attempt_id: int, label: Label, payload: memoryview) -> None:
         """Queue a frame. `payload` is a view of bytes that do not change afterwards."""
@@ -92,47 +95,27 @@ class Connection:
         try:
             may_have_input = True
             while may_have_input or self._has_buffered_input:
-                if self._partial_frame is None:
-                    may_have_input = self._read_frames(buffer, handle_frame)
+                if target := self._reader.missing_payload:
+                    may_have_input = self._read_payload(target, handle_frame)
                 else:
-                    may_have_input = self._read_payload(self._partial_frame, handle_frame)
+                    may_have_input = self._read_frames(buffer, handle_frame)
         except BlockingIOError:
             pass
 
     def _read_frames(self, buffer: memoryview, handle_frame: FrameHandler) -> bool:
-        end = len(self._partial_header)
-        buffer[:end] = self._partial_header
-        end += self._receive(buffer[end:])
-        start = 0
-        while end - start >= _HEADER_SIZE:
-            header = FRAME_HEADER.unpack_from(buffer, start)
+        size = self._receive(buffer)
+        for header, payload in self._reader.split_frames(buffer[:size]):
             self.first_send_ns = self.first_send_ns or header[0]
-            size, attempt_id, label = header[1], header[2], header[3:]
-            start += _HEADER_SIZE
-            if start + size <= end:
-                handle_frame(self, attempt_id, label, buffer[start : start + size])
-                start += size
-            elif size > _MAX_PAYLOAD_SIZE:
-                raise ConnectionError(f"payload size {size} exceeds {_MAX_PAYLOAD_SIZE}")
-            else:
-                payload = np.empty(size, np.uint8).data
-                self._received_size = end - start
-                payload[: end - start] = buffer[start:end]
-                self._partial_frame = (attempt_id, label, payload)
-                start = end
-        self._partial_header = bytes(buffer[start:end])
-        return end == len(buffer)
+            handle_frame(self, header[2], header[3:], payload)
+        if partial_frame := self._reader.partial_frame:
+            self.first_send_ns = self.first_send_ns or partial_frame[0][0]
+        return size == len(buffer)
 
-    def _read_payload(
-        self, frame: tuple[int, Label, memoryview], handle_frame: FrameHandler
-    ) -> bool:
-        payload = frame[2]
-        self._received_size += self._receive(payload[self._received_size :])
-        if self._received_size < len(payload):
-            return False
-        self._partial_frame = None
-        handle_frame(self, *frame)
-        return True
+    def _read_payload(self, target: memoryview, handle_frame: FrameHandler) -> bool:
+        if frame := self._reader.advance_payload(self._receive(target)):
+            header, payload = frame
+            handle_frame(self, header[2], header[3:], payload)
+        return frame is not None
 
     def _get_unsent_part(self) -> list[bytearray | memoryview]:
         _, header, payload = self._frames[0]

@@ -21,6 +21,9 @@ ROLES: tuple[Role, ...] = ("qpu", "link", "decoder")
 FRAME_HEADER = struct.Struct("<QQQIIII")
 """Send time (monotonic ns, 0 if unknown), payload size, attempt ID, then the frame's label."""
 
+FRAME_SIZE_FIELD = 1
+MAX_PAYLOAD_SIZE = 1 << 40
+
 Label = tuple[int, int, int, int]
 """A frame's kind and three values that depend on the kind."""
 
