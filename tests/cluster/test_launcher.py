@@ -17,6 +17,7 @@ from qpunet.cluster import launcher
 from qpunet.cluster.client_file import read_client_file
 from qpunet.cluster.machine import DataDirectory
 from qpunet.cluster.provisioning import provision_standalone
+from qpunet.deployment.ports import PortReservations
 from tests.support.cluster import create_sweep, get_outcomes, is_alive, wait_until
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -119,13 +120,32 @@ def test_a_taken_port_is_named(create_directory):
 
 def test_only_the_first_host_needs_its_port(tmp_path):
     directory = DataDirectory(tmp_path)
-    (first_port,) = provision_standalone(directory, 1, None, False).ports.values()
+    with contextlib.closing(PortReservations()) as reservations:
+        (first_port,) = provision_standalone(directory, 1, None, False, reservations).ports.values()
     with contextlib.ExitStack() as stack:
+        stack.callback(reservations.close)
         with contextlib.suppress(OSError):  # Another program may have taken it already.
             stack.enter_context(socket.create_server(("127.0.0.1", first_port + 1)))
-        ports = list(provision_standalone(directory, 3, first_port, False).ports.values())
+        ports = list(
+            provision_standalone(directory, 3, first_port, False, reservations).ports.values()
+        )
     assert ports[0] == first_port
     assert len({*ports, first_port + 1}) == 4
+
+
+def test_a_port_is_reserved_before_its_agent_listens(tmp_path):
+    first, second = (DataDirectory(tmp_path / name) for name in "ab")
+    first.path.mkdir()
+    second.path.mkdir()
+    with (
+        contextlib.closing(PortReservations()) as reservations,
+        contextlib.closing(PortReservations()) as other_reservations,
+    ):
+        settings = provision_standalone(first, 1, None, False, reservations)
+        second.write_settings(settings)  # Both directories now prefer the same port.
+        assert provision_standalone(second, 1, None, False, other_reservations) != settings
+        reservations.close()
+        assert provision_standalone(second, 1, None, False, other_reservations) == settings
 
 
 def test_down_refuses_a_directory_without_a_cluster(tmp_path):
@@ -167,6 +187,8 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
     with Client(user_file) as client:
         expected_outcomes = get_outcomes(shared_cluster.client.run(sweep))
         assert get_outcomes(client.run(sweep)) == expected_outcomes
+        sweep = create_sweep(shots=2_000_000, batch_size=8192, seed=1)  # Nothing to reuse.
+        expected_outcomes = get_outcomes(shared_cluster.client.run(sweep))
         sweep_id = client.submit(sweep)
         with pause_busy_decoder(client):
             assert get_outcomes(client.wait_for_results(sweep_id)) == expected_outcomes

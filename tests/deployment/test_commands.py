@@ -71,6 +71,7 @@ def test_host_drains_and_leaves_and_a_wiped_cluster_recovers(tmp_path):
         hosts = cluster.client.get_cluster_status()["hosts"]
         assert [host["host"] for host in hosts] == ["host-0", "host-1", "host-2"]
         assert get_outcomes(cluster.client.run(create_sweep())) == get_outcomes(results)
+        assert cluster.client.run(create_sweep(seed=1)).state == "completed"  # Nothing to reuse.
 
         cluster.stop()
         shutil.rmtree(tmp_path / "host-0")

@@ -5,6 +5,7 @@ import math
 from qpunet.cluster.gang_program import BatchProgram
 from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
+from qpunet.scheduler.cpu_costs import update_cost_estimate
 
 TILE_SHOTS = 4096
 """Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
@@ -12,7 +13,6 @@ TILE_SHOTS = 4096
 _INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
 """CPU time per shot and measurement record, until a measurement replaces it."""
 
-_SMOOTHING = 0.3
 _LONG_STEP_NS = 0.5e9
 _MAX_BLOCK_NS = 2e9
 """Slower decoders share a block of records, at the cost of receiving and scanning all of it."""
@@ -56,8 +56,8 @@ class CostModel:
         return BLOCK_SHOTS if is_fast else WORD_SHOTS
 
     def record_cpu_time(self, role: Role, cpu_ns: int, shot_count: int) -> None:
-        weight = _SMOOTHING if role in self.measured_roles else 1.0
-        self.shot_ns[role] += weight * (max(cpu_ns, 1) / shot_count - self.shot_ns[role])
+        estimate = self.shot_ns[role] if role in self.measured_roles else None
+        self.shot_ns[role] = update_cost_estimate(estimate, max(cpu_ns, 1) / shot_count)
         self.measured_roles.add(role)
 
     def count_filling_qpu_nodes(self, core_count: int) -> int:

@@ -29,9 +29,11 @@ from qpunet.cluster.machine import (
     MachineSettings,
 )
 from qpunet.cluster.node_options import NodeCounts
+from qpunet.deployment.ports import PortReservations
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.files import write_durably
 from qpunet.network.identity import JOIN_FILE_NAME, delete_host, list_identities
+from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.resource_limits import append_limits, require_file_limit
 
@@ -92,15 +94,18 @@ def start_local_cluster(
         detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
             calling process and its other users have ended, however they end.
     """
-    with contextlib.ExitStack() as usage:
+    with contextlib.ExitStack() as usage, contextlib.closing(PortReservations()) as reservations:
         with _lock_directory(data_directory) as directory:
             usage.enter_context(_register_user(directory))
             watchdog_pid = directory.get_watchdog_pid()
-            settings, client = _prepare(directory, size, port, etcd_path, watchdog_pid is not None)
+            settings, client = _prepare(
+                directory, size, port, etcd_path, reservations, watchdog_pid is not None
+            )
             if watchdog_pid:
                 os.kill(watchdog_pid, signal.SIGHUP)
             else:
-                _spawn_watchdog(directory)
+                _spawn_watchdog(directory, reservations)
+                reservations.close()
         unready_reason = _wait_until_ready(directory, settings, client)
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)
@@ -120,12 +125,15 @@ def run_in_foreground(
     data_directory: Path, size: ClusterSize, *, port: int | None, etcd_path: Path | None
 ) -> NoReturn:
     """Replace this process with the watchdog of `data_directory`, for a service manager."""
-    with _lock_directory(data_directory) as directory:
+    with (
+        _lock_directory(data_directory) as directory,
+        contextlib.closing(PortReservations()) as reservations,
+    ):
         if directory.get_watchdog_pid():
             raise QpunetError(f"the cluster in {data_directory} is already running")
         directory.users_file.unlink(missing_ok=True)
-        _prepare(directory, size, port, etcd_path, is_running=False)
-        os.execv(sys.executable, _get_watchdog_command(directory))
+        _prepare(directory, size, port, etcd_path, reservations, is_running=False)
+        os.execv(sys.executable, _get_watchdog_command(directory, reservations))
 
 
 def create_member(
@@ -212,6 +220,7 @@ def _prepare(
     size: ClusterSize | None,
     port: int | None,
     etcd_path: Path | None,
+    reservations: PortReservations,
     is_running: bool,
 ) -> tuple[MachineSettings, ClientSettings]:
     size = size or ClusterSize()
@@ -219,7 +228,9 @@ def _prepare(
     if settings and is_running:
         _require_same_options(settings, size.get_options(), port)
     if settings is None or settings.is_standalone:
-        settings = provisioning.provision_standalone(directory, size.hosts, port, is_running)
+        settings = provisioning.provision_standalone(
+            directory, size.hosts, port, is_running, reservations
+        )
     elif port not in (None, *settings.ports.values()):
         raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
     if not is_running:
@@ -248,21 +259,24 @@ def _require_same_options(
             )
 
 
-def _get_watchdog_command(directory: DataDirectory) -> list[str]:
-    return [sys.executable, "-P", "-m", "qpunet.cluster.watchdog", str(directory.path)]
+def _get_watchdog_command(directory: DataDirectory, reservations: PortReservations) -> list[str]:
+    return build_module_command(
+        "qpunet.cluster.watchdog", directory.path, *reservations.list_descriptors()
+    )
 
 
-def _spawn_watchdog(directory: DataDirectory) -> None:
+def _spawn_watchdog(directory: DataDirectory, reservations: PortReservations) -> None:
     """Return once it holds its lock. In its own session it gets no Ctrl-C from the terminal."""
     log_file = directory.get_log_file("watchdog")
     # `os.posix_spawn` cannot start a session in conda's Python.
     with open(os.open(log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600), "ab") as log:
         watchdog = subprocess.Popen(
-            _get_watchdog_command(directory),
+            _get_watchdog_command(directory, reservations),
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
             start_new_session=True,
+            pass_fds=reservations.list_descriptors(),
         )
     while directory.get_watchdog_pid() is None:
         if watchdog.poll() is not None:

@@ -5,8 +5,9 @@ import contextlib
 import logging
 import math
 import time
-from collections import OrderedDict, deque
+from collections import deque
 
+import cachetools
 import msgspec
 
 from qpunet.cluster.gang_attempt import Attempt
@@ -70,7 +71,7 @@ class NodePool:
             options, list_remote_nodes, list_host_names, self._handle_crash
         )
         self._gangs = GangRegistry()
-        self._cost_models: OrderedDict[str, CostModel] = OrderedDict()
+        self._cost_models = cachetools.LRUCache[str, CostModel](_COST_MODEL_CAPACITY)
         self._batches: dict[int, Batch] = {}
         self._abandoned_tokens: deque[int] = deque(maxlen=_ABANDONED_TOKEN_CAPACITY)
         self._attempts: set[Attempt] = set()
@@ -260,9 +261,6 @@ class NodePool:
         models = self._cost_models
         if program.key not in models:
             models[program.key] = CostModel(program)
-            if len(models) > _COST_MODEL_CAPACITY:
-                models.popitem(last=False)
-        models.move_to_end(program.key)
         return models[program.key]
 
     def _list_own_nodes(self) -> list[NodeHandle]:

@@ -1,9 +1,7 @@
 """Creates and updates the contents of a data directory. Nothing here starts a process."""
 
-import random
+import contextlib
 import secrets
-import socket
-from collections.abc import Collection
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,18 +13,15 @@ from qpunet.cluster.machine import (
     MachineSettings,
 )
 from qpunet.deployment.hosts import create_first_host, create_joining_host, create_local_hosts
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.deployment.ports import PORT_COUNT, PortReservations
+from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
 from qpunet.ledger.files import write_durably
 from qpunet.ledger.model import hash_token
 from qpunet.network import identity
-from qpunet.network.listener import get_address_family
 
 ADMINISTRATOR_NAME = "admin"
 _DEFAULT_HOST_COUNT = 3
-_PORT_COUNT = 1 << 16
-_DEFAULT_PORTS = range(10_000, 20_000)
-"""Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
 
 
 def _add_administrator(directory: DataDirectory) -> list[AddUser]:
@@ -36,33 +31,12 @@ def _add_administrator(directory: DataDirectory) -> list[AddUser]:
     return [AddUser(ADMINISTRATOR_NAME, hash_token(directory.token_file.read_text()), True)]
 
 
-def _find_bind_error(address: str, port: int) -> OSError | None:
-    try:
-        socket.create_server((address, port), family=get_address_family(address)).close()
-    except OSError as error:
-        return error
-    return None
-
-
-def require_free_port(address: str, port: int) -> int:
-    """Return `port`, or raise if this machine cannot listen on it."""
-    if not 0 < port < _PORT_COUNT:
-        raise InvalidInputError(f"port is {port}, expected 1 to 65535")
-    if error := _find_bind_error(address, port):
-        raise QpunetError(f"cannot listen on {address} port {port}: {error.strerror}")
-    return port
-
-
-def _choose_port(preferred: int | None, taken: Collection[int]) -> int:
-    candidates = [preferred, *random.SystemRandom().sample(_DEFAULT_PORTS, 100)]
-    for port in candidates:
-        if port and port not in taken and not _find_bind_error(LOOPBACK_ADDRESS, port):
-            return port
-    raise QpunetError(f"found no free port on {LOOPBACK_ADDRESS}")
-
-
 def provision_standalone(
-    directory: DataDirectory, host_count: int | None, first_port: int | None, is_running: bool
+    directory: DataDirectory,
+    host_count: int | None,
+    first_port: int | None,
+    is_running: bool,
+    reservations: PortReservations,
 ) -> MachineSettings:
     """Return settings with at least `host_count` hosts, whose identities exist by then.
 
@@ -78,12 +52,12 @@ def provision_standalone(
         if host.name in ports:
             continue
         preferred = (
-            (first_port + index) % _PORT_COUNT if first_port else settings.ports.get(host.name)
+            (first_port + index) % PORT_COUNT if first_port else settings.ports.get(host.name)
         )
         if first_port is not None and index == 0:
-            ports[host.name] = require_free_port(LOOPBACK_ADDRESS, first_port)
+            ports[host.name] = reservations.require_port(LOOPBACK_ADDRESS, first_port)
         else:
-            ports[host.name] = _choose_port(preferred, ports.values())
+            ports[host.name] = reservations.choose_port(LOOPBACK_ADDRESS, preferred)
     return replace(settings, ports=ports)
 
 
@@ -101,8 +75,9 @@ def provision_member(
             f"{directory.path} already holds a cluster with another address or port; "
             "start it with `qpunet cluster up`"
         )
-    for offset in range(1 + identity.PORTS_PER_HOST):
-        require_free_port(address, port + offset)
+    with contextlib.closing(PortReservations()) as reservations:
+        for offset in range(1 + identity.PORTS_PER_HOST):
+            reservations.require_port(address, port + offset)
     if join_file is None:
         entries = _add_administrator(directory)
         host = create_first_host(directory.path, address, port + 1, name, entries)

@@ -1,19 +1,14 @@
 """Keeps a host's fork server running. The fork server in turn keeps the nodes running."""
 
-import asyncio
-import contextlib
 import logging
 import os
-import signal
-import sys
 
 import msgspec
 
 from qpunet.cluster.node_options import NodeOptions
 from qpunet.nodes.process import NODE_ENVIRONMENT, ForkServerSettings
+from qpunet.processes import supervisor
 
-_RESTART_DELAY_S = 0.5
-_STOP_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)
 
 
@@ -38,29 +33,14 @@ class NodeSupervisor:
 
     async def run(self) -> None:
         """Run the fork server until cancelled, and return once it and its nodes have ended."""
-        while True:
-            server = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "qpunet.nodes.fork_server"),
-                msgspec.json.encode(self._settings),
-                stdin=asyncio.subprocess.DEVNULL,
-                env=os.environ | NODE_ENVIRONMENT,
-                start_new_session=True,  # Outside the agent's scheduling group.
-            )
-            try:
-                self.exit_codes.append(await server.wait())
-            except asyncio.CancelledError:
-                await _stop_server(server)
-                raise
-            _logger.warning("the fork server ended with exit code %d", self.exit_codes[-1])
-            await asyncio.sleep(_RESTART_DELAY_S)
+        await supervisor.supervise_process(
+            self._run_server, delay_s=supervisor.FORK_SERVER_RESTART_DELAY_S
+        )
 
-
-async def _stop_server(server: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        server.terminate()
-        server.send_signal(signal.SIGCONT)
-        try:
-            await asyncio.wait_for(server.wait(), _STOP_TIMEOUT_S)
-        except TimeoutError:
-            server.kill()
-            await server.wait()
+    async def _run_server(self) -> None:
+        settings = msgspec.json.encode(self._settings).decode()
+        command = supervisor.build_module_command("qpunet.nodes.fork_server", settings)
+        environment = os.environ | NODE_ENVIRONMENT
+        async with supervisor.run_subprocess(command, environment=environment) as server:
+            self.exit_codes.append(await server.wait())
+        _logger.warning("the fork server ended with exit code %d", self.exit_codes[-1])

@@ -1,12 +1,16 @@
 """The parent of a machine's agents. It restarts them, and ends every descendant when it stops.
 
-Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY`. It stops on SIGTERM or SIGINT, or when
-the directory has a `users_file` that nobody locks. SIGHUP starts and stops hosts to match the
-settings. If it is killed, the kernel kills the agents, and their children in turn.
+Usage: `python -m qpunet.cluster.watchdog DATA_DIRECTORY [DESCRIPTOR...]`, where the descriptors
+are its port reservations. It stops on SIGTERM or SIGINT, or when the directory has a `users_file`
+that nobody locks. SIGHUP starts and stops hosts to match the settings. If it is killed, the kernel
+kills the agents, and their children in turn.
 """
 
+import asyncio
 import contextlib
 import fcntl
+import functools
+import itertools
 import logging
 import os
 import shutil
@@ -23,6 +27,7 @@ from qpunet.cluster.machine import DataDirectory
 from qpunet.ledger.files import write_durably
 from qpunet.logs import configure_logging
 from qpunet.processes import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
+from qpunet.processes.supervisor import ChildReaper, build_module_command, supervise_process
 from qpunet.replication.etcd.binary import ETCD_VARIABLE
 
 _logger = logging.getLogger("qpunet.cluster.watchdog")
@@ -34,7 +39,7 @@ _MAX_LOG_BYTES = 64 << 20
 _LOG_TAIL_BYTES = 64 << 10
 _FAILURE_RETENTION_S = 60.0
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
-_SIGNALS = {signal.SIGCHLD, signal.SIGHUP, *_STOP_SIGNALS}
+_SIGNALS = {signal.SIGHUP, *_STOP_SIGNALS}
 
 
 class Watchdog:
@@ -42,39 +47,38 @@ class Watchdog:
 
     def __init__(self, directory: DataDirectory) -> None:
         self._directory = directory
-        self._agents: dict[str, subprocess.Popen[bytes]] = {}
-        self._host_names: set[str] = set()
-        self._start_times: dict[str, float] = {}
-        """When to start each host whose agent is not running."""
+        self._reaper = ChildReaper()
+        self._task_group = asyncio.TaskGroup()
+        self._supervisors: dict[str, asyncio.Task[None]] = {}
+        self._agent_pids: dict[str, int] = {}
         self._log_offsets: dict[str, int] = {}
         """The size of each host's log when its agent started."""
         self._failure_times: dict[str, float] = {}
         self._environment = os.environ | SINGLE_THREAD_ENVIRONMENT
 
-    def run(self) -> None:
+    async def run(self) -> None:
         """Supervise until a stop signal arrives, or until the last user has gone."""
+        loop, stop_event = asyncio.get_running_loop(), asyncio.Event()
+        for signal_number in _STOP_SIGNALS:
+            loop.add_signal_handler(signal_number, stop_event.set)
+        loop.add_signal_handler(signal.SIGHUP, self._read_hosts)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
         self._retain_etcd()
-        self._read_hosts()
-        while self._is_in_use():
-            self._reap_children()
-            self._expire_failures()
-            self._start_due_agents()
-            self._rotate_logs()
-            received = signal.sigtimedwait(_SIGNALS, _CHECK_INTERVAL_S)
-            if received and received.si_signo in _STOP_SIGNALS:
-                return
-            if received and received.si_signo == signal.SIGHUP:
-                self._read_hosts()
+        async with self._task_group:
+            self._read_hosts()
+            while not stop_event.is_set() and self._is_in_use():
+                self._expire_failures()
+                self._rotate_logs()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(stop_event.wait(), _CHECK_INTERVAL_S)
+            signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
+            loop.remove_signal_handler(signal.SIGHUP)
+            for supervisor in self._supervisors.values():
+                supervisor.cancel()
 
-    def stop(self) -> None:
+    async def stop(self) -> None:
         """Ask the agents to exit, then kill whatever is left."""
-        for agent in self._agents.values():
-            agent.terminate()
-            agent.send_signal(signal.SIGCONT)
-        deadline = time.monotonic() + _STOP_TIMEOUT_S
-        for agent in self._agents.values():
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                agent.wait(deadline - time.monotonic())
+        await self._reaper.stop_children(signal.SIGTERM, _STOP_TIMEOUT_S)
         while children := psutil.Process().children():
             for child in children:
                 child.kill()
@@ -101,25 +105,29 @@ class Watchdog:
 
     def _read_hosts(self) -> None:
         settings = self._directory.read_settings()
-        self._host_names = set(settings.ports if settings else ())
-        for name in self._host_names - self._agents.keys():
-            self._start_times[name] = 0.0
-        for name in self._agents.keys() - self._host_names:
-            self._agents[name].kill()
+        host_names = set(settings.ports if settings else ())
+        # A host that waits for its restart gets a new supervisor, and so starts at once.
+        for name in self._supervisors.keys() - (host_names & self._agent_pids.keys()):
+            self._supervisors.pop(name).cancel()
+            with contextlib.suppress(KeyError, ProcessLookupError):
+                os.kill(self._agent_pids.pop(name), signal.SIGKILL)
+        for name in host_names - self._supervisors.keys():
+            run_agent = functools.partial(self._run_agent, name)
+            self._supervisors[name] = self._task_group.create_task(
+                supervise_process(run_agent, delay_s=_RESTART_DELAY_S)
+            )
 
-    def _reap_children(self) -> None:
-        """Collect agents that have exited, and the orphans that this process has adopted."""
-        with contextlib.suppress(ChildProcessError):
-            while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                names = {agent.pid: name for name, agent in self._agents.items()}
-                if (name := names.get(child.si_pid)) is None:
-                    os.waitpid(child.si_pid, 0)
-                    continue
-                exit_code = self._agents.pop(name).wait()
-                _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
-                self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
-                with contextlib.suppress(OSError):
-                    self._record_failure(name, exit_code)
+    async def _run_agent(self, name: str) -> None:
+        try:
+            self._agent_pids[name] = self._start_agent(name)
+        except OSError as error:
+            _logger.error("cannot start an agent", extra={"host": name, "error": str(error)})
+            return
+        exit_code, _ = await self._reaper.watch_child(self._agent_pids[name])
+        del self._agent_pids[name]
+        _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
+        with contextlib.suppress(OSError):
+            self._record_failure(name, exit_code)
 
     def _record_failure(self, name: str, exit_code: int) -> None:
         with self._directory.get_log_file(name).open("rb") as log:
@@ -139,41 +147,43 @@ class Watchdog:
                 with contextlib.suppress(OSError):
                     self._directory.get_error_file(name).unlink()
 
-    def _start_due_agents(self) -> None:
-        for name in [n for n, due in self._start_times.items() if due <= time.monotonic()]:
-            del self._start_times[name]
-            if name not in self._host_names:
-                continue
-            try:
-                self._agents[name] = self._start_agent(name)
-            except OSError as error:
-                _logger.error("cannot start an agent", extra={"host": name, "error": str(error)})
-                self._start_times[name] = time.monotonic() + _RESTART_DELAY_S
-
-    def _start_agent(self, name: str) -> subprocess.Popen[bytes]:
+    def _start_agent(self, name: str) -> int:
         """Linux shares the CPU between sessions first, so the agent and its fork servers each get
         their own. Among its nodes, an agent waits for a core three times as long as it runs.
         """
-        command = [sys.executable, "-P", "-m", "qpunet.server.main"]
+        command = build_module_command(
+            "qpunet.server.main", self._directory.path, name, os.getpid()
+        )
         with self._directory.get_log_file(name).open("ab") as log:
             self._log_offsets[name] = log.tell()
-            return subprocess.Popen(
-                [*command, self._directory.path, name, str(os.getpid())],
+            agent = subprocess.Popen(
+                command,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
                 env=self._environment,
                 start_new_session=True,
-                preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS),
             )
+        agent.returncode = 0  # Otherwise `subprocess` would compete with the reaper for the exit.
+        return agent.pid
 
     def _rotate_logs(self) -> None:
         """Copy and truncate, because several processes append to each file."""
-        for path in map(self._directory.get_log_file, self._agents):
+        for path in map(self._directory.get_log_file, self._agent_pids):
             with contextlib.suppress(OSError):
                 if path.stat().st_size > _MAX_LOG_BYTES:
                     shutil.copyfile(path, path.with_suffix(".log.1"))
                     os.truncate(path, 0)
+
+
+async def _run_watchdog(directory: DataDirectory) -> None:
+    watchdog = Watchdog(directory)
+    shutil.rmtree(directory.cache_directory, ignore_errors=True)
+    try:
+        await watchdog.run()
+    finally:
+        await watchdog.stop()
+        shutil.rmtree(directory.cache_directory, ignore_errors=True)
 
 
 def main() -> None:
@@ -181,19 +191,17 @@ def main() -> None:
     directory = DataDirectory(Path(sys.argv[1]))
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
     os.umask(0o077)
-    os.closerange(3, 1 << 20)  # An inherited pipe would keep its reader waiting.
+    reservations = sorted(map(int, sys.argv[2:]))
+    for kept, next_kept in itertools.pairwise([2, *reservations, 1 << 20]):
+        os.closerange(kept + 1, next_kept)  # An inherited pipe would keep its reader waiting.
     configure_logging()
     adopt_orphans()
     write_durably(directory.pid_file, b"%d\n" % os.getpid())
     with directory.pid_file.open() as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
-        watchdog = Watchdog(directory)
-        shutil.rmtree(directory.cache_directory, ignore_errors=True)
-        try:
-            watchdog.run()
-        finally:
-            watchdog.stop()
-            shutil.rmtree(directory.cache_directory, ignore_errors=True)
+        asyncio.run(_run_watchdog(directory))
+        for descriptor in reservations:  # The next launcher may start as soon as the lock is free.
+            os.close(descriptor)
 
 
 if __name__ == "__main__":

@@ -6,18 +6,16 @@ The control socket carries one packet per event. The agent sends a memory file w
 server sends `null` once it is ready, `[pid, null]` for each task in order, and `[pid, exit_code]`.
 """
 
+import asyncio
 import contextlib
-import gc
 import json
 import os
-import select
-import signal
 import socket
 import sys
 import time
 import traceback
+from functools import partial
 from pathlib import Path
-from typing import NoReturn
 
 import msgspec
 
@@ -25,6 +23,8 @@ from qpunet.cluster import worker_operations
 from qpunet.cluster.worker_tasks import URGENT_MARKER, Failure, Reply, Task
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes import exit_with_parent
+from qpunet.processes.fork_server import fork_child, run_fork_server
+from qpunet.processes.supervisor import ChildExit, ChildReaper
 
 
 def _run_task(task: Task) -> Reply:
@@ -42,52 +42,45 @@ def _run_task(task: Task) -> Reply:
     return Reply(failure, time.process_time())
 
 
-def _run_worker(task_descriptor: int, server_pid: int, is_urgent: bool) -> NoReturn:
-    try:
-        exit_with_parent(server_pid)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        if is_urgent:
-            os.setsid()
-        with open(task_descriptor, "r+b") as file:
-            reply = _run_task(msgspec.msgpack.decode(file.read(), type=Task))
-            file.seek(0)
-            file.write(msgspec.msgpack.encode(reply))
-            file.truncate()
-        os._exit(0)
-    finally:
-        os._exit(1)
+def _run_worker(control: socket.socket, task_descriptor: int, is_urgent: bool) -> None:
+    control.close()
+    if is_urgent:
+        os.setsid()
+    with open(task_descriptor, "r+b") as file:
+        reply = _run_task(msgspec.msgpack.decode(file.read(), type=Task))
+        file.seek(0)
+        file.write(msgspec.msgpack.encode(reply))
+        file.truncate()
 
 
-def _report_exits(control: socket.socket) -> None:
-    with contextlib.suppress(ChildProcessError):
-        while (exited := os.waitpid(-1, os.WNOHANG))[0]:
-            control.send(json.dumps([exited[0], os.waitstatus_to_exitcode(exited[1])]).encode())
-
-
-def serve_tasks(control: socket.socket) -> None:
+async def serve_tasks(control: socket.socket, reaper: ChildReaper) -> None:
     """Fork a worker for each task on `control`, until the agent closes it."""
-    signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
-    signal.set_wakeup_fd(signal_writer)
-    signal.signal(signal.SIGCHLD, lambda *_: None)
-    server_pid = os.getpid()
+    closed_event = asyncio.Event()
+
+    def report_exit(pid: int, child_exit: asyncio.Future[ChildExit]) -> None:
+        with contextlib.suppress(ConnectionError):
+            control.send(json.dumps([pid, child_exit.result().exit_code]).encode())
+
+    def start_worker() -> None:
+        try:
+            marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+            if not descriptors:
+                closed_event.set()
+                return
+            pid = fork_child(partial(_run_worker, control, descriptors[0], marker == URGENT_MARKER))
+            os.close(descriptors[0])
+            reaper.watch_child(pid).add_done_callback(partial(report_exit, pid))
+            control.send(json.dumps([pid, None]).encode())
+        except OSError as error:
+            # The agent matches PIDs to tasks by their order, so no task may be skipped.
+            sys.exit(f"cannot start a worker: {error}")
+
+    asyncio.get_running_loop().add_reader(control, start_worker)
     control.send(b"null")
-    while True:
-        if signal_reader in select.select([control.fileno(), signal_reader], [], [])[0]:
-            os.read(signal_reader, 4096)
-            _report_exits(control)
-            continue
-        marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
-        if not descriptors:
-            return
-        if (pid := os.fork()) == 0:
-            control.close()
-            _run_worker(descriptors[0], server_pid, marker == URGENT_MARKER)
-        os.close(descriptors[0])
-        control.send(json.dumps([pid, None]).encode())
+    await closed_event.wait()
 
 
 if __name__ == "__main__":
     exit_with_parent(int(sys.argv[2]))
     worker_operations.load_kernels(Path(sys.argv[1]))
-    gc.freeze()
-    serve_tasks(socket.socket(fileno=sys.stdin.fileno()))
+    run_fork_server(partial(serve_tasks, socket.socket(fileno=sys.stdin.fileno())))

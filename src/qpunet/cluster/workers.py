@@ -8,7 +8,6 @@ import mmap
 import os
 import signal
 import socket
-import sys
 from collections import deque
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,7 +18,7 @@ import psutil
 
 from qpunet.cluster.worker_tasks import URGENT_MARKER, Failure, Reply, Result, Task
 from qpunet.errors import QpunetError, RefusalError
-from qpunet.processes import create_memory_file
+from qpunet.processes import create_memory_file, supervisor
 
 _logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result", bound=Result)
@@ -119,6 +118,7 @@ class WorkerPool:
         self._cache_directory = cache_directory
         self._memory_limit_bytes = memory_limit_bytes
         self._server: _ForkServer | None = None
+        self._has_started = False
 
     @property
     def is_ready(self) -> bool:
@@ -127,28 +127,9 @@ class WorkerPool:
 
     async def serve(self) -> None:
         """Keep a fork server running until cancelled. Raises if the first one fails to start."""
-        has_started = False
-        while True:
-            control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            with server_end:
-                process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-P", "-m", "qpunet.cluster.worker_main"),
-                    *(self._cache_directory, str(os.getpid())),
-                    stdin=server_end.fileno(),
-                    start_new_session=True,  # Outside the agent's scheduling group.
-                )
-            try:
-                has_started |= await self._read_events(control, process.pid)
-            finally:
-                control.close()
-                if process.returncode is None:
-                    with contextlib.suppress(ProcessLookupError):
-                        process.kill()
-                exit_code = await process.wait()
-            if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not has_started:
-                raise QpunetError(f"the compiler process exited with status {exit_code}")
-            _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
-            await asyncio.sleep(_CHECK_INTERVAL_S)
+        await supervisor.supervise_process(
+            self._run_server, delay_s=supervisor.FORK_SERVER_RESTART_DELAY_S
+        )
 
     async def run(
         self, task: Task, result_type: type[_Result], account: CpuAccount | None = None
@@ -206,6 +187,20 @@ class WorkerPool:
         finally:
             if worker.pid in server.running:
                 worker.kill()
+
+    async def _run_server(self) -> None:
+        command = supervisor.build_module_command(
+            "qpunet.cluster.worker_main", self._cache_directory, os.getpid()
+        )
+        control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with control, server_end:
+            async with supervisor.run_subprocess(command, server_end.fileno()) as process:
+                server_end.close()
+                self._has_started |= await self._read_events(control, process.pid)
+        exit_code = process.returncode
+        if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_started:
+            raise QpunetError(f"the compiler process exited with status {exit_code}")
+        _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
 
     async def _read_events(self, control: socket.socket, server_pid: int) -> bool:
         """Follow one fork server until it exits. Return whether it ever became ready."""

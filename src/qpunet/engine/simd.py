@@ -160,7 +160,9 @@ lower_builtin(operator.invert, VectorType)(
 
 
 def _get_pointer(context: Any, builder: Any, array_type: Any, values: Any, pointee: Any) -> Any:
-    data = context.make_array(array_type)(context, builder, values[0]).data
+    data = values[0]
+    if isinstance(array_type, types.Array):
+        data = context.make_array(array_type)(context, builder, data).data
     return builder.bitcast(builder.gep(data, [values[1]]), pointee.as_pointer())
 
 
@@ -205,7 +207,7 @@ def _define_store(_context: Any, array: Any, offset: Any, value: Any) -> Any:
 
 
 def _define_prefetch(_context: Any, array: Any, offset: Any) -> Any:
-    """Start to load the cache line at a flat offset, which may be out of bounds."""
+    """Start to load the cache line at a flat offset of an array or pointer, even out of bounds."""
 
     def emit(context: Any, builder: Any, _signature: Any, values: Any) -> None:
         pointer = _get_pointer(context, builder, array, values, ir.IntType(8))

@@ -1,17 +1,12 @@
-"""The parent of one host's nodes. It loads the kernels once, forks the nodes and restarts them.
+"""The nodes' fork server: it loads the kernels once, forks one host's nodes and restarts them."""
 
-Nodes share its pages, so one costs a few MB and starts in milliseconds.
-"""
-
+import asyncio
 import fcntl
 import functools
-import gc
 import logging
 import os
 import signal
 import sys
-import time
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -28,6 +23,8 @@ from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.paths import get_cache_directory
 from qpunet.processes import exit_with_parent
+from qpunet.processes.fork_server import fork_child, run_fork_server
+from qpunet.processes.supervisor import ChildReaper, supervise_process
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
 _NICENESS = 3
@@ -36,22 +33,7 @@ _NICENESS = 3
 _MIN_RESTART_INTERVAL_S = 0.5
 _OOM_MEMORY_FRACTION = 0.5
 _EXTERNAL_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
-_AWAITED_SIGNALS = {signal.SIGCHLD, signal.SIGTERM}
 _logger = logging.getLogger(__name__)
-
-
-def _fork_child(run_child: Callable[[], None]) -> int:
-    parent_pid = os.getpid()
-    if pid := os.fork():
-        return pid
-    try:
-        exit_with_parent(parent_pid)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, _AWAITED_SIGNALS)
-        run_child()
-        os._exit(0)
-    except BaseException:
-        _logger.exception("process %d failed", os.getpid())
-        os._exit(1)
 
 
 def _load_kernels() -> None:
@@ -63,7 +45,7 @@ def _load_kernels() -> None:
         except BlockingIOError:
             fcntl.flock(lock_file, fcntl.LOCK_SH)
         else:
-            for pid in [_fork_child(load_kernels) for load_kernels in _KERNEL_LOADERS]:
+            for pid in [fork_child(load_kernels) for load_kernels in _KERNEL_LOADERS]:
                 os.waitpid(pid, 0)
     for load_kernels in _KERNEL_LOADERS:
         load_kernels()
@@ -76,48 +58,33 @@ class _Slot:
     identity: NodeIdentity
     marker: TaskMarker
     crash: Crash | None = None
-    earliest_start_s: float = 0.0
 
 
-class ForkServer:
+class _NodeGroup:
+    """The nodes of one host."""
+
     def __init__(self, settings: process.ForkServerSettings) -> None:
         self._settings = settings
         self._directory = SocketDirectory(settings.socket_directory)
         self._tls = None
         if settings.listen_host is not None and settings.tls is not None:
             self._tls = TlsEndpoint(settings.listen_host, settings.tls)
-        self._running: dict[int, _Slot] = {}
         identities = [
             NodeIdentity(f"{settings.host}/{role}-{index}", role, settings.host)
             for role, count in settings.node_counts.items()
             for index in range(count)
         ]
-        self._stopped = list(map(_Slot, identities, create_markers(len(identities))))
+        self._slots = list(map(_Slot, identities, create_markers(len(identities))))
 
-    def run(self) -> None:
-        """Keep every node running until SIGTERM, and then end them all."""
-        signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED_SIGNALS)
-        while True:
-            self._start_nodes()
-            if self._stopped:
-                received = signal.sigtimedwait(_AWAITED_SIGNALS, _MIN_RESTART_INTERVAL_S / 5)
-            else:
-                received = signal.sigwaitinfo(_AWAITED_SIGNALS)
-            if received is not None and received.si_signo == signal.SIGTERM:
-                break
-            self._reap_nodes()
-        for pid in self._running:
-            os.kill(pid, signal.SIGKILL)
-        for pid in self._running:
-            os.waitpid(pid, 0)
-
-    def _start_nodes(self) -> None:
-        now_s = time.monotonic()
-        for slot in [slot for slot in self._stopped if slot.earliest_start_s <= now_s]:
-            slot.earliest_start_s = now_s + _MIN_RESTART_INTERVAL_S
-            slot.marker.clear()
-            self._running[_fork_child(functools.partial(self._run_node, slot))] = slot
-            self._stopped.remove(slot)
+    async def supervise_nodes(self, reaper: ChildReaper) -> None:
+        """Keep every node running until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for slot in self._slots:
+                fork_node = functools.partial(self._fork_node, slot, reaper)
+                tasks.create_task(
+                    supervise_process(fork_node, min_interval_s=_MIN_RESTART_INTERVAL_S)
+                )
+            await asyncio.Future()  # A host may have no nodes.
 
     def _run_node(self, slot: _Slot) -> None:
         process.set_process_name(f"qpunet-{slot.identity.role}")
@@ -126,20 +93,15 @@ class ForkServer:
         reservations = ReservationTable(self._directory, self._settings.memory_limit_bytes)
         Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations).run()
 
-    def _reap_nodes(self) -> None:
-        while self._running:
-            pid, wait_status, usage = os.wait3(os.WNOHANG)
-            if pid == 0:
-                return
-            slot = self._running.pop(pid)
-            memory_fraction = usage.ru_maxrss * 1024 / self._settings.memory_limit_bytes
-            cause, is_fault = _describe_exit(
-                os.waitstatus_to_exitcode(wait_status), memory_fraction
-            )
-            _logger.warning("node %s (pid %d) ended with %s", slot.identity.id, pid, cause)
-            description = f"a {slot.identity.role} node ended with {cause}"
-            slot.crash = Crash(slot.marker.read().attempt_id, description, is_fault)
-            self._stopped.append(slot)
+    async def _fork_node(self, slot: _Slot, reaper: ChildReaper) -> None:
+        slot.marker.clear()
+        pid = fork_child(functools.partial(self._run_node, slot))
+        exit_code, peak_memory_bytes = await reaper.watch_child(pid)
+        memory_fraction = peak_memory_bytes / self._settings.memory_limit_bytes
+        cause, is_fault = _describe_exit(exit_code, memory_fraction)
+        _logger.warning("node %s (pid %d) ended with %s", slot.identity.id, pid, cause)
+        description = f"a {slot.identity.role} node ended with {cause}"
+        slot.crash = Crash(slot.marker.read().attempt_id, description, is_fault)
 
 
 def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
@@ -159,15 +121,11 @@ def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
 def main() -> None:
     settings = msgspec.json.decode(sys.argv[1], type=process.ForkServerSettings)
     exit_with_parent(settings.agent_pid)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent handles Ctrl-C, and stops the nodes.
     configure_logging()
     process.set_process_name("qpunet-fork")
     raise_descriptor_limit()
     _load_kernels()
-    gc.collect()
-    gc.freeze()  # A collection in a node would otherwise write to, and so copy, every shared page.
-    process.release_free_memory()
-    ForkServer(settings).run()
+    run_fork_server(_NodeGroup(settings).supervise_nodes)
 
 
 if __name__ == "__main__":

@@ -4,8 +4,9 @@ import logging
 import math
 import os
 import time
-from collections import OrderedDict
 from dataclasses import dataclass, field
+
+import cachetools
 
 from qpunet.arrays import Array
 from qpunet.engine.version import ENGINE_VERSION
@@ -16,13 +17,14 @@ from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
 from qpunet.nodes.link_task import LinkTask
 from qpunet.nodes.messages import Crash, Label, NodeAddress, Role, TaskFailure
-from qpunet.nodes.process import measure_overload, release_free_memory
+from qpunet.nodes.process import measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
 from qpunet.nodes.task import FairQueue, ProgramCache, Task
 from qpunet.nodes.task_marker import TaskMarker
 from qpunet.nodes.transport import TlsEndpoint, Transport
+from qpunet.processes import release_free_memory
 
 _FLUSH_INTERVAL_NS = 1_000_000
 """Short steps run back to back for this long, so that their frames share system calls."""
@@ -104,7 +106,7 @@ class Node:
         self._task_owners: dict[Task, _Coordinator] = {}
         self._reporting_tasks: dict[Task, None] = {}
         self._early_frames: dict[int, _EarlyFrames] = {}
-        self._ended_attempts: OrderedDict[int, None] = OrderedDict()
+        self._ended_attempts = cachetools.FIFOCache[int, None](_ENDED_ATTEMPT_CAPACITY)
         self._charged_cpu_ns = time.process_time_ns()
         self._cleanup_time_s: float | None = None
 
@@ -308,8 +310,6 @@ class Node:
 
     def _end_attempt(self, attempt_id: int) -> None:
         self._ended_attempts[attempt_id] = None
-        if len(self._ended_attempts) > _ENDED_ATTEMPT_CAPACITY:
-            self._ended_attempts.popitem(last=False)
         if task := self._tasks.pop(attempt_id, None):
             coordinator = self._task_owners.pop(task)
             del coordinator.tasks[attempt_id]

@@ -56,8 +56,3 @@ def measure_overload() -> float:
     """Return the number of runnable threads per core at this instant."""
     runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
     return runnable_count / (os.cpu_count() or 1)
-
-
-def release_free_memory() -> None:
-    if hasattr(_libc, "malloc_trim"):
-        _libc.malloc_trim(0)

@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any, ClassVar, TypeVar
 
+import cachetools
+
 from qpunet.arrays import Array
 from qpunet.nodes.messages import Label, NodeAddress, Role, TaskHeader, TaskResult
 from qpunet.nodes.transport import Transport
@@ -180,16 +182,16 @@ class ProgramCache:
     _CAPACITY = 8
 
     def __init__(self) -> None:
-        self._entries: dict[str, tuple[Any, float]] = {}  # Each value, and its last use.
+        self._entries = cachetools.LRUCache[str, tuple[Any, float]](self._CAPACITY)
+        """Each value, and the time of its last use."""
 
     def get(self, key: str, load_value: Callable[[], _Value]) -> _Value:
-        value: _Value = self._entries.pop(key)[0] if key in self._entries else load_value()
+        value: _Value = self._entries[key][0] if key in self._entries else load_value()
         self._entries[key] = (value, time.monotonic())
-        if len(self._entries) > self._CAPACITY:
-            del self._entries[next(iter(self._entries))]
         return value
 
     def evict(self, unused_since_s: float) -> None:
-        self._entries = {
-            key: entry for key, entry in self._entries.items() if entry[1] > unused_since_s
-        }
+        # Reading an entry counts as a use, so the kept ones are stored again in order of age.
+        entries = sorted(self._entries.items(), key=lambda item: item[1][1])
+        self._entries.clear()
+        self._entries.update(item for item in entries if item[1][1] > unused_since_s)

@@ -1,6 +1,7 @@
 """The leader's view of unfinished work: users, their sweeps, and the sweeps' configurations."""
 
 from qpunet.ledger.model import ConfigurationKey, Phase
+from qpunet.scheduler.cpu_costs import update_cost_estimate
 from qpunet.scheduler.fair_share import FairShare
 from qpunet.scheduler.leases import Usage
 from qpunet.scheduler.user_queue import SweepQueue, UserQueue
@@ -14,13 +15,6 @@ MIN_CREDIT_SECONDS = 30.0
 
 _MAX_CREDIT_WALL_SECONDS = 10.0
 """For how long all users who have fallen behind may exclude one who has used idle cores."""
-
-_SMOOTHING = 0.3
-"""The weight of the newest measurement in a cost estimate."""
-
-
-def _smooth(estimate: float | None, measurement: float) -> float:
-    return measurement if estimate is None else estimate + _SMOOTHING * (measurement - estimate)
 
 
 class WorkQueue:
@@ -117,16 +111,22 @@ class WorkQueue:
         user.charge(sweep, usage.cpu_seconds)
         sweep.cpu_seconds += usage.cpu_seconds
         if usage.compile_seconds:
-            sweep.compile_seconds = _smooth(sweep.compile_seconds, usage.compile_seconds)
-            user.compile_seconds = _smooth(user.compile_seconds, usage.compile_seconds)
+            sweep.compile_seconds = update_cost_estimate(
+                sweep.compile_seconds, usage.compile_seconds
+            )
+            user.compile_seconds = update_cost_estimate(user.compile_seconds, usage.compile_seconds)
         if usage.shot_count:
             sweep.has_result = True
             seconds = usage.cpu_seconds / usage.shot_count
             if work and work.kind == usage.kind:
-                work.measured_shot_seconds = _smooth(work.measured_shot_seconds, seconds)
+                work.measured_shot_seconds = update_cost_estimate(
+                    work.measured_shot_seconds, seconds
+                )
             if usage.kind == "sample":
                 if sweep.shot_seconds is None:
                     user.invalidate_sweep(sweep)
-                sweep.shot_seconds = user.shot_seconds = _smooth(sweep.shot_seconds, seconds)
+                sweep.shot_seconds = user.shot_seconds = update_cost_estimate(
+                    sweep.shot_seconds, seconds
+                )
         if sweep.has_result and sweep.cpu_seconds >= PRIORITY_SECONDS:
             user.end_priority(sweep)

@@ -33,3 +33,9 @@ def create_memory_file(name: str) -> int:
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return descriptor
+
+
+def release_free_memory() -> None:
+    """Return the C allocator's free pages to the system."""
+    if hasattr(_libc, "malloc_trim"):
+        _libc.malloc_trim(0)
