@@ -8,7 +8,7 @@ from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.pipeline import compile_configuration
 from qpunet.compiler.routing_actions import OPEN_COPY
-from tests.support.plans import sample_error_rate
+from tests.support.plans import compute_optimal_failure_rate, sample_error_rate
 from tests.support.simulation import compile_text
 
 BASELINE = {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"}}
@@ -121,17 +121,6 @@ def test_duration_objective_unloads_a_line():
     assert 1.7 * get_duration(compile_text(text, sections)) < get_duration(
         compile_text(text, sections, BASELINE)
     )
-
-
-def compute_optimal_failure_rate(compiled):
-    """Return the exact failure rate of maximum-likelihood decoding of Stim's error model."""
-    model = stim.Circuit(compiled.export()).detector_error_model(approximate_disjoint_errors=True)
-    states = np.arange(2 << model.num_detectors)
-    probabilities = (states == 0) * 1.0
-    for error in (item for item in model.flattened() if item.type == "error"):
-        mask = sum(2 << t.val if t.is_relative_detector_id() else 1 for t in error.targets_copy())
-        probabilities += error.args_copy()[0] * (probabilities[states ^ mask] - probabilities)
-    return probabilities.reshape(-1, 2).min(axis=1).sum()
 
 
 def test_plan_with_hyperedges_beats_the_one_with_the_fewest_faults():

@@ -198,18 +198,23 @@ class CandidateBuilder:
         routing = route_assignment(interactions, assignment, network, policy)
         return dataclasses.replace(routing, purification=candidate.purification)
 
+    def evaluate_candidate(self, candidate: Candidate, options: ScheduleOptions) -> Evaluation:
+        """Route, schedule and pilot the candidate on the planning circuit."""
+        problem, assignment = (
+            self.problem.sort_products(candidate.solution.placement),
+            self.build_assignment(candidate),
+        )
+        routing = self.route_candidate(candidate, problem.interactions, assignment)
+        return evaluate_routing(problem.planning.circuit, routing, self._hardware, options)
+
     def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:
         """Pilot the candidate with each of `prefetch_values`, and return the best trial.
 
         Raises:
             RefusalError: the network cannot run the candidate.
         """
-        problem = self.problem.sort_products(candidate.solution.placement)
-        routing = self.route_candidate(
-            candidate, problem.interactions, self.build_assignment(candidate)
-        )
         options = [ScheduleOptions(prefetch=value) for value in prefetch_values]
-        evaluation = evaluate_routing(problem.planning.circuit, routing, self._hardware, options[0])
+        evaluation = self.evaluate_candidate(candidate, options[0])
         if self._timing == Timing():
             self._measure_timing(candidate, evaluation)
         trials = [self._create_trial(candidate, options[0], evaluation)]

@@ -14,7 +14,13 @@ import numpy as np
 from qpunet.compiler.cache import StageCache
 from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
-from qpunet.planner.generators import PURIFICATION_ROUNDS, Generator, list_generators, list_modes
+from qpunet.planner.generators import (
+    MODES,
+    PURIFICATION_ROUNDS,
+    Generator,
+    list_generators,
+    list_modes,
+)
 from qpunet.planner.refinement.nets import SHARED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from qpunet.spec.configuration import Configuration
@@ -72,15 +78,13 @@ class Search:
 
         Up to `trial_count` more are piloted.
         """
-        distinct: dict[bytes, Candidate] = {}
-        for candidate in candidates:
-            distinct.setdefault(candidate.compute_digest(), candidate)
-        pending = [item for item in distinct.values() if item not in self.trials]
+        distinct = _remove_duplicates(candidates)
+        pending = [item for item in distinct if item not in self.trials]
         pending.sort(key=self._estimate_objective)
         stop_count = len(self.trials) + min(trial_count, self.max_trial_count)
         while pending and len(self.trials) < stop_count:
             self.run_trial(pending.pop(0))
-        piloted = [item for item in distinct.values() if item in self.trials]
+        piloted = [item for item in distinct if item in self.trials]
         return sorted(piloted, key=lambda item: self.trials[item].rank) + pending
 
     def start_candidates(self) -> list[Candidate]:
@@ -99,7 +103,10 @@ class Search:
         for size in sizes:
             if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
                 break
-            survivors = _select_survivors(list_best_of_generators(ranked), size)
+            survivors = list_best_of_generators(ranked)[:size]
+            if not any(candidate.refinement_count for candidate in ranked):
+                # Unrefined ranks say little about how much refinement gains with each mode.
+                survivors = _alternate_modes(ranked)[:size]
             work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
             refine = functools.partial(self.builder.refine_candidate, work=work, is_final=size == 1)
             refined = [refine(*item) for item in itertools.product(survivors, _TEMPERATURES)]
@@ -133,14 +140,18 @@ def list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
     return [item for item in ranked if best.setdefault(item.generator, item) is item]
 
 
-def _select_survivors(ranked: list[Candidate], count: int) -> list[Candidate]:
-    """Return the first candidates. Unrefined ones take turns by mode, because their ranks say
-    little about how much refinement gains with each."""
-    if any(candidate.refinement_count for candidate in ranked):
-        return ranked[:count]
+def _alternate_modes(ranked: list[Candidate]) -> list[Candidate]:
+    """Return the best candidate of each mode, then the second best of each, and so on."""
     modes = [candidate.generator.mode for candidate in ranked]
     order = sorted(range(len(ranked)), key=lambda index: modes[:index].count(modes[index]))
-    return [ranked[index] for index in order[:count]]
+    return [ranked[index] for index in order]
+
+
+def _remove_duplicates(candidates: list[Candidate]) -> list[Candidate]:
+    distinct: dict[bytes, Candidate] = {}
+    for candidate in candidates:
+        distinct.setdefault(candidate.compute_digest(), candidate)
+    return list(distinct.values())
 
 
 def _has_choices(configuration: Configuration) -> bool:
@@ -162,7 +173,7 @@ def search_candidates(
     first = Search(problem, configurations[0], cache)
     others = configurations[1 : first.max_trial_count]
     searches = [first, *(Search(problem, configuration, cache) for configuration in others)]
-    ranked = first.start_candidates()
+    ranked = unrefined = first.start_candidates()
     finalists: list[Candidate] = []
     sizes = first.rung_sizes if _has_choices(configurations[0]) else ()
     # Purification changes which cut is best, so the two best values have rungs of their own.
@@ -180,4 +191,7 @@ def search_candidates(
             mixed = search.choose_purification(search.trials[ranked[0]])
             ranked = search.rank_candidates([ranked[0], mixed], 1)
         finalists += ranked[:1]
-    return list(dict.fromkeys(finalists + starts[:2]))[: first.max_trial_count], first.refusals
+    if problem.needs_sampling:
+        # Without a reliable objective, refinement may have made a plan worse.
+        finalists += _alternate_modes(starts)[: len(MODES)] + _alternate_modes(unrefined)[:2]
+    return _remove_duplicates(finalists + starts[:2])[: first.max_trial_count], first.refusals

@@ -22,6 +22,7 @@ from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
 from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -29,6 +30,7 @@ from qpunet.spec.configuration import Configuration
 _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
 the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
+_MIN_SAMPLED_ERRORS = 8
 _PLANNED_SECTIONS = {"network", "link", "qpu", "plan", "budget"}
 
 _Ranking = tuple[list[Candidate], list[Document]]
@@ -93,6 +95,20 @@ def _get_ranking(
     return candidates, rows
 
 
+def _sample_trials(builder: CandidateBuilder, trials: list[Trial]) -> int:
+    """Return the index of the trial to select. If the first has few errors, none can beat it."""
+    counts: list[tuple[int, int]] = []
+    for trial in trials:
+        if counts and (trial.violation or counts[0][0] < _MIN_SAMPLED_ERRORS):
+            break
+        circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
+        try:
+            counts.append(sample_errors(circuit, builder.configuration.plan.effort))
+        except RefusalError:
+            return 0  # No decoder takes the circuit, which can still be planned and sampled.
+    return find_best_sample(counts)
+
+
 def _rank_finalists(problem: Problem, configuration: Configuration, cache: StageCache) -> _Ranking:
     """Search, and pilot the finalists on the real links.
 
@@ -113,6 +129,8 @@ def _rank_finalists(problem: Problem, configuration: Configuration, cache: Stage
     for finalist in finalists:
         search.run_trial(finalist, is_final=True)
     trials = search.list_trials()
+    if len(trials) > 1 and problem.needs_sampling:
+        trials.insert(0, trials.pop(_sample_trials(search.builder, trials)))
     rows = [_describe_outcome(x.candidate.generator, x.violation or "piloted", x) for x in trials]
     rows += [_describe_outcome(*item) for item in search.refusals.items()]
     return [trial.candidate for trial in trials], rows + refusal_rows

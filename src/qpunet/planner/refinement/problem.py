@@ -22,6 +22,7 @@ from qpunet.planner.layers import (
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.planning_circuit import PlanningCircuit
 from qpunet.planner.refinement.levels import Level, Nets, Solution, list_nets
+from qpunet.planner.sampling import MAX_OPERATION_COUNT
 
 _MAX_TABLE_SIZE = 4_000_000
 """The most bins times qubits of a level."""
@@ -53,6 +54,17 @@ class Problem:
     @cached_property
     def faults(self) -> FaultModel:
         return build_fault_model(self.planning, self.interactions, self.layers)
+
+    @property
+    def needs_sampling(self) -> bool:
+        """Whether the finalists are sampled: the circuit is small, and its errors are no graph."""
+        circuit = self.planning.circuit
+        is_decodable = min(len(circuit.detectors), len(circuit.observables)) > 0
+        return (
+            is_decodable
+            and len(circuit.operations) <= MAX_OPERATION_COUNT
+            and not self.faults.has_graph
+        )
 
     @cached_property
     def has_repetitions(self) -> bool:
