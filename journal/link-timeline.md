@@ -1,5 +1,7 @@
 # The per-shot link timeline
 
+The first sections describe engine version 1 (commit 21da57e). Version 2 follows them.
+
 ## Problem
 
 Every shot has its own waits: about 30,000 pairs with heralding, slots, cutoff and ageing, and about
@@ -120,3 +122,82 @@ alternations, busy machine); at 64 QPUs the difference was within the noise.
 
 Prefetching the clocks that the next request reads, if none of the last 100 requests used them, gained
 nothing at distance 101: 3,200 and 2,500 us a shot against 3,200 and 2,070 without. It was not kept.
+
+# Version 2
+
+## Problem
+
+With [per-gate dependencies](scheduler.md), nearly every local gate joins two random times, and borrowing
+triples the work on a pool. The first version took 150 us a shot, against 90 for waves. Times below are for
+the reference circuit on 48 QPUs at T2 = 60 s, on a busy 2.1 GHz Xeon with AVX-512: the best and the median of 20 to
+60 alternations.
+
+## Blocks
+
+Connected local operations share one clock. T2 = 20 s, depth 3:
+
+| Rule | Steps | Seconds | Predicted errors |
+|---|---|---|---|
+| Every measurement at once; resets wait until the QPU can offer a slot | 155,000 | 8.60 | 1.78e-4 |
+| The same without that wait | 146,000 | 8.60 | 1.81e-4 |
+| **A measurement may wait together with its reset** | 84,000 | 8.67 | 1.81e-4 |
+| Any measurement may wait | 73,000 | 8.69 | 2.01e-4 |
+
+The later resets (commit 0bef5f0) removed 6% of the waiting faults but only 2% of the errors, and were dropped.
+
+A block needs no new clock if one of its inputs already waits for the others. The first version of that rule
+ignored offsets, and so added a user's delay to a wait that it overlapped. Random circuits with delays found
+it, and a test now compares every measurement's time with the longest path.
+
+## Roofline
+
+The core runs 4.5 vector operations a nanosecond. In int32 a request takes about 400 for 64 shots and the other steps
+take 4.7 million in all: 55 us. A prototype reached 56 with all data in the first-level cache and 65 without.
+So only fewer operations could help.
+
+| Prototype, without waiting errors | AVX-512 | AVX2 code |
+|---|---|---|
+| int32, SplitMix64, loops over any pool | 75, 104 | |
+| xoshiro128+ and a shorter logarithm | 71, 102 | 134, 206 |
+| That, unrolled for 4 slots at depth 2 | 68, 88 | |
+| int16, loops | 46, 74 | 76, 112 |
+| **int16, unrolled** | 42, 64 | 71, 109 |
+| The same in 128 lanes | 42, 58 | 77, 117 |
+| int16, loops, 256 lanes | 50, 67 | 98, 149 |
+
+In int16 the floor on this core is 31 us. Padding the inputs to a fixed number gained nothing.
+
+16 bits hold 3.2 s at a tick of 100 us, so each shot moves its own base. A wait of over 2 s is detected and
+the run repeats in int32 with the same results. That happens on a line of 16 QPUs and with purification.
+
+## The other changes
+
+| Change | Gain |
+|---|---|
+| Fresh errors of direct pairs on the QPU nodes | No packed site is left in the reference program. |
+| One envelope for 64 steps, with its sites prefetched | Waiting errors 29 us, then 10, although candidates doubled. |
+| Inputs without a waiting state stay out of the envelope | 1,334 candidates a shot, then 456, for 114 errors. A reused data slot reads a clock 8 rounds old. |
+| Steps of one shape next to each other | 66, 80, then 55, 63. The shape changes at 12% of steps instead of 83%. |
+| Sorting and serialising tiles in kernels | Python took 35% of a distance-3 run. |
+| Repeaters in 64 lanes of 32 bits, not 16 of 64 | One purification round at distance 15: 80 us, then 43. |
+| Prefetching clocks | 10% slower at the reference size, so it starts at 512 KiB of registers. Loads of clocks took a quarter of the time at distance 99. |
+
+The logarithm uses fused multiply-add. IEEE 754 defines its result, and the test on a processor without
+vector extensions gives the same bits. Two register widths raise the kernel's compile time from 12 to 26 s.
+
+## Result
+
+`python benchmarks/schedule.py`, baseline plans, microseconds a shot: the range of six runs in three alternations on the Xeon.
+
+| Case | Version 1 | Version 2 | Seconds a shot, 1 and 2 |
+|---|---|---|---|
+| `48` | 78.4 to 109 | 60.5 to 81.2 | 14.1, 9.51 |
+| `64` | 94.5 to 126 | 63.2 to 89.4 | 15.5, 8.49 |
+| `d3` | 0.0839 to 0.126 | 0.0163 to 0.0266 | 0.191, 0.166 |
+| `d11` | 1.49 to 2.49 | 0.942 to 1.37 | 2.35, 1.75 |
+| `grid` | 14.1 to 18.4 | 7.5 to 12.2 | 4.55, 3.58 |
+| `line` | 64.8 to 79.8 | 32.4 to 52.9 | 13, 11.2 |
+| `purified` | 61 to 77.6 | 25.1 to 38.2 | 7.65, 7.57 |
+
+The aim for the reference circuit was 30 us, which is this design's floor. Not tried: blocks that take in every
+operation with slack, which might save a tenth, and 16-bit draws from tables, which AVX2 cannot look up.

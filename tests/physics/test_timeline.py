@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.model import PAULI_Z
+from qpunet.circuit.model import MEASURE, PAULI_Z
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY
 from qpunet.compiler.schedule import ScheduleOptions
@@ -26,14 +26,14 @@ def draw_gates(generator, has_local_gates):
     return [(a, b) for a, b in gates.tolist() if has_local_gates or PARTITION[a] != PARTITION[b]]
 
 
-def evaluate_gates(gates, sections):
-    """Give each remote CX its own pair."""
+def evaluate_gates(gates, sections, lines=None):
+    """Give each remote CX its own pair. `lines` may put other operations in place of local ones."""
     rows = []
     for index, (control, target) in enumerate(gates):
         if PARTITION[control] != PARTITION[target]:
             rows.append((index, OPEN_COPY, PAULI_Z, control, PARTITION[target]))
             rows.append((index + 1, CLOSE_COPY, 0, control, PARTITION[target]))
-    text = "".join(f"CX {control} {target}\n" for control, target in gates)
+    text = "\n".join(lines or (f"CX {control} {target}" for control, target in gates)) + "\n"
     return evaluate_actions(
         text + "I " + " ".join(map(str, range(QUBIT_COUNT))), PARTITION, rows, sections
     )
@@ -103,6 +103,33 @@ def test_every_pair_is_consumed_when_the_controller_consumes_it(
 def test_blocks_of_local_gates_cost_little_against_exact_dependencies(slot_count):
     actual, expected, _ = run_both(0, True, slot_count, 2, 0)
     assert actual.mean() == pytest.approx(expected.mean(), rel=0.02)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_qubit_is_measured_as_soon_as_its_gates_and_delays_allow(seed):
+    """Pairs take a fixed 1 ms and slots are unlimited, so each time is a longest path."""
+    generator, lines, gates, expected = np.random.default_rng(seed), [], [], []
+    times = np.zeros(QUBIT_COUNT)
+    for _ in range(150):
+        a, b = generator.choice([0, 1, 5, 6, 10, 11, 15, 16], 2, replace=False).tolist()
+        kind, delay = (
+            generator.choice(["gate", "gate", "delay", "measure"]),
+            generator.integers(1, 99),
+        )
+        gates.append((a, b if kind == "gate" else a))
+        lines.append(
+            {"gate": f"CX {a} {b}", "delay": f"I[delay={delay}ms] {a}"}.get(kind, f"M {a}")
+        )
+        if kind == "gate":
+            times[[a, b]] = max(times[a], times[b]) + (PARTITION[a] != PARTITION[b])
+        times[a] += delay * (kind == "delay")
+        expected += [times[a]] * (kind == "measure")
+    evaluation = evaluate_gates(gates, {"link": {"success_probability": 1}}, lines)
+    operations, pilot = evaluation.protocols.circuit.operations, evaluation.pilot
+    is_measurement = (operations["kind"] == MEASURE) & (operations["flags"] == 0)
+    starts = evaluation.schedule.task_times[evaluation.graph.operation_tasks[is_measurement]]
+    actual = pilot.traced_clocks[starts["clock"], 0] * pilot.tick_s + starts["offset"] / 1e12
+    np.testing.assert_allclose(actual * 1e3, expected, atol=1e-3)
 
 
 @pytest.mark.parametrize("prefetch", [False, True])

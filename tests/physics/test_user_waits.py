@@ -97,8 +97,13 @@ def test_qubit_that_changes_its_qpu_still_waits_for_a_barrier(move):
     text = "I[delay=1s] 1\nI[barrier] 0 1\nR 0\nI[delay=2s] 0"
     rows = [(position, kind, 0, 0, 1) for position, kind in move]
     evaluation = evaluate_actions(text, [0, 1], rows, CERTAIN_LINKS)
-    expected = 3 + 0.01 * evaluation.pilot.ebits_per_shot
-    assert evaluation.pilot.mean_duration_s == pytest.approx(expected)
+    assert evaluation.pilot.mean_duration_s == pytest.approx(3)
+
+
+def test_delay_is_not_added_to_a_wait_that_it_overlaps():
+    text = "I 2\nI[delay=50ms] 3\n" + "CX 0 1\n" * 9 + "CX 2 1\nCX 2 3\nM 2 3"
+    batch = simulate_cut(text, [0, 1, 0, 0], 64, network={"comm_qubits": 1}, **CERTAIN_LINKS)
+    assert get_mean_duration(batch) == pytest.approx(0.1)
 
 
 def test_delay_beyond_the_clock_range_is_refused():
@@ -121,4 +126,4 @@ def test_delays_between_barriers_add_up_under_any_plan(seed):
         "plan": {"remote_gate": ["gate", "state"][seed % 2], "packing": "full", "effort": 0.1},
     }
     pilot = compile_text("".join(parts), sections).plan.evaluation.pilot
-    assert 400 < pilot.mean_duration_s < 401 + 0.03 * pilot.ebits_per_shot
+    assert 400 <= pilot.mean_duration_s < 401 + 0.03 * pilot.ebits_per_shot

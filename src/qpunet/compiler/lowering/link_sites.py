@@ -14,7 +14,8 @@ from qpunet.jit import kernel
 
 _MIN_PACKED_CANDIDATES = 0.25
 """From this many candidates per site and shot on, a draw for each site and shot costs less."""
-_MAX_REPEAT_COUNT = 8
+_MAX_REPEAT_COUNT = 32
+"""The most rows for one site. A slower site of the segment then gets surplus candidates."""
 
 
 class LinkSites(NamedTuple):

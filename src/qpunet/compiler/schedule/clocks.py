@@ -148,16 +148,20 @@ def _get_rows(graph: TaskGraph, task: int) -> slice:
 
 @inline_int64_kernel
 def _find_covering_clock(builder: _Builder, block: Array) -> int:
-    """Return the clock of a predecessor of `block` that waits for those of all others, or -1."""
-    times, latest = builder.schedule.task_times, 0
+    """Return the clock of a predecessor of `block` that never ends before the others, or -1."""
+    graph, times, latest, latest_end = builder.graph, builder.schedule.task_times, 0, 0
     for task in block:
-        for row in builder.graph.dependencies[_get_rows(builder.graph, task)]:
-            latest = max(latest, times[row.before].clock)
+        for row in graph.dependencies[_get_rows(graph, task)]:
+            clock, end = times[row.before].clock, times[row.before].offset + row.offset
+            if (clock, end) > (latest, latest_end):
+                latest, latest_end = clock, end
     for task in block:
-        for row in builder.graph.dependencies[_get_rows(builder.graph, task)]:
-            clock = times[row.before].clock
-            if _PENDING != clock != latest and _find_input(builder, clock, latest) < 0:
-                return -1
+        for row in graph.dependencies[_get_rows(graph, task)]:
+            clock, end = times[row.before].clock, times[row.before].offset + row.offset
+            if _PENDING != clock != latest:
+                index = _find_input(builder, clock, latest)
+                if index < 0 or end > builder.schedule.inputs[index].offset + latest_end:
+                    return -1
     return latest
 
 
