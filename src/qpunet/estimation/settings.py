@@ -31,6 +31,8 @@ _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
 _LEVEL_LOG_RATIO = 1.2
 _DECODES_PER_LEVEL = 14
+_FAILING_SHOT_FACTOR = 4
+"""Iterative decoders stop early on ordinary shots, and not on these."""
 _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
@@ -78,13 +80,12 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         RefusalError: no noise scale gives failing shots, or the decoder is too slow.
     """
     sampler.restart(_PILOT_KEY)
-    cost = estimate_decoder_cost(sampler.decoder_model)
-    decoder_s = _PLUGIN_SHOT_S if cost.is_upper_bound else cost.shot_s
+    decoder_s = _predict_decoder_seconds(sampler, 1.0)
     _check_run_seconds(sampler, decoder_s * _MIN_PLANTED_COUNT)
     noise, failures, shot_count = _find_start(sampler, decoder_s)
     exponent = _measure_exponent(sampler, noise, failures)
 
-    fault_count = noise.total + 2
+    fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s = _DECODES_PER_LEVEL * decode_s
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
@@ -115,6 +116,17 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     )
 
 
+def _predict_decoder_seconds(sampler: Sampler, scale: float) -> float:
+    """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
+    model = sampler.decoder_model
+    cost = estimate_decoder_cost(
+        {key: array * scale if key == "defect_count" else array for key, array in model.items()}
+    )
+    if cost.is_upper_bound:
+        return _PLUGIN_SHOT_S
+    return cost.shot_s * (1 if cost.is_matcher else _FAILING_SHOT_FACTOR)
+
+
 def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
     if seconds > MAX_RUN_S:
         raise RefusalError(
@@ -125,7 +137,9 @@ def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
 
 def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, Shots, int]:
     """Return the result of `_raise_noise`, and the `shot_count` that it needed."""
-    shot_count = min(int(0.1 / (decoder_s + 1e-9)) + 8, _PILOT_SHOT_COUNT)
+    shot_count = min(int(0.02 / (decoder_s + 1e-9)) + 16, _PILOT_SHOT_COUNT)
+    if can_move_single_faults(sampler):
+        shot_count = _PILOT_SHOT_COUNT
     while (start := _raise_noise(sampler, shot_count)) is None:
         shot_count *= 16
         if not sampler.has_discards:
