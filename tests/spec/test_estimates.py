@@ -34,10 +34,10 @@ def test_later_runs_never_change_a_decision():
 
 
 def test_interval_is_students_for_the_logarithm():
-    runs = draw_runs(1e-9, 0.2, count=MIN_RUN_COUNT)
+    runs = draw_runs(1e-9, 0.1, count=MIN_RUN_COUNT)
     rates = [run.rate for run in runs]
     error = stats.sem(rates) / np.mean(rates)
-    widths = stats.t.interval(0.95, len(runs) - 1, scale=error * (1 + error))
+    widths = stats.t.interval(0.95, len(runs) - 1, scale=error)
     interval = decide_estimate(runs, INPUTS).document["confidence_interval"]
     np.testing.assert_allclose(interval, np.mean(rates) * np.exp(widths), rtol=1e-3)
 

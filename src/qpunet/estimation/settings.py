@@ -31,6 +31,9 @@ _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
 _LEVEL_LOG_RATIO = 1.2
 _DECODES_PER_LEVEL = 14
+# Relative variances: what a level adds for one particle, and what a run should have.
+_BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 3.0, 0.2
+_TARGET_RUN_VARIANCE, _MAX_RUN_VARIANCE = 0.2, 1.0
 _FAILING_SHOT_FACTOR = 4
 """Iterative decoders stop early on ordinary shots, and not on these."""
 _PLUGIN_SHOT_S = 1e-3
@@ -87,17 +90,23 @@ def choose_settings(sampler: Sampler) -> RunSettings:
 
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
-    level_s = _DECODES_PER_LEVEL * decode_s
+    level_s, level_variance = _DECODES_PER_LEVEL * decode_s, _BLOCK_LEVEL_VARIANCE
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
-        level_s = _SINGLE_MOVES_S_PER_FAULT * fault_count
-        start_scale = max(start_scale * level_factor, 1.0)  # They are slowest near the threshold.
+        level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
+        # Near the threshold these moves are slow, and the incremental matching is too.
+        start_scale *= level_factor
+        if start_scale * level_factor * level_factor <= 1:
+            start_scale = 1.0
     level_count = compute_log(start_scale) / -compute_log(level_factor)
-    particle_s = level_count * level_s + shot_count * decode_s
-    _check_run_seconds(sampler, decoder_s / decode_s * particle_s * _MIN_PARTICLE_COUNT)
-    # A run's variance is proportional to its levels per particle.
-    run_s = np.clip(level_count * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
-    particle_count = int(np.clip(run_s / particle_s, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT))
+    particle_s, variance = (
+        level_count * level_s + shot_count * decode_s,
+        level_count * level_variance,
+    )
+    min_count = max(variance / _MAX_RUN_VARIANCE, _MIN_PARTICLE_COUNT)
+    _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
+    run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
+    particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
     planted_count -= planted_count % 2
     first_limit, limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)

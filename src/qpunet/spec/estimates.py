@@ -29,6 +29,8 @@ QUEUED, RUNNING = "queued", "running"
 COMPLETED, LIMITED, CONFLICT = "completed", "limited", "conflict"
 REFUSED, FAILED, CANCELLED = "refused", "failed", "cancelled"
 
+_TYPICAL_RUN_COUNT = 14
+"""For the precision 1.3."""
 _NORMAL_QUANTILE = 1.959964
 _CONFLICT_PROBABILITY = 1e-4
 """Sampled counts that are less likely than this at every rate of the interval are a conflict."""
@@ -152,10 +154,9 @@ def predict_estimate_cpu_seconds(
     """
     fault_count: float = sum(plan_summary["expected_faults"].values())
     decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
-    run_seconds = 0.3 + decades * fault_count / 2500
-    relative_variance = decades * decades / 400 * min(fault_count / 1000, 1.0)
-    run_count = relative_variance * (_NORMAL_QUANTILE / math.log(precision)) ** 2
-    return run_seconds * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
+    run_s = 0.3 + decades * decades * fault_count / 4500
+    run_count = _TYPICAL_RUN_COUNT * (math.log(1.3) / math.log(precision)) ** 2
+    return run_s * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
 
 
 def _has_hidden_mode(runs: Sequence[RunResult]) -> bool:
@@ -175,7 +176,8 @@ def _compute_interval(mean: float, variance: float, run_count: int) -> _Interval
         return _Interval(0.0, math.inf)
     relative_error = math.sqrt(variance / run_count) / mean
     half_width = _compute_student_quantile(max(run_count - 1, 1)) * relative_error
-    half_width *= 1 + relative_error  # Widely spread runs are skewed, and understate their spread.
+    # Widely spread runs are skewed, and understate their spread.
+    half_width *= 1 + 1.25 * relative_error * math.sqrt(variance) / mean
     return _Interval(min(mean, 1.0), round(math.exp(min(half_width, 100.0)), 6))
 
 
