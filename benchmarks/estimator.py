@@ -9,6 +9,7 @@ cases repeat them with other random streams, and the summary pools their sampled
     exact      17 closed forms and enumerations
     sampled    70 small cases, each sampled directly for --seconds
     large      the reference circuit at each --fidelity, sampled directly for --seconds
+    hidden     7 sets of surface codes, in which raised noise hides the smaller one's failures
     reference  the 300 configurations of the reference sweep
 """
 
@@ -99,6 +100,9 @@ def run_job(options, index):
                 f"fidelity {fidelity}",
                 cases.compile_large_case(options.seed, fidelity),
             )
+        elif options.suite == "hidden":
+            distances = ((25,), (11,), (15,), (19,), (25, 11), (25, 15), (25, 19))[index % 7]
+            name, compiled = f"distances {distances}", cases.compile_patches(distances)
         else:
             sweep = Sweep.from_file(Path(__file__).parents[1] / "examples" / "reference_sweep.toml")
             name, compiled = f"#{index}", compile_configuration(sweep.configurations[index], None)
@@ -168,7 +172,9 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("suite", choices=("exact", "sampled", "large", "reference", "summary"))
+    parser.add_argument(
+        "suite", choices=("exact", "sampled", "large", "hidden", "reference", "summary")
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--indices", default="0:1", help="START:STOP[:STEP]")
     parser.add_argument("--processes", type=int, default=1)

@@ -86,6 +86,18 @@ def compile_large_case(seed, fidelity):
     return compile_text(text, sections, STYLES["gate"], {"seed": seed})
 
 
+def compile_patches(distances):
+    """Return uncut surface codes with one observable, each at a noise that gives about 1e-11.
+
+    At raised noise only the largest fails. The rate should be the sum of those of the patches.
+    """
+    noises = {11: 0.00025, 15: 0.0007, 19: 0.0013, 25: 0.0021}
+    texts = (_generate("surface_code:rotated_memory_x", d, 9)(noises[d]) for d in distances)
+    return compile_text(
+        "\n".join(texts), IDEAL_NETWORK, {"network": {"qpu_count": 1, "data_qubits": 2000}}
+    )
+
+
 def list_exact_cases():
     """Return Stim text, sweep-file sections and the exact rate or None to enumerate it, by name."""
     joined = {"has_one_observable": True}

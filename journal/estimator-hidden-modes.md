@@ -1,0 +1,44 @@
+# Failure modes that raised noise hides
+
+## Problem
+
+Splitting starts where 1% of shots fail. A mode that needs fewer faults grows more slowly with the noise, and may
+be absent there. A prototype was 300 times too low on such a case, with a tight interval.
+
+## Planted paths
+
+Adding half of a random logical path to a random shot is importance sampling whose density is a sum over paths,
+exact on an acyclic graph. Alone it fails on long paths: at distance 31 the logarithm of a failing shot's weight has a
+deviation of 5.9. So planting counts `min(1, limit / weight)` of each shot and splitting the rest. The sum is unbiased for
+any limit that does not depend on the run. Planting takes 100% of a repetition code's rate, about 85% of a surface code's at distance 11,
+25% at 19 and under 1% at 31.
+
+**Lengths.** The first version (83b0bd7) mixed seven penalties per edge. Those draw only lengths on the convex
+hull of the path sums. With chains of 3, 13 and 41 faults, the estimate was 0.63 of the exact rate. Path sums are now kept by length, and
+every local peak is sampled (b82901d): 1.01. One sum takes 2.0 ms at distance 31, instead of 1.3.
+
+## Modes of medium length
+
+A distance-25 surface code (9.4e-12) beside a smaller one at lower noise, with one observable:
+
+| Second code, and the sum of both rates | Planting and splitting | Bands always (6445c76) | Bands on disagreement (77f4260) |
+|---|---|---|---|
+| Distance 11: 1.9e-11 | 1.32e-11, 23 s | 1.87e-11, 39 s | 1.86e-11, 37 s |
+| Distance 15: 1.9e-11 | 1.73e-11, 43 s | 1.98e-11, 57 s | 1.94e-11, 57 s |
+| Distance 19: 2.4e-11 | | 2.38e-11, 215 s | Stopped after 480 s |
+| Distance 19 alone | 16 runs | 92 runs | 18 runs |
+
+Planting found the smaller code, but only its share of it. Splitting, which owned the rest, never saw it. *Bands* raise the limit 64-fold with
+a population at the real noise. They are too noisy to use always, so a run reports only their difference from splitting, and
+that is added if its median over the first runs is positive. If the difference is over three times the planted part, the mode
+continues beyond the bands too, and the estimate is a conflict.
+
+At distance 19 splitting sees the mode in a few runs, which are then 10 to 30 times the mean. The bands should cancel
+their part of those, but were skipped because planting looked negligible beside such a run. They now also run if splitting's own
+shots lie in planting's share.
+
+## Not built
+
+- Raising each fault by how far it carries a path would boost all modes alike. One irrelevant long jump would then dominate the start and hide the main mode.
+- The analytic prediction is a weak check. It was 23,000 times the exact rate for a distance-5 code at 7e-15, so only an estimate below a hundredth of its
+  square is a conflict.
