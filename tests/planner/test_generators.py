@@ -7,7 +7,9 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from tests.support.simulation import compile_text
+from qpunet.compiler.pipeline import compile_configuration
+from qpunet.planner.generators import list_generators
+from tests.support.simulation import build_configuration, compile_text
 
 EBITS = {"plan": {"objective": "ebits", "effort": 0.1}}
 BASELINE = {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"}}
@@ -65,6 +67,34 @@ def test_graph_and_hypergraph_cuts_each_find_their_planted_partition(packing, ex
     plan = {"plan": {"remote_gate": "gate", "packing": packing}}
     compiled = compile_text("\n".join([*fans, format_gates(rings)]), sections, EBITS, plan)
     assert compiled.summary["ebits_per_shot"] <= expected
+
+
+@pytest.mark.parametrize("partition", ["graph", "hypergraph", "contiguous"])
+@pytest.mark.parametrize(
+    ("remote_gate", "packing"), [("gate", "none"), ("gate", "full"), ("state", "auto")]
+)
+def test_auto_contains_the_generators_of_every_restricted_option(partition, remote_gate, packing):
+    plan = {"partition": partition, "remote_gate": remote_gate, "packing": packing}
+    restricted, default = (
+        set(list_generators(build_configuration("", {"network": {"qpu_count": 2}, "plan": item})))
+        for item in (plan, {})
+    )
+    assert set() < restricted < default
+
+
+def test_very_poor_pairs_are_purified_twice():
+    link = {"fidelity": 0.85, "memory_t2": "inf", "cutoff": "inf", "purification_rounds": "auto"}
+    sections = {"network": {"qpu_count": 2}, "link": link, "qpu": {"t2": "inf"}}
+    assert compile_text("CX 0 1", sections).plan.routing.purification.tolist() == [[0, 1, 2]]
+
+
+def test_objective_falls_along_a_fidelity_sweep(tmp_path):
+    text, objectives = generate_memory(5, 5), []
+    for percent in range(88, 100):
+        sections = {"network": {"qpu_count": 3}, "link": {"fidelity": percent / 100}}
+        plan = compile_configuration(build_configuration(text, sections), text, tmp_path).plan
+        objectives.append(plan.alternatives[0]["objective"])
+    assert objectives == sorted(set(objectives), reverse=True)
 
 
 def test_effort_buys_a_better_plan():

@@ -1,0 +1,84 @@
+# One search for the planner
+
+This replaces the strategies and schedules of `refinement.md`, whose levels and annealer remain.
+Figures are single runs on a loaded machine, and values of the objective unless called sampled.
+
+## Problem
+
+Each lost benchmark had added a branch: two size classes, a reserve, reference strategies and tolerances.
+`partition = "auto"` never built some candidates that `"graph"` did, and no code patch ever moved.
+
+## Successive halving
+
+A generator is a partition, a mode of remote gates and a number of purification rounds. Rungs of 8, 4, 2 and 1
+survivors share equal work. What sampling and traces showed about the first version (c639ecb):
+
+| Finding | Change |
+|---|---|
+| Full packing starts 15x behind but refines to the best plan at T2 = 10 s | The first rung takes turns by mode |
+| After moves within a period, the static level cannot continue; `remote_gate = "gate"` won by 1.3 to 3.9x on sparse networks | Such moves, and mixing gate and state teleportation, wait for the last rung. Seeds depend only on the mode and the rung |
+| A rerun from the own partition gained 1.23x, probably from one more qubit on each QPU | Guests only at the finest levels |
+| `purification_rounds = "auto"` lost 3.4x to 1 round | The two best values get rungs of their own |
+| A poor QPU kept whichever block it was given | Whole QPUs are exchanged before each refinement |
+
+No gain beyond the noise of about 15% a case, as the mean logarithm over 11 cases (-6.12 without the change):
+moving a neighbour along (-6.15), doubled temperatures (-6.15), one temperature (-6.14), prices averaged over 12
+stages (-6.18), more violations (-6.13). Annealing regions of 4 to 10 QPUs in turn gave 2,880 to 2,896 pairs
+where plain annealing gave 2,888 to 2,945, and nothing on top of tiles. None of these was kept.
+
+Dropping most proposals that change many variables took `random_n64_d64` from 779 to 742 pairs by itself.
+
+## Tiles
+
+Mt-KaHyPar's blocks are irregular, and their arrangement freezes before annealing can change it. Rows of tiles
+along the Laplacian's two lowest eigenvectors need no coordinates from the user. Reference circuit:
+
+| Network | Best other partition | Tiles |
+|---|---|---|
+| 7 x 7 grid, unrefined | 4.8e-5 (graph) | 2.2e-7 |
+| 7 x 7 grid, after two rungs | 1.3e-7 | 8.3e-8 |
+| All to all, 48 QPUs, after two rungs | 1.1e-4 | 1.1e-4 |
+| Pairs on 40 QPUs, after one rung | 20,034 | 19,440 |
+
+## Groups between phases
+
+Equal windows of gates are partitioned separately. A shortest path over (layer, partition) pays for remote gates
+and for the live qubits that change QPU, so phases end where ancillas are about to be reset, and the static cut is
+one of the paths. Qubits that stay together in all phases then form one variable of a first level. Six patches in
+three phases take 54 pairs, as by hand, instead of 864.
+
+## Sharing a search between fidelities
+
+| Option | Searches in the reference sweep | Monotone in the fidelity |
+|---|---|---|
+| Search at the real value | 150 | No: runs differ by about 15% |
+| Round the value | About 60 | Not at the boundaries |
+| **Fixed fidelities, and choose among their finalists at the real value** | 30 | In the objective, by construction |
+
+Only the last was built. The first rungs run at 0.97, and the last also at 0.995 and 0.9. All other link values
+are the real ones. What the real fidelity would gain in refinement was not measured.
+
+## Time
+
+A periodic circuit is planned on its last 8 repetitions. A new reference plan, by profile under load:
+
+| Change | CPU seconds |
+|---|---|
+| First version: 12 repetitions, every candidate piloted twice | 66 |
+| 8 repetitions, prefetching inherited until the final trials, fewer pilots | 30 |
+| Tiles added; measured under a higher load | 38 |
+| Walk sums limited to a quarter of a stage, last rung shared between fidelities | 19 |
+| Two pilots a rung, and a fifth less annealing | 16 |
+
+200,000 random gates first took 131 s: 53 s in Mt-KaHyPar and 38 s in pilots. The partitioners now get at most
+16,000 pins plus 8 a qubit, and rungs and fidelities that the work cannot pay for are skipped.
+
+## The reference circuit's pair target is missed
+
+21da57e reached 18,954 with a schedule chosen on that circuit, and 19,062 to 19,278 with its neighbours. Sixteen
+tilings with 146 million units of work each gave 19,170 to 19,764. No general change that was tried reaches 19,000.
+
+## Size
+
+The package has about 4,600 lines without plan files, against 4,221. Selection and weights shrank, but logical
+flows, listed errors, sampling, phases and tiles are new.
