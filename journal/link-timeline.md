@@ -178,6 +178,7 @@ the run repeats in int32 with the same results. That happens on a line of 16 QPU
 | One envelope for 64 steps, with its sites prefetched | Waiting errors 29 us, then 10, although candidates doubled. |
 | Inputs without a waiting state stay out of the envelope | 1,334 candidates a shot, then 456, for 114 errors. A reused data slot reads a clock 8 rounds old. |
 | Steps of one shape next to each other | 66, 80, then 55, 63. The shape changes at 12% of steps instead of 83%. |
+| Before that, steps by regions of 64 QPUs | At distance 99 on 490 QPUs: 924, 1,075, then 806, 958, which is 13 to 14 times the reference for 11.5 times the pairs. A shared EPYC core had 22 times without it. |
 | Sorting and serialising tiles in kernels | Python took 35% of a distance-3 run. |
 | Repeaters in 64 lanes of 32 bits, not 16 of 64 | One purification round at distance 15: 80 us, then 43. |
 | Prefetching clocks | 10% slower at the reference size, so it starts at 512 KiB of registers. Loads of clocks took a quarter of the time at distance 99. |
@@ -199,5 +200,8 @@ vector extensions gives the same bits. Two register widths raise the kernel's co
 | `line` | 64.8 to 79.8 | 32.4 to 52.9 | 13, 11.2 |
 | `purified` | 61 to 77.6 | 25.1 to 38.2 | 7.65, 7.57 |
 
-The aim for the reference circuit was 30 us, which is this design's floor. Not tried: blocks that take in every
+A shared EPYC core takes 55 to 61 us for `48`. Prefetching pairs costs 1.7 times as much. Fast or rare attempts
+need int32: 114 us at a success probability of 1e-4 against 95 in version 1, and 153 against 94 with certain links.
+
+The aim for the reference circuit was 30 us, which is this design's floor on the Xeon. Not tried: blocks that take in every
 operation with slack, which might save a tenth, and 16-bit draws from tables, which AVX2 cannot look up.

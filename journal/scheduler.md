@@ -98,7 +98,7 @@ prefetching. Errors are the predicted X rates at mean waits. CPU is per shot on 
 - Dynamic dispatch halves the errors again, but every shot has its own order of events. Even at a guessed
   15 ns a pair it would cost more than the whole main job, and kept slots can deadlock it.
 - Buffers shorten a shot by 3 to 7%, and their two noisy transfers take that gain back.
-- Each level of depth adds about 15% to the link kernel. Depth 2 is the default, and `link.borrow_depth` sweeps it.
+- Each level of depth adds 10 to 15% to the link kernel. Depth 2 is the default, and `link.borrow_depth` sweeps it.
 
 A model of the requests alone (48 QPUs) rejected these before they reached the product:
 

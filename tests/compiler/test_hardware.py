@@ -37,7 +37,7 @@ def test_hop_counts_match_scipy_on_random_graphs(seed):
     assert np.array_equal(hardware.hop_count, np.where(np.isinf(expected), -1, expected))
 
 
-def test_route_avoids_a_relay_without_two_communication_qubits():
+def test_route_avoids_a_repeater_without_two_communication_qubits():
     network = {"qpu_count": 5, "topology": "ring", "comm_qubits": [1, 1, 1, 2, 2]}
     plan = {"partition": [0, 2], "remote_gate": "gate"}
     links = compile_text("CX 0 1", {"network": network, "plan": plan}).summary["links"]

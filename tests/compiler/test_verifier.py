@@ -16,7 +16,7 @@ from tests.support.simulation import build_configuration
 
 @pytest.fixture
 def evaluation():
-    """Qubit 0's copy stays on QPU 2 during the pair for qubit 1, and QPU 1 relays both pairs."""
+    """Qubit 0's copy stays on QPU 2 during the pair for qubit 1, and QPU 1 swaps both pairs."""
     circuit = parse_circuit("H 0 1\nCX 0 2 2 3 1 3 3 4 0 4\nM 0 1 2 3 4")
     network = {"qpu_count": 3, "data_qubits": 3, "comm_qubits": 2, "topology": "line"}
     actions = [
@@ -67,7 +67,7 @@ def test_too_many_data_qubits(evaluation):
     assert_rejected(evaluation, "QPU 2 exceeds network.data_qubits")
 
 
-def test_relay_without_enough_communication_qubits(evaluation):
+def test_repeater_without_enough_communication_qubits(evaluation):
     evaluation.hardware.comm_qubits[1] = 1
     assert_rejected(evaluation, "request 0 needs a communication qubit")
 

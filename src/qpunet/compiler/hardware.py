@@ -240,11 +240,6 @@ class Hardware:
         """int64, by QPU: the most communication qubits that one hop needs there."""
         return np.asarray(self.purification_rounds.max(axis=1).astype(np.int64) + 1)
 
-    @property
-    def slots_per_hop_end(self) -> int:
-        """The most communication qubits that a request needs at one end of one hop."""
-        return int(self.hop_end_slots.max())
-
     @cached_property
     def graph(self) -> LinkGraph:
         """The links whose ends have enough communication qubits."""
@@ -284,7 +279,7 @@ class Hardware:
 
     @cached_property
     def _hop_estimates(self) -> tuple[Array, Array]:
-        return _estimate_hops(self.link_table, self.slots_per_hop_end - 1)
+        return _estimate_hops(self.link_table, int(self.purification_rounds.max()))
 
     @property
     def _hop_classes(self) -> Array:
