@@ -42,7 +42,7 @@ only when it was killed. Times are p50 and worst, in seconds.
 
 A user who fell behind used to start a *new* configuration on a further machine. That machine now copies a running one,
 if its part is at least *ratio* times a compilation. Simulated: 64 machines of 8 cores, 40 users, 300 s. The last column is
-the worst ratio of two users' CPU time over 40 s, with 10 users on 32 machines.
+the worst ratio of two users' CPU time over 40 s after the first 40, with 10 users on 32 machines.
 
 | Policy | Finished | Running | Batches | Shares |
 |---|--:|--:|--:|--:|
@@ -64,6 +64,26 @@ the first user on an idle cluster, who compiles one for each core. Cancelling th
 All of a host's workers shared one scheduler autogroup. A sweep's first compilation now calls `setsid()`. Beside ten large
 compilations on two cores, a distance-5 compilation took 2.5 s (worst 3.1) with it and 6.0 s (7.3) without, in 12 alternating
 runs each. Niceness has no effect between groups, so surplus long ones are demoted through `/proc/PID/autogroup`.
+
+## Forty users
+
+`benchmarks/load.py --phases leader --seconds 100`: 12,000 queued configurations on 32 otherwise idle AMD EPYC vCPUs, with
+the leader killed once. Each column is one run, in seconds at the client. No run had a violation.
+
+| p50, p99 | Samples | Commit 21da57e | Now | With 18 instead of 12 long compilations at priority | Target |
+|---|--:|---|---|---|--:|
+| A backlogged user's small job | 52 | 1.7, 69.7 | 2.3, 3.1 | 2.7, 3.9 | 5 |
+| A guest's small job | 114 | 1.6, 2.4 | 2.4, 3.3 | 2.6, 4.1 | 5 |
+| A backlogged user's reference job | 8 | 16, 74 | 36, **50** | 32, 48 | 30 |
+| A guest's reference job | 16 | 16, 25 | 34, **47** | 33, 49 | 30 |
+| Detailed results of 300 configurations | 1,157 | 0.053, 0.27 | 0.065, **0.29** | 0.062, 0.48 | 0.2 |
+
+A reference job misses its target, and a guest's is slower than before. Its default plan took 25 CPU seconds to compile in these
+runs, on one thread. More compilations at priority gained nothing and slowed the reads (commit de36bae), so that was reverted. The
+longer compilations also left the backlog's batches 50% of the cores instead of 68%, and one user had no batch in the 100 s.
+
+Reads miss their target as before. Encoding a queued configuration's result takes 80 us and has no dominant part, and the agents
+used a fifth of a core each. The rest of the wait was not located.
 
 ## Left
 

@@ -13,7 +13,7 @@ Only the last was built. The others failed on paper.
 |---|---|
 | One configuration follows another and takes its final sums | Its first result waits for another user's share, and a cancellation needs a handover. |
 | A commit updates all identical configurations | One entry's cost is unbounded, on the loop that sends heartbeats. |
-| Keep every batch for good | 4.3 KB a reference batch: 13 times the ledger, which is verified at every start. |
+| Keep every batch for good | 4.3 KB a reference batch: 14 times the ledger, which is verified at every start. |
 | Keep ended configurations' sums for good, and the latest 128 MiB of batches | Chosen. |
 
 A reused batch goes through the same code as a committed one, into the configuration's own rows. So `max_errors`,

@@ -28,7 +28,7 @@ from qpunet.replication.host import LedgerHost
 
 _Response = TypeVar("_Response")
 _BYTES_PER_COMPILE_SLOT = 1536 << 20
-_SLOTS_PER_URGENT_TASK = 2
+_SLOTS_PER_URGENT_TASK = 3
 _EVICTION_INTERVAL_S = 5.0
 _PEER_TIMEOUT_S = 1.0
 
