@@ -39,34 +39,43 @@ class SyndromeCache:
 
 
 @inline_kernel
-def _get_slot(syndromes: Array, shot: int) -> np.uint64:
+def _get_slot(syndromes: Array, shot: int, key_words: int) -> np.uint64:
     state = np.uint64(0)
-    for word in range(syndromes.shape[1]):
+    for word in range(key_words):
         state ^= syndromes[shot, word]
         state = (state ^ state >> np.uint64(32)) * _HASH_MULTIPLIER
     return state >> np.uint64(64 - _SLOT_BITS)
 
 
+@inline_kernel
+def _look_up_shots(
+    table: Array, syndromes: Array, flips: Array, misses: Array, widths: tuple[int, int]
+) -> int:
+    (key_words, prediction_words), miss_count = widths, 0
+    for shot in range(len(syndromes)):
+        slot, difference = _get_slot(syndromes, shot, key_words), np.uint64(0)
+        for word in range(key_words):
+            difference |= table[slot, word] ^ syndromes[shot, word]
+        for word in range(prediction_words):
+            flips[shot, word] = table[slot, key_words + word]
+        misses[np.uint64(miss_count)] = shot
+        miss_count += int(difference != 0)
+    return miss_count
+
+
 @leaf_kernel
 def _look_up(table: Array, syndromes: Array, flips: Array, misses: Array) -> int:
     """Fill `flips` for the hits, list the other shots in `misses`, and return their number."""
-    key_words, miss_count = syndromes.shape[1], 0
-    for shot in range(len(syndromes)):
-        slot, difference = _get_slot(syndromes, shot), np.uint64(0)
-        for word in range(key_words):
-            difference |= table[slot, word] ^ syndromes[shot, word]
-        for word in range(flips.shape[1]):
-            flips[shot, word] = table[slot, key_words + word]
-        misses[miss_count] = shot
-        miss_count += int(difference != 0)
-    return miss_count
+    if syndromes.shape[1] == flips.shape[1] == 1:  # Constant widths remove the inner loops.
+        return _look_up_shots(table, syndromes, flips, misses, (1, 1))
+    return _look_up_shots(table, syndromes, flips, misses, (syndromes.shape[1], flips.shape[1]))
 
 
 @leaf_kernel
 def _store(table: Array, syndromes: Array, misses: Array, decoded: Array, flips: Array) -> None:
     key_words = syndromes.shape[1]
     for index, shot in enumerate(misses):
-        slot = _get_slot(syndromes, shot)
+        slot = _get_slot(syndromes, shot, key_words)
         for word in range(key_words):
             table[slot, word] = syndromes[shot, word]
         for word in range(flips.shape[1]):
