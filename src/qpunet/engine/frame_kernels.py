@@ -30,7 +30,7 @@ from qpunet.engine.streams import (
 )
 from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
-_PREFETCH_DISTANCE = 24
+_PREFETCH_DISTANCE = 12
 _FLIP_CAPACITY = 512
 _TILE_BLOCKS = TILE_WORDS // BLOCK_WORDS
 _BERNOULLI_STREAMS = FRAME_STREAMS + (1 << 32)
@@ -50,19 +50,15 @@ def _flip_bytes(row_bytes: Array, pending: Array, count: int) -> None:
 
 @inline_kernel
 def _apply_flips(
-    instruction: Row, flips: Array, noise: tuple[Array, Array], row_bytes: Array, pending: Array
+    flips: Array, offsets: Array, events: Array, row_bytes: Array, pending: Array
 ) -> None:
     """Collect the events of many flips in `pending`, and apply them together.
 
     A loop over one site's few events would end in a mispredicted branch. A whole vector is copied
     instead, and the next site overwrites the surplus.
     """
-    (offsets, events), count = noise, 0
-    stops, last = offsets[1:], len(flips) - 1
-    for index in range(instruction.source, instruction.argument):
-        prefetch(offsets, flips[np.uint64(min(index + _PREFETCH_DISTANCE, last))].site)
-        upcoming = flips[np.uint64(min(index + _PREFETCH_DISTANCE // 2, last))]
-        prefetch(events, offsets[np.uint32(upcoming.site)])
+    count, stops = 0, offsets[1:]
+    for index in range(len(flips)):
         effect, site = flips[index].effect, np.uint32(flips[index].site)
         start, stop = np.int64(offsets[site]), stops[site]
         store(pending, count, convert(load_line(events, start), np.uint64) & 0xFFFF | effect)
@@ -141,7 +137,7 @@ def _execute_tile(
     noise: tuple[Array, Array],
 ) -> None:
     (instructions, flips), (rows, row_bytes, ports, records, pending) = program, memory
-    lanes = get_short_lane_indices(np.uint64)
+    lanes, (offsets, events) = get_short_lane_indices(np.uint64), noise
     for index, instruction in enumerate(instructions):
         upcoming = instructions[np.uint64(min(index + _PREFETCH_DISTANCE, len(instructions) - 1))]
         if upcoming.cold_rows:
@@ -153,7 +149,7 @@ def _execute_tile(
                 operand = load_short(rows, argument * TILE_WORDS + word)
                 store(rows, target + word, load_short(rows, source + word) ^ operand)
         elif opcode == opcodes.NOISE:
-            _apply_flips(instruction, flips, noise, row_bytes, pending)
+            _apply_flips(flips[instruction.source : argument], offsets, events, row_bytes, pending)
         elif opcode == opcodes.COPY:
             copy_row(rows, target, rows, source)
         elif opcode == opcodes.ZERO:
