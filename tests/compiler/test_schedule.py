@@ -122,3 +122,10 @@ def test_recipe_purifies_only_the_links_that_it_names():
     flips = simulate_batch(compiled, 100_000).get_samples("measurements")
     assert_rate(flips[:, 0], 0.3)
     assert_rate(flips[:, 1], 0.3**2 / (0.3**2 + 0.7**2))
+
+
+def test_deep_local_circuit_is_one_block_that_takes_its_longest_path():
+    text = "REPEAT 500 {\nCX 0 1 2 3\nCX 1 2 3 0\n}\nM 0 1 2 3"
+    evaluation = evaluate_text(text, [0] * 4)
+    assert len(evaluation.schedule.clocks) == 1
+    assert evaluation.pilot.mean_duration_s == pytest.approx(1000 * 200e-6 + 500e-6)

@@ -129,13 +129,14 @@ def _collect_block(builder: _Builder, root: int) -> int:
     while stack_size:
         task = stack[stack_size - 1]
         index = graph.dependency_offsets[task] + progress[task].cursor
+        progress[task].cursor += 1  # A task with a positive cursor is in this or an earlier block.
         if index == graph.dependency_offsets[task + 1]:
             builder.block[count] = task
             count, stack_size = count + 1, stack_size - 1
             continue
-        progress[task].cursor += 1
         row = graph.dependencies[index]
-        if row.offset != ORDER_ONLY and builder.schedule.task_times[row.before].clock == _PENDING:
+        is_pending = builder.schedule.task_times[row.before].clock == _PENDING
+        if is_pending and progress[row.before].cursor == 0:
             stack[stack_size] = row.before
             stack_size += 1
     return count
