@@ -15,7 +15,7 @@ survivors share equal work. What sampling and traces showed about the first vers
 
 | Finding | Change |
 |---|---|
-| Full packing starts 15x behind but refines to the best plan at T2 = 10 s | The first rung takes turns by mode |
+| Full packing starts up to 17x behind, but refines to the best plans at T2 = 10 s | The first rung takes turns by mode |
 | After moves within a period, the static level cannot continue; `remote_gate = "gate"` won by 1.3 to 3.9x on sparse networks | Such moves, and mixing gate and state teleportation, wait for the last rung. Seeds depend only on the mode and the rung |
 | A rerun from the own partition gained 1.23x, probably from one more qubit on each QPU | Guests only at the finest levels |
 | `purification_rounds = "auto"` lost 3.4x to 1 round | The two best values get rungs of their own |

@@ -1,26 +1,35 @@
 """The terms of refinement's estimate, against closed forms and piloted trials."""
 
+import numpy as np
 import pytest
 
 from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.cache import StageCache
+from qpunet.estimation.prediction_walks import compute_weight
 from qpunet.planner.candidates import CandidateBuilder
 from qpunet.planner.generators import list_generators
 from qpunet.planner.planning_circuit import build_planning_circuit
+from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from tests.support.simulation import build_configuration
 
+MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 8, 0.001)
 
-def run_modes(text, partition, *layers):
-    """Return the unrefined trial and the estimate of each mode."""
+
+def create_builder(text, partition, *layers):
     configuration = build_configuration(text, {"plan": {"partition": partition}}, *layers)
     cache = StageCache(None, "")
     planning = build_planning_circuit(parse_circuit(text), configuration.plan.objective, cache)
-    builder, trials, estimates = CandidateBuilder(Problem(planning), configuration, cache), {}, {}
-    for generator in list_generators(configuration):
+    return CandidateBuilder(Problem(planning), configuration, cache)
+
+
+def run_modes(*arguments):
+    """Return the unrefined trial and the estimate of each mode."""
+    builder, trials, estimates = create_builder(*arguments), {}, {}
+    for generator in list_generators(builder.configuration):
         if generator.mode not in trials:
             candidate = builder.start_candidate(generator)
             trials[generator.mode] = builder.run_trial(candidate, [False])
@@ -45,13 +54,50 @@ def test_estimate_follows_the_piloted_objective_across_modes():
     assert 3 * trials[SHARED_IF_NATIVE].objective < trials[SHARED].objective
 
 
+def test_prices_are_the_derivatives_of_the_estimate():
+    builder = create_builder(MEMORY, "graph", {"network": {"qpu_count": 3}})
+    costs, usage = builder.charge_candidate(
+        builder.start_candidate(list_generators(builder.configuration)[0])
+    )
+    resources, ratios = usage.resources, {}
+    estimate, curves = (
+        costs.linearize(resources),
+        {EDGE_WEIGHT: compute_weight, EIGHTH_POWER: lambda x: x**8},
+    )
+    for index in np.flatnonzero(resources["curve"] * resources["amount"]):
+        row, changed = resources[index], resources.copy()
+        changed["amount"][index] *= 1.0001
+        values = row["offset"] + row["scale"] * row["amount"] * np.array([1, 1.0001])
+        priced_change = row["price"] * np.diff(curves[row["curve"]](values))[0]
+        ratios[row["curve"], index] = priced_change / (costs.linearize(changed) - estimate)
+    assert {curve for curve, _ in ratios} == set(curves)
+    assert 0 < max(ratios.values()) < 1.01 * min(ratios.values())
+
+
+def test_estimate_follows_the_dephasing_on_a_poor_qpu():
+    (trials, estimates), (poor_trials, poor_estimates) = (
+        run_modes(MEMORY, "graph", {"network": {"qpu_count": 3}, "qpu": {"override": override}})
+        for override in ([], [{"qpus": [1], "t2": 0.5}])
+    )
+    expected = poor_trials[UNSHARED].objective / trials[UNSHARED].objective
+    assert 2 < expected / 2.5 < poor_estimates[UNSHARED] / estimates[UNSHARED] < expected * 2.5
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"), [(codes.build_color_code(5), True), (codes.build_bicycle_code(), False)]
+)
+def test_listed_logical_errors_predict_only_where_they_cover_the_sum(code, expected):
+    builder = create_builder(
+        codes.generate_code_memory(code, 3, 0.001), "graph", {"network": {"qpu_count": 4}}
+    )
+    assert (builder.problem.faults.edges is not None) == expected
+
+
 def test_repeater_has_the_load_of_two_hops():
     text = "REPEAT 200 {\nCZ 0 1 2 3\n}"
     sections = {"network": {"qpu_count": 3, "topology": "line"}, "plan": {"objective": "duration"}}
-    configuration = build_configuration(text, sections, {"plan": {"partition": [0, 2, 0, 2], "packing": "none"}})
-    problem = Problem(build_planning_circuit(parse_circuit(text), "duration", None))
-    builder = CandidateBuilder(problem, configuration, StageCache(None, ""))
-    candidate = builder.start_candidate(list_generators(configuration)[0])
+    builder = create_builder(text, [0, 2, 0, 2], sections)
+    candidate = builder.start_candidate(list_generators(builder.configuration)[0])
     # 8 periods have 2 pairs, which hold 2 of its 4 slots until the slower hop ends, after 30 ms.
     assert builder.estimate_objective(candidate) == pytest.approx(8 * 2 * 2 * 0.03 / 4, rel=0.01)
 

@@ -165,14 +165,14 @@ class CandidateBuilder:
 
     def estimate_objective(self, candidate: Candidate) -> float:
         """Return the objective as refinement sees it, without a pilot run."""
-        costs, usage = self._charge_candidate(candidate)
+        costs, usage = self.charge_candidate(candidate)
         return costs.linearize(usage.resources)
 
     def build_assignment(self, candidate: Candidate) -> Assignment:
         """Return the router's input."""
         placement, entries = (
             candidate.solution.placement,
-            self._charge_candidate(candidate)[1].entries,
+            self.charge_candidate(candidate)[1].entries,
         )
         pins = self.problem.sort_products(placement).pin_nets.pins
         indices = np.zeros(len(candidate.solution.qpus) + 1, np.int64)
@@ -242,7 +242,7 @@ class CandidateBuilder:
         )
 
     def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> None:
-        (costs, usage), pilot = self._charge_candidate(candidate), evaluation.pilot
+        (costs, usage), pilot = self.charge_candidate(candidate), evaluation.pilot
         local_s = min(float(pilot.busy_times.max()) * pilot.tick_s, pilot.mean_duration_s)
         load = costs.compute_load(usage.resources)
         factor = (pilot.mean_duration_s - local_s) / load if load else 1.0
@@ -267,7 +267,8 @@ class CandidateBuilder:
             faults, hardware, routes, self._options.objective, self._timing, qubit_count, weight
         )
 
-    def _charge_candidate(self, candidate: Candidate) -> tuple[CostModel, Usage]:
+    def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, Usage]:
+        """Return the cost model of a candidate, and the resources that it uses."""
         problem = self.problem.sort_products(candidate.solution.placement)
         costs, (nets, entries, _) = (
             self._build_costs(problem, candidate),
