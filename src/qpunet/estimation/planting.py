@@ -70,7 +70,7 @@ class PathPlanter:
             proposals.append(_build_proposal(graph, 1.0, intensities))
         self._proposals = [item for item in proposals if item.column_probabilities.any()]
         self._sums = _allocate_sums(graph)
-        self.has_paths = bool(self._proposals)
+        self.has_paths, self.arc_count = bool(self._proposals), len(graph.arc_edges)
 
     def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> Shots:
         """Return a shot with a planted path for each of an even number of `timelines`."""

@@ -40,6 +40,7 @@ _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
 _DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 3e-5
+_WEIGHT_S_PER_ARC = 1e-8
 
 
 class RunSettings(NamedTuple):
@@ -107,9 +108,12 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
-    planted_count = int(np.clip(_MIN_RUN_S / 8 / decode_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
+    weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
+    planted_s = max(8 * decode_s, 2 * weight_s)
+    planted_count = int(np.clip(_MIN_RUN_S / planted_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
     planted_count -= planted_count % 2
-    first_limit, limit = _choose_weight_limits(sampler, planted_count, 2 * particle_count)
+    band_count = 2 * int(np.clip(_MIN_RUN_S / 50 / weight_s, _MIN_PARTICLE_COUNT, particle_count))
+    first_limit, limit = _choose_weight_limits(sampler, planted_count, band_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
         start_scale=start_scale,
@@ -119,7 +123,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         particle_count=particle_count,
         timeline_move_count=min(min(level_s / 2, 5e-4) / timeline_s, 32.0),
         planted_count=planted_count if first_limit else 0,
-        band_particle_count=2 * particle_count,
+        band_particle_count=band_count,
         first_band_limit=first_limit,
         weight_limit=limit,
     )
