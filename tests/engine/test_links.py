@@ -153,7 +153,9 @@ def test_moving_window_of_16_bit_clocks_changes_no_result(layer, prefetch):
 
 
 @pytest.mark.parametrize("ending", ["CX 2 0\nM 2", "M 2 3"])
-def test_clock_that_falls_behind_the_window_is_computed_in_32_bits(ending):
-    text = f"CX 2 3\nREPEAT 300 {{\nCX 0 1\n}}\n{ending}"
+@pytest.mark.parametrize(("gate_count", "fits"), [(180, True), (500, False)])
+def test_only_a_wait_beyond_the_window_is_computed_in_32_bits(ending, gate_count, fits):
+    """The shorter wait, about 3.7 s, is more than 2^15 ticks."""
+    text = f"CX 2 3\nREPEAT {gate_count} {{\nCX 0 1\n}}\n{ending}"
     plan = {"partition": [0, 1, 0, 2], "remote_gate": "gate", "packing": "none"}
-    assert not simulate_in_both_widths(text, {"network": {"qpu_count": 3}, "plan": plan})
+    assert simulate_in_both_widths(text, {"network": {"qpu_count": 3}, "plan": plan}) == fits

@@ -1,7 +1,7 @@
 """Keeps clocks in int16 registers, which halves the cost of every operation on them.
 
 The registers hold ticks since a base that each lane moves forward as its shot advances. A clock
-that falls behind the base becomes 0. If a step then reads it, the shots run again with int32
+that falls below the range saturates. If a step then reads it, the shots run again with int32
 registers, whose base stays 0. The results are the same in either width.
 """
 
@@ -14,7 +14,7 @@ from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.jit import inline_kernel, leaf_kernel
 
 _MAX_ADVANCE = 12288
-_MIN_SHIFT = 8192
+_MIN_SHIFT = 12288
 
 
 def can_use_window(parameters: Row) -> bool:
@@ -37,7 +37,31 @@ def get_window_end(registers: Array, parameters: Row) -> int:
 @inline_kernel
 def find_shift(time: Vector, end: int) -> Vector:
     """Return how far the bases must move to put `time` well before the window's `end`."""
-    return max(time - (end - _MIN_SHIFT), 0)
+    return max(time, end - _MIN_SHIFT) - (end - _MIN_SHIFT)
+
+
+@inline_kernel
+def subtract_shift(registers: Array, time: Vector, shift: Vector) -> Vector:
+    """Return `time - shift`, or the lowest value of the registers if that is out of range."""
+    return max(time, shift + np.iinfo(registers.dtype).min) - shift
+
+
+@inline_kernel
+def widen_time(bases: Array, time: Vector) -> Vector:
+    """Return the int32 ticks since the start of the shot."""
+    return convert(time, np.int32) + load(bases, 0)
+
+
+@inline_kernel
+def measure_biased(registers: Array, start: Vector, stop: Vector) -> Vector:
+    """Return `stop - start` plus the registers' lowest value, so that any interval fits."""
+    return stop - start + np.iinfo(registers.dtype).min
+
+
+@inline_kernel
+def remove_bias(registers: Array, interval: Vector) -> Vector:
+    """Return the int32 length of an interval from `measure_biased`."""
+    return convert(interval, np.int32) - np.iinfo(registers.dtype).min
 
 
 @leaf_kernel
@@ -48,10 +72,10 @@ def move_window(registers: Array, bases: Array, address: int, end: int) -> None:
     store(bases, 0, load(bases, 0) + convert(shift, np.int32))
     for row in range(0, len(registers), LANE_COUNT):
         time = load(registers, row)
-        store(registers, row, select(time == never, never, max(time - shift, 0)))
+        store(registers, row, select(time == never, never, subtract_shift(registers, time, shift)))
 
 
 @inline_kernel
-def is_behind_window(bases: Array, time: Vector, max_offset: int) -> bool:
+def is_behind_window(registers: Array, time: Vector, max_offset: int) -> bool:
     """Return whether `time`, a clock plus at most `max_offset`, may have lost its value."""
-    return bool(pack_mask((load(bases, 0) > 0) & (time <= max_offset)))
+    return bool(pack_mask(time <= np.iinfo(registers.dtype).min + max_offset))

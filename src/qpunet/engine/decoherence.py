@@ -114,7 +114,8 @@ def sample_packed_sites(
     """Draw in every lane the error of each site."""
     keep_code_compact()
     for site in sites:
-        elapsed = load(registers, site.stop_address) - load(registers, site.start_address)
+        elapsed = convert(load(registers, site.stop_address), np.int32)
+        elapsed -= convert(load(registers, site.start_address), np.int32)
         decay = decay_classes[site.decay_class]
         x, z = compute_error_probabilities(
             max(convert(elapsed, np.float32) + site.offset, 0), decay.relaxation, decay.dephasing

@@ -53,7 +53,8 @@ def herald_pairs(
     interruption = find_interruption(registers, claims, borrow_time)
     own_time = wait_for_own_slots(registers, claims, trigger)
     start = select(interruption > borrow_time, min(borrow_time, own_time), own_time)
-    remainder = start + duration + protocol_time - interruption
+    interruption = max(interruption, start)  # No difference below can then overflow.
+    remainder = max(start + duration + protocol_time, interruption) - interruption
     resumed = own_time + min(remainder + attempt_time, duration)
     return start, select(remainder > 0, resumed, start + duration)
 

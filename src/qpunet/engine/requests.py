@@ -7,11 +7,12 @@ import numpy as np
 from qpunet.arrays import Array, Row
 from qpunet.engine import stored_pairs
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import get_never
+from qpunet.engine.clock_window import get_never, widen_time
 from qpunet.engine.decoherence import (
     ErrorSampler,
 )
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
+from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.link_totals import (
     ATTEMPT_SUM,
     add_to_row,
@@ -31,7 +32,7 @@ from qpunet.engine.simd import (
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, Totals
-from qpunet.jit import inline_kernel
+from qpunet.jit import inline_kernel, leaf_kernel
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
@@ -51,6 +52,7 @@ class Workspace(NamedTuple):
     Attributes:
         bases: see `clock_window`.
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
+        durations: the time that those samples take on their first hops, in the registers' type.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
         route: a `Route` without hops.
@@ -59,6 +61,7 @@ class Workspace(NamedTuple):
     registers: Array
     bases: Array
     draws: Array
+    durations: Array
     first_draws: Array
     sampler: ErrorSampler
     pairs: PairScratch
@@ -76,6 +79,7 @@ def create_workspace(
         allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
         allocate_aligned(LANE_COUNT, np.int32),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
+        allocate_aligned(DRAW_BLOCK * LANE_COUNT, register_type),
         np.empty(0, np.float32),
         sampler,
         stored_pairs.create_pair_scratch(timeline),
@@ -83,10 +87,24 @@ def create_workspace(
     )
 
 
+@leaf_kernel
+def _convert_draws(
+    requests: Array, hops: Array, draws: Array, durations: Array, sums: Array
+) -> None:
+    """Fill `durations`, and count the attempts of the direct `requests`."""
+    keep_code_compact()
+    for index, request in enumerate(requests):
+        hop = hops[np.uint64(request.hop_start)]
+        if hop.link == request.hop_start:
+            attempts = count_attempts(hop, load(draws, index * LANE_COUNT))
+            store(durations, index * LANE_COUNT, convert(to_ticks(hop, attempts), durations.dtype))
+            add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+
+
 @inline_kernel
-def prepare_draws(workspace: Workspace, request_count: int, stream: tuple[Any, int]) -> None:
-    """Fill `draws` for the block of requests that starts with `stream` = (key, request)."""
-    (key, index), first_draws = stream, workspace.first_draws
+def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, int]) -> None:
+    """Draw for the block of requests that starts with `stream` = (key, request)."""
+    (key, index), first_draws, request_count = stream, workspace.first_draws, len(timeline.requests)
     count = min(request_count - index, DRAW_BLOCK)
     if len(first_draws) == 0:
         fill_exponentials(workspace.draws[: count * LANE_COUNT], key, index)
@@ -94,14 +112,15 @@ def prepare_draws(workspace: Workspace, request_count: int, stream: tuple[Any, i
         stride = len(first_draws) // request_count
         for row in range(count):
             store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
+    requests = get_rows(timeline.requests, index, count)
+    _convert_draws(
+        requests, timeline.hops, workspace.draws, workspace.durations, workspace.pairs.sums
+    )
 
 
 @inline_kernel
-def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
-    """Return how long the attempts of direct request `index` take, and count them."""
-    attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
-    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
-    return convert(to_ticks(hop, attempts), workspace.registers.dtype)
+def _load_duration(workspace: Workspace, index: int) -> Vector:
+    return load(workspace.durations, (index & DRAW_BLOCK - 1) * LANE_COUNT)
 
 
 @inline_kernel
@@ -118,7 +137,7 @@ def serve_plain_request(
     """Return the times of `Totals.trace`."""
     hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
     duration, unrolled = (
-        _draw_duration(workspace, hop, index),
+        _load_duration(workspace, index),
         (_unroll_claim(claims[0]), _unroll_claim(claims[1])),
     )
     ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
@@ -140,14 +159,14 @@ def _herald_direct_pair(
     request = timeline.requests[np.uint64(index)]
     hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
     duration, ticks = (
-        _draw_duration(workspace, hop, index),
+        _load_duration(workspace, index),
         (timeline.parameters[0].protocol_time, hop.attempt_time),
     )
     start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
     if not pack_mask(herald < ready):
         return start, herald - duration, herald
-    store(times, READY, convert(ready, np.int32))
-    store(times, HERALD, convert(herald, np.int32))
+    store(times, READY, widen_time(workspace.bases, ready))
+    store(times, HERALD, widen_time(workspace.bases, herald))
     stored_pairs.store_direct_pair(
         workspace.pairs,
         workspace.sampler,
@@ -155,7 +174,11 @@ def _herald_direct_pair(
         (request, hop),
         derive_key(key, -1 - index),
     )
-    return start, herald - duration, convert(load(times, HERALD), registers.dtype)
+    return (
+        start,
+        herald - duration,
+        convert(load(times, HERALD) - load(workspace.bases, 0), registers.dtype),
+    )
 
 
 @inline_kernel
@@ -170,8 +193,8 @@ def _herald_repeated_pair(
     """Return the heralding time, or `get_never` after a failure that `totals` names."""
     (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
     request = timeline.requests[np.uint64(index)]
-    store(times, START, convert(start, np.int32))
-    store(times, READY, convert(load(registers, request.ready_address), np.int32))
+    store(times, START, widen_time(workspace.bases, start))
+    store(times, READY, widen_time(workspace.bases, load(registers, request.ready_address)))
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     if len(workspace.first_draws):
         stride = len(workspace.first_draws) // len(timeline.requests)
@@ -186,11 +209,12 @@ def _herald_repeated_pair(
     ):
         totals.scalars[columns.ABANDONED] = index + 1
     elif pack_mask(
-        load(times, HERALD) >= np.iinfo(registers.dtype).max - timeline.parameters[0].max_offset
+        load(times, HERALD) - load(workspace.bases, 0)
+        >= np.iinfo(registers.dtype).max - timeline.parameters[0].max_offset
     ):
         totals.scalars[columns.OUT_OF_WINDOW] = 1
     else:
-        return convert(load(times, HERALD), registers.dtype)
+        return convert(load(times, HERALD) - load(workspace.bases, 0), registers.dtype)
     return get_never(registers)
 
 

@@ -15,9 +15,7 @@ from qpunet.engine.decoherence import (
     start_processes,
 )
 from qpunet.engine.link_totals import (
-    ATTEMPT_SUM,
     flush_sums,
-    get_link_row,
     sum_ticks,
     update_maximum,
 )
@@ -45,7 +43,7 @@ from qpunet.jit import inline_kernel, leaf_kernel
 
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
-_INPUT_LOOKAHEAD, _REQUEST_LOOKAHEAD = 24, 2
+_INPUT_LOOKAHEAD = 24
 _SITES_PER_CACHE_LINE = 64 // columns.IDLE_SITE.itemsize
 
 
@@ -82,16 +80,6 @@ def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int
 
 
 @inline_kernel
-def _prefetch_link(timeline: Timeline, sums: Array, request_index: int) -> None:
-    link = timeline.requests[
-        np.uint64(min(request_index + _REQUEST_LOOKAHEAD, len(timeline.requests) - 1))
-    ].hop_start
-    prefetch(timeline.hops, link)
-    for offset in range(0, LANE_COUNT, 16):
-        prefetch(sums, get_link_row(link, ATTEMPT_SUM) * LANE_COUNT + offset)
-
-
-@inline_kernel
 def _sample_segment(
     timeline: Timeline, workspace: Workspace, segment: Row, site_start: int, envelope: Vector
 ) -> None:
@@ -125,7 +113,7 @@ def _run_steps(
     input_index = site_start = claim_start = request_index = release_index = 0
     for segment_index, segment in enumerate(timeline.segments):
         earliest_read, prefetched_site = get_never(registers), site_start
-        envelope, first_step = earliest_read * 0, segment_index * SEGMENT_STEPS
+        envelope, first_step = ~earliest_read, segment_index * SEGMENT_STEPS
         for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
             step = timeline.steps[np.uint64(step_index)]
             prefetch(timeline.idle_sites, prefetched_site)
@@ -137,10 +125,8 @@ def _run_steps(
             if step.kind >= columns.PLAIN_REQUEST:
                 request, stream = timeline.requests[np.uint64(request_index)], (key, request_index)
                 claims = get_rows(timeline.claims, claim_start, request.claim_count)
-                if is_large:
-                    _prefetch_link(timeline, workspace.pairs.sums, request_index)
                 if request_index & DRAW_BLOCK - 1 == 0:
-                    prepare_draws(workspace, len(timeline.requests), stream)
+                    prepare_draws(timeline, workspace, stream)
                 if step.kind == columns.PLAIN_REQUEST:
                     times = serve_plain_request(timeline, workspace, claims, request_index, time)
                 else:
@@ -159,22 +145,26 @@ def _run_steps(
             elif step.kind == columns.RELEASE:
                 release_slot(registers, timeline.claims[claim_start], time)
                 qpu = timeline.release_qpus[release_index]
-                totals.hold_times[qpu] += sum_ticks(time - earliest, shot_count)
-                update_maximum(scalars, columns.MAX_HOLD, time - earliest, shot_count)
+                hold_time = convert(time, np.int32) - convert(earliest, np.int32)
+                totals.hold_times[qpu] += sum_ticks(hold_time, shot_count)
+                update_maximum(scalars, columns.MAX_HOLD, hold_time, shot_count)
                 claim_start, release_index = claim_start + 1, release_index + 1
             store(registers, step.address, time)
-            envelope, earliest_read = max(envelope, time - earliest), min(earliest_read, earliest)
+            interval = clock_window.measure_biased(registers, earliest, time)
+            envelope, earliest_read = max(envelope, interval), min(earliest_read, earliest)
             if pack_mask(time > window_end):
                 if scalars[columns.ABANDONED] or scalars[columns.OUT_OF_WINDOW]:
                     return False
-                earliest_read = max(earliest_read - clock_window.find_shift(time, window_end), 0)
+                shift = clock_window.find_shift(time, window_end)
+                earliest_read = clock_window.subtract_shift(registers, earliest_read, shift)
                 clock_window.move_window(registers, workspace.bases, step.address, window_end)
-        if is_behind_window(workspace.bases, earliest_read, parameters.max_offset):
+        if is_behind_window(workspace.registers, earliest_read, parameters.max_offset):
             scalars[columns.OUT_OF_WINDOW] = 1
             return False
+        envelope_ticks = clock_window.remove_bias(registers, envelope)
         if traced_count:
-            totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
-        _sample_segment(timeline, workspace, segment, site_start, envelope)
+            totals.envelopes[segment_index] += sum_ticks(envelope_ticks, LANE_COUNT)
+        _sample_segment(timeline, workspace, segment, site_start, envelope_ticks)
         site_start = segment.site_stop
     return True
 
@@ -188,8 +178,8 @@ def _add_durations(
         time = broadcast(finish.offset)
         if finish.address != timeline.parameters[0].zero_address:
             clock = load(workspace.registers, finish.address)
-            totals.scalars[columns.OUT_OF_WINDOW] |= is_behind_window(workspace.bases, clock, 0)
-            time += convert(clock, np.int32) + load(workspace.bases, 0)
+            totals.scalars[columns.OUT_OF_WINDOW] |= is_behind_window(workspace.registers, clock, 0)
+            time += clock_window.widen_time(workspace.bases, clock)
         totals.finish_times[qpu] += sum_ticks(time, shot_count)
         duration = max(duration, time)
     totals.scalars[columns.DURATION] += sum_ticks(duration, shot_count)
