@@ -65,6 +65,11 @@ All of a host's workers shared one scheduler autogroup. A sweep's first compilat
 compilations on two cores, a distance-5 compilation took 2.5 s (worst 3.1) with it and 6.0 s (7.3) without, in 12 alternating
 runs each. Niceness has no effect between groups, so surplus long ones are demoted through `/proc/PID/autogroup`.
 
+## Shared searches
+
+Thirty configurations now wait for one search, and then compile cheaply, so the recent mean underestimated the next wait. The
+lookahead includes the sweep's longest compilation. In five simulated reference sweeps that saved 0% to 2.6% of the time.
+
 ## Forty users
 
 `benchmarks/load.py --phases leader --seconds 100`: 12,000 queued configurations on 32 otherwise idle AMD EPYC vCPUs, with
@@ -81,6 +86,7 @@ the leader killed once. Each column is one run, in seconds at the client. No run
 A reference job misses its target, and a guest's is slower than before. Its default plan took 25 CPU seconds to compile in these
 runs, on one thread. More compilations at priority gained nothing and slowed the reads (commit de36bae), so that was reverted. The
 longer compilations also left the backlog's batches 50% of the cores instead of 68%, and one user had no batch in the 100 s.
+The search has become faster since, and these runs were not repeated.
 
 Reads miss their target as before. Encoding a queued configuration's result takes 80 us and has no dominant part, and the agents
 used a fifth of a core each. The rest of the wait was not located.

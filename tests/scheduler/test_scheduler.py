@@ -43,6 +43,19 @@ def test_compilation_runs_ahead_but_not_far():
     assert len(simulation.compile_counts) <= finished_count + 4
 
 
+def test_compilation_runs_ahead_of_occasional_shared_searches():
+    simulation = Simulation(core_count=32)
+    jobs = simulation.submit("ada", 300, 60, batch_seconds=1, compile_seconds=2)
+    for index in range(0, 300, 30):
+        jobs[index].compile_seconds = 16
+        for job in jobs[index + 1 : index + 30]:
+            job.search_owner = jobs[index]
+    simulation.run(30)
+    simulation.cpu_seconds.clear()
+    simulation.run(400)
+    assert simulation.get_utilization(400) > 0.99
+
+
 def test_a_backlog_compiles_each_configuration_on_one_machine():
     simulation = Simulation(machine_count=6)
     simulation.submit("ada", 300, 20, batch_seconds=4, compile_seconds=5)

@@ -26,6 +26,8 @@ class Job:
     later_batches: set = field(default_factory=set)
     submitted_at: float = 0.0
     has_plan: bool = False
+    search_owner: "Job | None" = None
+    """The job for whose plan this one's compilation waits, without using a core."""
     first_result_at: float | None = None
     finished_at: float | None = None
 
@@ -102,7 +104,12 @@ class Simulation:
             host.remaining_seconds[lease] = host.costs[lease] = self._get_cost(lease)
 
     def _advance_machine(self, hosts):
-        leases = [(host, lease) for host in hosts for lease in host.remaining_seconds]
+        leases = [
+            (host, lease)
+            for host in hosts
+            for lease in host.remaining_seconds
+            if (owner := self.jobs[lease.key].search_owner) is None or owner.has_plan
+        ]
         for host, lease in leases:
             seconds = STEP_S * min(1, self.core_count / len(leases))
             self.cpu_seconds[self.jobs[lease.key].user] += seconds

@@ -79,7 +79,7 @@ class CompilePolicy:
         foreground = user.list_foreground()
         short_sweeps = []
         for sweep in foreground:
-            lookahead_s = _get_lookahead(sweep.compile_seconds)
+            lookahead_s = _get_lookahead(sweep.compile_seconds, sweep.longest_compile_seconds)
             is_short = machine.queued_seconds < lookahead_s or (
                 checks_shares
                 and (sweep.has_plan or not sweep.active)
@@ -178,6 +178,10 @@ def _is_worth_copying(work: Work) -> bool:
     return has_batches and work.estimate_pending_seconds() > min_seconds
 
 
-def _get_lookahead(compile_seconds: float | None) -> float:
-    """Return for how many seconds prepared batches must last to cover another compilation."""
-    return 1 + 2 * (compile_seconds or 0.0)
+def _get_lookahead(recent_seconds: float | None, longest_seconds: float = 0.0) -> float:
+    """Return for how many seconds prepared batches must last to cover another compilation.
+
+    After many cheap compilations, the next ones may all wait for one long search that they share.
+    """
+    recent_seconds = recent_seconds or 0.0
+    return 1 + recent_seconds + max(recent_seconds, longest_seconds)

@@ -48,6 +48,7 @@ class SweepQueue:
     batch_lease_count: int = 0
     cpu_seconds: float = 0.0
     compile_seconds: float | None = None
+    longest_compile_seconds: float = 0.0
     shot_seconds: float | None = None
     predicted_shot_seconds: float = 0.0
 

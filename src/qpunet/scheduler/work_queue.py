@@ -114,6 +114,9 @@ class WorkQueue:
             sweep.compile_seconds = update_cost_estimate(
                 sweep.compile_seconds, usage.compile_seconds
             )
+            sweep.longest_compile_seconds = max(
+                sweep.longest_compile_seconds, usage.compile_seconds
+            )
             user.compile_seconds = update_cost_estimate(user.compile_seconds, usage.compile_seconds)
         if usage.shot_count:
             sweep.has_result = True
