@@ -24,7 +24,7 @@ from faults.workload import LivenessError, wait_until
 from qpunet.cluster.client_file import ClientSettings, read_client_file
 from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
 from qpunet.network.identity import load_identity
-from qpunet.replication.etcd.member import get_client_url
+from qpunet.replication.protocol.etcd_layout import get_client_url
 
 _PORT = 7420
 _MAX_ETCD_MEMBER_COUNT = 5

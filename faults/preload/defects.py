@@ -76,14 +76,14 @@ def _plant_false_relay_reports() -> None:
     """A relay returns its own report for each host that does not answer. It takes a partition."""
     from msgspec.structs import replace
 
-    from qpunet.replication.participant import Participant
+    from qpunet.replication.protocol.follower import Follower
 
-    async def serve_relay_sync(original: Any, participant: Any, relay: Any) -> Any:
-        reports = await original(participant, relay)
-        own_report = participant.get_report()
+    async def serve_relay_sync(original: Any, follower: Any, relay: Any) -> Any:
+        reports = await original(follower, relay)
+        own_report = follower._host.get_report()
         return {host.name: replace(own_report, member=host) for host in relay.hosts} | reports
 
-    _wrap_function(Participant, "_serve_relay_sync", serve_relay_sync)
+    _wrap_function(Follower, "serve_relay_sync", serve_relay_sync)
 
 
 def _plant_partial_commit() -> None:

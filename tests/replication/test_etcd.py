@@ -11,7 +11,7 @@ from qpunet.deployment.hosts import create_first_host, create_joining_host
 from qpunet.errors import InvalidInputError
 from qpunet.replication.etcd.binary import find_etcd, read_etcd_version
 from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.etcd.member import get_client_url
+from qpunet.replication.protocol.etcd_layout import get_client_url
 from tests.support.ledger_cluster import TIMEOUT_S, LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

@@ -11,10 +11,12 @@ from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.records import Record, RecordId
 from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.etcd.client import EtcdClient, EtcdUnavailableError
+from qpunet.replication.etcd.client import EtcdClient
 from qpunet.replication.etcd.log import EtcdLog, SupersededError
-from qpunet.replication.etcd.member import EtcdMember, get_client_url, get_peer_url
-from qpunet.replication.messages import StartEtcdRequest
+from qpunet.replication.etcd.member import EtcdMember
+from qpunet.replication.protocol.errors import EtcdUnavailableError
+from qpunet.replication.protocol.etcd_layout import get_client_url, get_peer_url
+from qpunet.replication.protocol.messages import StartEtcdRequest
 from tests.support.ledger_cluster import TIMEOUT_S, run_async, wait_until
 from tests.support.ledger_entries import create_plan
 

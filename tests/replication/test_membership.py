@@ -7,7 +7,7 @@ from qpunet.deployment.hosts import create_joining_host
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.blobs import compute_digest
 from qpunet.network.identity import read_known_membership
-from qpunet.replication import messages
+from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

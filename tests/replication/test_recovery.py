@@ -9,7 +9,7 @@ import pytest
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.replica import DATABASE_NAME
-from qpunet.replication import messages
+from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

@@ -17,10 +17,10 @@ from qpunet.ledger.entries import SetMembers
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication import messages
 from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.etcd.member import get_client_url
 from qpunet.replication.host import MAX_ENTRY_BYTES
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.etcd_layout import get_client_url
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 

@@ -7,9 +7,10 @@ from qpunet.deployment.hosts import create_local_hosts
 from qpunet.ledger.errors import UnavailableError
 from qpunet.network.identity import delete_host
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication import messages
-from qpunet.replication.etcd.client import EtcdClient, EtcdUnavailableError
-from qpunet.replication.etcd.member import get_client_url
+from qpunet.replication.etcd.client import EtcdClient
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.errors import EtcdUnavailableError
+from qpunet.replication.protocol.etcd_layout import get_client_url
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

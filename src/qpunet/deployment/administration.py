@@ -10,8 +10,8 @@ from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.model import Member, Position
 from qpunet.network.identity import list_identities
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication import messages
-from qpunet.replication.messages import MemberAction, MemberChange
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.messages import MemberAction, MemberChange
 
 _POLL_TIMEOUT_S = 2.0
 _REQUEST_TIMEOUT_S = 60.0

@@ -23,7 +23,7 @@ from qpunet.ledger.transitions import apply_record
 from qpunet.network.identity import JOIN_FILE_NAME
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.file_transfer import download_blob, download_snapshot
-from qpunet.replication.generations import EPOCHS_PER_GENERATION
+from qpunet.replication.protocol.generations import EPOCHS_PER_GENERATION
 from qpunet.replication.replica_copy import create_directory_atomically
 
 _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION

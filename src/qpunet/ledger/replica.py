@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
 from pathlib import Path
-from typing import TypeVar
+from typing import ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from qpunet.ledger.state import LedgerState
 from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
 
+Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
 
 DATABASE_NAME = "replica.sqlite"
@@ -59,6 +60,14 @@ class Replica:
 
         return await asyncio.shield(run())
 
+    async def _run_in_thread(
+        self,
+        function: Callable[Arguments, Result],
+        *args: Arguments.args,
+        **kwargs: Arguments.kwargs,
+    ) -> Result:
+        return await asyncio.to_thread(function, *args, **kwargs)
+
     def _require_open(self) -> None:
         if self.is_damaged or not self._is_open:
             raise UnavailableError(f"replica {self._path} is not open")
@@ -90,7 +99,7 @@ class Replica:
     async def _reload(self) -> None:
         self.is_damaged = True
         self._close_database()
-        self._database, self.state, records = await asyncio.to_thread(self._load)
+        self._database, self.state, records = await self._run_in_thread(self._load)
         self._applied = deque(records[:1], maxlen=_CACHED_RECORD_COUNT)
         self.pending = records[1:]
         self._is_open, self.is_damaged = True, False
@@ -118,6 +127,11 @@ class Replica:
     def metadata(self) -> Metadata:
         """The stored metadata."""
         return self._database.metadata
+
+    @property
+    def is_intact(self) -> bool:
+        """Whether the replica was complete once, as opposed to empty or still catching up."""
+        return self.metadata.is_intact
 
     @property
     def _last_record(self) -> Record | None:
@@ -210,7 +224,7 @@ class Replica:
             replaced = self.pending[index - self.state.position.index - 1 :]
             del self.pending[len(self.pending) - len(replaced) :]
             try:
-                await asyncio.to_thread(self._database.write_records, index, new_records)
+                await self._run_in_thread(self._database.write_records, index, new_records)
             except UnavailableError:
                 self.pending += replaced
                 raise
@@ -236,13 +250,15 @@ class Replica:
 
         async def write() -> None:
             self._require_epoch(epoch - 1)
-            await asyncio.to_thread(self._database.update_metadata, promised_epoch=epoch)
+            await self._run_in_thread(self._database.update_metadata, promised_epoch=epoch)
 
         await self._write(write)
 
     async def mark_intact(self) -> None:
         """Record that this replica has caught up, so that it counts at a cold start."""
-        await self._write(lambda: asyncio.to_thread(self._database.update_metadata, is_intact=True))
+        await self._write(
+            lambda: self._run_in_thread(self._database.update_metadata, is_intact=True)
+        )
 
     async def write_checkpoint(self, trim_index: int = 0) -> None:
         """Store the state's buffered changes, and trim the applied records below `trim_index`."""
@@ -250,7 +266,7 @@ class Replica:
         async def write() -> None:
             if state is not self.state:
                 raise UnavailableError("the replica was reloaded during a checkpoint")
-            await asyncio.to_thread(self._database.write_checkpoint, groups, position, trim_index)
+            await self._run_in_thread(self._database.write_checkpoint, groups, position, trim_index)
             self._trim_index = min(trim_index, position.index)
             checkpoint.release_buffers()
 
@@ -270,7 +286,7 @@ class Replica:
     async def write_snapshot(self, target: Path) -> None:
         """Copy the current state and the log to the new file `target`."""
         await self.write_checkpoint()
-        await asyncio.to_thread(self._database.write_snapshot, target)
+        await self._run_in_thread(self._database.write_snapshot, target)
 
     async def install_snapshot(self, snapshot: Path, epoch: int) -> None:
         """Replace the state and the log with another replica's `snapshot`, which is consumed."""
@@ -285,12 +301,12 @@ class Replica:
 
         async def write() -> None:
             self._require_epoch(epoch)
-            await asyncio.to_thread(prepare)
+            await self._run_in_thread(prepare)
             self._mark_damaged()
             self._close_database()
             for path in list_database_files(self._path)[1:]:
                 path.unlink(missing_ok=True)
-            await asyncio.to_thread(replace_durably, snapshot, self._path)
+            await self._run_in_thread(replace_durably, snapshot, self._path)
             await self._reload()
 
         await self._write(write)

@@ -15,54 +15,47 @@ from qpunet.network.identity import (
     write_known_membership,
 )
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
-from qpunet.replication import messages
-from qpunet.replication.messages import (
+from qpunet.replication.driver import Driver
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     MemberChange,
 )
-from qpunet.replication.participant import Participant
 
 _logger = logging.getLogger(__name__)
 
 
 class Enrollment:
-    """The background tasks of one host.
+    """The background tasks of one host."""
 
-    Attributes:
-        durable_index: an index that was durable before this host started.
-        join_refusal: why the cluster refuses this host as a member.
-    """
-
-    def __init__(self, participant: Participant, identity: HostIdentity) -> None:
-        self._participant = participant
-        self._replica = participant.replica
+    def __init__(self, driver: Driver, identity: HostIdentity) -> None:
+        self._driver = driver
+        self._replica = driver.replica
         self._identity = identity
         self._membership = read_known_membership(identity)
-        self.durable_index = self._membership.index
-        self.join_refusal: str | None = None
 
     async def join_cluster(self) -> None:
         """Ask the seeds for membership, until a leader has filled this host's empty replica."""
         if self._identity.name in self._membership.names:
-            return  # The leader calls a member, and a seed might be a fork that would admit it.
-        participant = self._participant
+            return  # The leader calls a member, and a seed might be a split brain that admits it.
+        driver = self._driver
         seeds = [seed for seed in self._identity.seeds if seed.name != self._identity.name]
-        change = MemberChange("join", participant.member)
-        while seeds and not participant.replica.metadata.is_intact:
-            if participant.leader is None:
+        change = MemberChange("join", self._identity.member)
+        while seeds and not driver.replica.is_intact:
+            if driver.leader is None:
                 with suppress(UnavailableError):
                     seed = random.choice(seeds)
-                    outcome = await participant.rpc.call(
+                    outcome = await driver.rpc.call(
                         seed, messages.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
                     )
-                    self.join_refusal = outcome.reason
+                    driver.join_refusal = outcome.reason
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def record_membership(self) -> None:
         """Store each change of the members, so that a later start recognises an older disk."""
         while True:
-            await self._participant.changed.wait_until(
+            await self._driver.changed.wait_until(
                 lambda: (
                     self._replica.state.position.index > self._membership.index
                     and self._replica.state.members.keys() != self._membership.names

@@ -21,18 +21,15 @@ from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_file, read_chunk
-from qpunet.replication import messages
-from qpunet.replication.messages import ChunkRequest, FetchRequest
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.errors import BlobLostError
+from qpunet.replication.protocol.messages import ChunkRequest, FetchRequest
 
 _SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _CONCURRENT_FETCH_COUNT = 8
 _CONCURRENT_DISTRIBUTION_COUNT = 2
 """A distribution makes a call to every host, and all hosts may have several plans at once."""
-
-
-class BlobLostError(UnavailableError):
-    """Every host answered, and none has the blob."""
 
 
 async def _download(

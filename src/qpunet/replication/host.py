@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from qpunet.ledger.entries import CommitBatch, Entry, Outcome
+from qpunet.ledger.entries import CommitBatch, Entry, Outcome, SetMembers, SubmitSweep
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Position
@@ -15,26 +15,29 @@ from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
 from qpunet.network.identity import HostIdentity, lock_identity
 from qpunet.network.methods import Method, PeerStoppedError, Request, Response
-from qpunet.replication import messages, peer_confirmation
-from qpunet.replication.election import Election
+from qpunet.replication.driver import Driver, Subscriber
 from qpunet.replication.enrollment import Enrollment
 from qpunet.replication.etcd.binary import DEGRADED
-from qpunet.replication.leader import Leader
-from qpunet.replication.messages import (
+from qpunet.replication.protocol import events, messages, peer_confirmation
+from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     AppendRequest,
     AppendResponse,
     MemberChange,
 )
-from qpunet.replication.participant import Participant, Subscriber
 from qpunet.replication.revocation import Revocations
 from qpunet.replication.storage import StorageSettings
+from qpunet.replication.storage_maintenance import StorageMaintenance
 
 MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
+_PEER_CONFIRMATION_DELAY_S = 0.03
+"""A working leader has usually confirmed a read by then."""
+
+_ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
 
 class HostStatus(msgspec.Struct, frozen=True):
@@ -58,99 +61,96 @@ class LedgerHost:
         self.name = identity.name
         self._lock_file = lock_identity(identity, is_blocking=False)
         create_private_directory(identity.ledger_directory)
-        self._participant = Participant(identity, etcd_path, settings or StorageSettings())
-        self._enrollment = Enrollment(self._participant, identity)
-        self._election = Election(self._participant, self._enrollment)
-        self._revocations = Revocations(self._participant, identity)
-        self._changed = self._participant.changed
+        self._settings = settings or StorageSettings()
+        driver = self._driver = Driver(identity, etcd_path, self._settings)
+        self._enrollment = Enrollment(driver, identity)
+        self._revocations = Revocations(driver, identity)
+        self._host_state = driver.machine.host
+        self._election = driver.machine.election
+        self._changed = driver.changed
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.APPEND_BATCH, self._serve_append)
-        self.register(messages.REQUIRE_SPACE, self._serve_require_space)
-        self.register(messages.CONFIRM_POSITION, self._serve_confirm_position)
-        self.register(messages.LEADER_CHANGE_MEMBER, self._serve_leader_change_member)
         self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
         self.register(messages.RECOVER, lambda _: self.recover())
 
     async def start(self) -> None:
         """Load the replica and start replicating. It does not wait for other hosts."""
-        participant = self._participant
-        await participant.open()
-        await participant.rpc.listen()
-        participant.rpc.handle_disconnection = lambda: participant.tasks.start_once(
+        driver = self._driver
+        await driver.start()
+        driver.rpc.handle_disconnection = lambda: driver.tasks.start_once(
             "probe leader", self._probe_leader
         )
         for loop in (
             self._revocations.store_serials,
             lambda: self._revocations.register_certificate(self.append),
-            participant.maintain,
-            participant.blobs.scrub,
-            self._election.run,
+            StorageMaintenance(driver, self._settings).run_periodically,
+            driver.blobs.scrub,
             self._enrollment.join_cluster,
             self._enrollment.record_seeds,
             self._enrollment.record_membership,
         ):
-            participant.tasks.start(loop())
+            driver.tasks.start(loop())
 
     async def stop(self) -> None:
         """Stop replicating, and end the etcd process."""
         with self._lock_file:
-            await self._participant.close()
+            await self._driver.close()
 
     @property
     def state(self) -> LedgerState:
         """The majority-durable state. It may be old: call `synchronize` before a client's read."""
-        return self._participant.replica.state
+        return self._driver.replica.state
 
     @property
     def leader_name(self) -> str | None:
         """The host that this one follows."""
-        return leader.name if (leader := self._participant.leader) else None
+        return leader.name if (leader := self._driver.leader) else None
 
     @property
     def is_leader(self) -> bool:
         """Whether this host leads, and its state holds every earlier commit."""
-        return self._election.leader is not None and self._election.leader.is_established
+        return self._election.leader is not None and self._election.leader.term.is_established
 
     @property
     def term(self) -> Position:
         """Identifies the current leadership."""
-        return self._participant.term
+        return self._host_state.term
 
     @property
     def etcd_pid(self) -> int | None:
         """The process ID of this host's etcd member, if it runs one."""
-        return self._participant.etcd.pid
+        return self._driver.etcd.pid
 
     @property
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
-        return self._participant.rpc.sent_bytes
+        return self._driver.rpc.sent_bytes
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""
-        participant = self._participant
+        driver = self._driver
         reason = None
-        if participant.epoch_failure:
-            reason = f"no epoch can start: {participant.epoch_failure}"
-            if participant.leader is None and self._election.obstacle not in reason:
-                reason += f"; {self._election.obstacle}"
-        elif participant.leader is None:
-            reason = self._election.obstacle
-        elif participant.promised_epoch > self.term.epoch:
-            reason = f"epoch {participant.promised_epoch} is starting"
-        elif participant.admission != "admitted" or self.state.position < self.term:
+        if self._host_state.epoch_failure:
+            reason = f"no epoch can start: {self._host_state.epoch_failure}"
+            if driver.leader is None and self._election.failure_reason not in reason:
+                reason += f"; {self._election.failure_reason}"
+        elif driver.leader is None:
+            reason = self._election.failure_reason
+        elif self._host_state.promised_epoch > self.term.epoch:
+            reason = f"epoch {self._host_state.promised_epoch} is starting"
+        elif self._host_state.admission != "admitted" or self.state.position < self.term:
             reason = f"the host is catching up with leader {self.leader_name}"
         elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
             reason = "the host is joining the cluster"
-        etcd_failure = participant.etcd.get_report().failure
+        etcd_failure = driver.etcd.get_report().failure
         return HostStatus(
             name=self.name,
             is_ready=reason is None,
             reason=reason or (etcd_failure and f"{DEGRADED}: {etcd_failure}"),
             position=self.state.position,
             leader_name=self.leader_name,
-            has_space=participant.disk.has_space,
+            has_space=driver.disk.has_space,
             etcd_pid=self.etcd_pid,
         )
 
@@ -161,7 +161,7 @@ class LedgerHost:
 
     def subscribe(self, callback: Subscriber) -> None:
         """Call `callback` with the changed configurations' keys, or with None for "any"."""
-        self._participant.subscribers.append(callback)
+        self._driver.subscribers.append(callback)
 
     async def wait_for_change(self, position: Position, timeout: float) -> bool:
         """Wait until the state is past `position`, and return False after `timeout` seconds."""
@@ -171,7 +171,7 @@ class LedgerHost:
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
     ) -> None:
         """Serve `method` to the other hosts."""
-        self._participant.rpc.register(method, handler)
+        self._driver.rpc.register(method, handler)
 
     async def call(
         self,
@@ -181,36 +181,35 @@ class LedgerHost:
         timeout: float = 2,
     ) -> Response:
         """Call `method` on a member once. Every failure raises `UnavailableError`."""
-        participant = self._participant
+        driver = self._driver
         peer = (
-            participant.member
+            self._host_state.member
             if host_name == self.name
-            else participant.replica.members.get(host_name)
+            else driver.replica.members.get(host_name)
         )
         if peer is None:
             raise UnavailableError(f"host {host_name} is not a member")
-        return await participant.rpc.call(peer, method, request, timeout)
+        return await driver.rpc.call(peer, method, request, timeout)
 
     async def call_leader(
         self, method: Method[Request, Response], request: Request, timeout: float = 2
     ) -> Response:
         """Call `method` on the leader once, and give up as soon as the leader is lost."""
-        participant = self._participant
-        leader = participant.leader
+        driver = self._driver
+        leader = driver.leader
         if leader is None:
-            raise UnavailableError(f"host {self.name} has no leader: {self._election.obstacle}")
-        call = asyncio.ensure_future(
-            participant.leader_calls.call(leader, method, request, timeout)
-        )
+            raise UnavailableError(
+                f"host {self.name} has no leader: {self._election.failure_reason}"
+            )
+        call = asyncio.ensure_future(driver.leader_calls.call(leader, method, request, timeout))
         try:
-            while not call.done() and participant.leader == leader:
+            while not call.done() and driver.leader == leader:
                 await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
             if not call.done():
                 raise UnavailableError(f"host {self.name} lost leader {leader.name}")
             return call.result()
         except PeerStoppedError:
-            if participant.leader == leader:
-                participant.follow(None)  # The election need not wait for the leader's timeout.
+            driver.send_event(events.LeaderStopped(leader))
             raise
         finally:
             if not call.cancel() and not call.cancelled():
@@ -239,7 +238,7 @@ class LedgerHost:
         raise UnavailableError(f"the ledger is unavailable after {timeout:g} s: {reason}")
 
     async def _wait_for_position(self, position: Position) -> None:
-        replica = self._participant.replica
+        replica = self._driver.replica
         await self._changed.wait_until(
             lambda: self.state.position >= position and not replica.is_damaged
         )
@@ -252,13 +251,23 @@ class LedgerHost:
 
         return await self._retry(attempt, timeout)
 
+    async def _confirm_with_peers(self) -> Position:
+        delay_s = _PEER_CONFIRMATION_DELAY_S
+        while True:
+            await asyncio.sleep(delay_s)
+            with suppress(UnavailableError):
+                position = await self._driver.send_request(events.CONFIRM_WITH_PEERS, None)
+                await self._wait_for_position(position)
+                return self.state.position
+            delay_s = min(2 * delay_s, messages.POLL_TIMEOUT_S)
+
     async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
         """Wait until `state` holds everything that any host showed or acknowledged before now."""
         confirmations = [self._confirm_with_leader(timeout)]
         if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
-            confirmations.append(peer_confirmation.confirm_with_peers(self._participant))
+            confirmations.append(self._confirm_with_peers())
         position = await run_first(*confirmations)
-        lost_ranges = self._participant.replica.metadata.lost_ranges
+        lost_ranges = self._driver.replica.metadata.lost_ranges
         if minimum and (
             not self.state.includes(minimum) or any(a < minimum < b for a, b in lost_ranges)
         ):
@@ -275,15 +284,15 @@ class LedgerHost:
 
         After an `UnavailableError` the entry may still commit. Repeating it is safe.
         """
-        participant = self._participant
-        request = AppendRequest(participant.member, msgspec.json.encode(entry.pack()))
+        driver = self._driver
+        request = AppendRequest(self._host_state.member, msgspec.json.encode(entry.pack()))
         if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
             return Outcome(
                 "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
             )
         try:
             for data in blobs:
-                await participant.blobs.put(data)
+                await driver.blobs.put(data)
         except OSError as error:
             # Only the leader knows whether another host could accept the entry.
             await self.call_leader(messages.REQUIRE_SPACE, None)
@@ -295,9 +304,9 @@ class LedgerHost:
         async def attempt() -> Outcome:
             # Without a leader, offers on every retry would load the hosts too much to elect one.
             nonlocal is_distributed
-            if not is_distributed and participant.leader:
-                is_distributed = await participant.transfer.distribute_blobs(
-                    entry.blob_digests, participant.member
+            if not is_distributed and driver.leader:
+                is_distributed = await driver.transfer.distribute_blobs(
+                    entry.blob_digests, self._host_state.member
                 )
             response = await self.call_leader(method, request, timeout)
             await self._wait_for_position(response.position)
@@ -307,11 +316,11 @@ class LedgerHost:
 
     async def get_blob(self, digest: str) -> bytes:
         """Return a blob, from another host if this one lacks it or its copy is corrupt."""
-        participant = self._participant
-        data = await participant.blobs.get(digest)
+        driver = self._driver
+        data = await driver.blobs.get(digest)
         if data is None:
-            await participant.transfer.fetch_blobs([digest], participant.leader)
-            data = await participant.blobs.get(digest)
+            await driver.transfer.fetch_blobs([digest], driver.leader)
+            data = await driver.blobs.get(digest)
         if data is None:
             raise UnavailableError(f"host {self.name} cannot read blob {digest}")
         return data
@@ -328,21 +337,18 @@ class LedgerHost:
         await self._election.force_recovery()
         return await self._confirm_with_leader(_RECOVERY_TIMEOUT_S)
 
-    def _get_own_term(self) -> Leader:
-        if self._election.leader is None:
-            raise UnavailableError(f"host {self.name} does not lead")
-        return self._election.leader
-
     async def _serve_append(self, request: AppendRequest) -> AppendResponse:
-        return await self._get_own_term().serve_append(request)
-
-    async def _serve_require_space(self, _: None) -> None:
-        self._get_own_term().require_space()
-
-    async def _serve_confirm_position(self, _: None) -> Position:
-        return await self._get_own_term().confirm_position()
-
-    async def _serve_leader_change_member(self, change: MemberChange) -> Outcome:
-        if self._election.membership is None:
-            raise UnavailableError(f"host {self.name} does not lead")
-        return await self._election.membership.change_member(change)
+        """Validate a host's entry, and propose it."""
+        leader = self._driver.machine.get_own_leader()
+        try:
+            entry = _ENTRY_DECODER.decode(request.entry_json)
+            if isinstance(entry, SetMembers):
+                raise ValueError("only the leader changes the membership")
+            for digest in entry.blob_digests:
+                self._driver.blobs.get_path(digest)
+        except (ValueError, msgspec.DecodeError) as error:
+            return AppendResponse(Outcome("rejected", f"invalid entry: {error}"), Position())
+        if isinstance(entry, SubmitSweep) and not self.state.get_sweep(entry.sweep_id):
+            leader.require_space()
+        proposal = events.ProposeRequest(request.origin, entry, request.entry_json)
+        return await self._driver.send_request(events.PROPOSE, proposal)

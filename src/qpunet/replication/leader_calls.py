@@ -19,8 +19,8 @@ from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.network.methods import Method, Reply, Request, Response
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication import messages
-from qpunet.replication.messages import CombinedCalls, ForwardRequest
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.messages import CombinedCalls, ForwardRequest
 
 _MAX_OPEN_CALL_COUNT = 1024
 """Of one frequent method, over all hosts. After a stall, more would overload the leader at once."""

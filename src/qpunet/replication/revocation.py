@@ -13,8 +13,8 @@ from contextlib import suppress
 from qpunet.ledger.entries import Entry, RegisterCertificate
 from qpunet.ledger.errors import UnavailableError
 from qpunet.network.identity import HostIdentity
-from qpunet.replication.messages import LEADER_TIMEOUT_S
-from qpunet.replication.participant import Participant
+from qpunet.replication.driver import Driver
+from qpunet.replication.protocol.messages import LEADER_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -22,28 +22,28 @@ _logger = logging.getLogger(__name__)
 class Revocations:
     """One host's part. It also keeps the list beside its identity, for etcd and for the nodes."""
 
-    def __init__(self, participant: Participant, identity: HostIdentity) -> None:
-        self._participant = participant
+    def __init__(self, driver: Driver, identity: HostIdentity) -> None:
+        self._driver = driver
         self._credentials = identity.credentials
         self._own_serial = identity.credentials.read_serial()
         self._stored_serials = identity.credentials.read_revoked_serials()
-        participant.rpc.is_revoked = self._is_revoked
+        driver.rpc.is_revoked = self._is_revoked
 
     def _is_revoked(self, serial: str) -> bool:
         """The host's own certificate passes, so that its operator's commands can still reach it."""
-        certificate = self._participant.replica.state.certificates.get(serial)
+        certificate = self._driver.replica.state.certificates.get(serial)
         is_revoked = serial in self._stored_serials or bool(certificate and certificate.is_revoked)
         return is_revoked and serial != self._own_serial
 
     async def register_certificate(self, append: Callable[[Entry], Awaitable[object]]) -> None:
         """Register this host's certificate whenever the ledger lacks it, until cancelled."""
-        participant, name = self._participant, self._participant.member.name
+        driver, name = self._driver, self._driver.machine.host.member.name
         while True:
-            await participant.changed.wait_until(
+            await driver.changed.wait_until(
                 lambda: (
-                    participant.admission == "admitted"
-                    and name in participant.replica.state.members
-                    and not participant.replica.state.certificates.get(self._own_serial)
+                    driver.machine.host.admission == "admitted"
+                    and name in driver.replica.state.members
+                    and not driver.replica.state.certificates.get(self._own_serial)
                 )
             )
             with suppress(UnavailableError):
@@ -53,7 +53,7 @@ class Revocations:
     async def store_serials(self) -> None:
         """Copy the ledger's revocations to the host's files, until cancelled."""
         while True:
-            certificates = self._participant.replica.state.certificates.rows
+            certificates = self._driver.replica.state.certificates.rows
             serials = self._stored_serials.union(s for s, c in certificates.items() if c.is_revoked)
             if serials != self._stored_serials or not self._credentials.crl_path.exists():
                 try:

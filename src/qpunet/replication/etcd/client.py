@@ -9,7 +9,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.replication.protocol.errors import EtcdUnavailableError
 
 _ATTEMPT_TIMEOUT_S = 0.6
 _DEFRAGMENT_TIMEOUT_S = 5.0
@@ -19,10 +19,6 @@ _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 """Makes a member that has no leader refuse a request at once, instead of holding it."""
 
 Reply = dict[str, Any]
-
-
-class EtcdUnavailableError(UnavailableError):
-    """etcd did not carry out a request, or did not confirm that it did."""
 
 
 class EtcdClient:

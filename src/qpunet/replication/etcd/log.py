@@ -12,7 +12,8 @@ import msgspec
 
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.records import Record, RecordId
-from qpunet.replication.etcd.client import EtcdClient, EtcdUnavailableError, Reply
+from qpunet.replication.etcd.client import EtcdClient, Reply
+from qpunet.replication.protocol.errors import EtcdUnavailableError
 
 _CHUNK_BYTES = 512 << 10
 

@@ -1,20 +1,29 @@
-"""The leader's care of etcd: it replaces and adds members, trims the log and defragments."""
+"""The leader's maintenance of etcd: it replaces and adds members, trims the log and defragments."""
 
 import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from contextlib import suppress
 
 from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.network.concurrency import run_first
+from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
-from qpunet.replication import messages
-from qpunet.replication.etcd.client import EtcdUnavailableError
-from qpunet.replication.etcd.member import get_client_url, get_peer_url
-from qpunet.replication.leader import Leader
-from qpunet.replication.messages import (
+from qpunet.replication.etcd.log import EtcdLog
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.errors import EtcdUnavailableError
+from qpunet.replication.protocol.etcd_layout import (
+    get_client_url,
+    get_etcd_size,
+    get_peer_url,
+    list_etcd_candidates,
+    list_etcd_hosts,
+)
+from qpunet.replication.protocol.leader import Leader
+from qpunet.replication.protocol.messages import (
+    HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     Report,
@@ -31,60 +40,57 @@ _MAX_UNUSED_BYTES = 64 << 20
 _logger = logging.getLogger(__name__)
 
 
-def get_etcd_size(members: Mapping[str, Member]) -> int:
-    """Return the number of etcd members for a cluster of `members`: 1, 3 or 5."""
-    return max(size for size in (1, 3, 5) if size <= len(list_voters(members)))
-
-
-def list_etcd_candidates(members: Mapping[str, Member], reports: Iterable[Report]) -> list[Report]:
-    """Return the voters that can run etcd, best first: in good order, on separate machines."""
-    voter_names = {voter.name for voter in list_voters(members)}
-    voters = sorted(
-        (r for r in reports if r.member.name in voter_names), key=lambda r: r.member.name
-    )
-    addresses = [report.member.address for report in voters]
-    ranks = [
-        (bool(r.etcd.failure), not r.has_space, addresses[:i].count(addresses[i]), i)
-        for i, r in enumerate(voters)
-    ]
-    return [voters[index] for *_, index in sorted(ranks)]
-
-
-def list_etcd_endpoints(reports: Iterable[Report], epoch: int) -> list[str]:
-    """Return the client URLs of the hosts that run a member of the etcd of `epoch`."""
-    return [get_client_url(report.member) for report in reports if report.etcd.epoch == epoch]
+class _IncompatibleVersionError(EtcdUnavailableError):
+    """A host's etcd is too old to join the running one."""
 
 
 class EtcdMaintenance:
     """Keeps the etcd of the leader's epoch at its size, one membership change at a time."""
 
-    def __init__(self, leader: Leader) -> None:
-        self._leader = leader
-        self._replica = leader.participant.replica
-        self._client = leader.log.client
+    def __init__(self, leader: Leader, log: EtcdLog, rpc: RpcEndpoint) -> None:
+        self._term = leader.term
+        self._replicator = leader.replicator
+        self._replica = leader.term.host.replica
+        self._log = log
+        self._rpc = rpc
+        self._client = log.client
         self._client.list_endpoints = self._list_endpoints
         self._learner_url: str | None = None
         self._voter_urls: set[str] = set()
         self._attempt_times: dict[str, float] = {}
 
+    @property
+    def _interval_s(self) -> float:
+        """The pause in a periodic task that reads every host's report. No commit waits for it."""
+        return HEARTBEAT_INTERVAL_S + 10 * self._term.pacing_s
+
+    async def run_tasks(self) -> None:
+        """Maintain etcd until cancelled, or raise `EtcdUnavailableError` once it is unusable."""
+        await run_first(
+            self._trim_log(),
+            self._monitor_quorum(),
+            self._reconcile_members(),
+            self._defragment_members(),
+        )
+
     def _list_endpoints(self) -> list[str]:
-        reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
-        urls = list_etcd_endpoints(reports, self._leader.term.epoch)
+        reports = self._replicator.list_reports(LEADER_TIMEOUT_S).values()
+        urls = map(get_client_url, list_etcd_hosts(reports, self._log.epoch))
         return [url for url in urls if url != self._learner_url]
 
-    async def trim_log(self) -> None:
+    async def _trim_log(self) -> None:
         """Delete durable records from etcd. While idle, this is what notices a lost etcd."""
         trimmed_index = 0
         while True:
-            await asyncio.sleep(2 * self._leader.upkeep_interval_s)
+            await asyncio.sleep(2 * self._interval_s)
             durable_index = self._replica.state.position.index
             if durable_index > trimmed_index:
-                await self._leader.log.trim(durable_index)
+                await self._log.trim(durable_index)
                 trimmed_index = durable_index
             else:
-                await self._leader.log.read_head()
+                await self._log.read_head()
 
-    async def defragment_members(self) -> None:
+    async def _defragment_members(self) -> None:
         """Return to the file system the space that etcd's own compaction has freed."""
         while True:
             await asyncio.sleep(_DEFRAGMENTATION_INTERVAL_S)
@@ -92,29 +98,31 @@ class EtcdMaintenance:
                 with suppress(UnavailableError):
                     await self._client.defragment(url, _MAX_UNUSED_BYTES)
 
-    async def monitor_quorum(self) -> None:
+    async def _monitor_quorum(self) -> None:
         """Give up on etcd as soon as the hosts' reports show that it has no quorum."""
         while True:
-            await asyncio.sleep(self._leader.upkeep_interval_s)
-            reports = self._leader.list_reports(LEADER_TIMEOUT_S).values()
+            await asyncio.sleep(self._interval_s)
+            reports = self._replicator.list_reports(LEADER_TIMEOUT_S).values()
             stopped_urls = {get_peer_url(r.member) for r in reports if not self._runs_member(r)}
             if self._voter_urls and 2 * len(self._voter_urls - stopped_urls) <= len(
                 self._voter_urls
             ):
                 raise EtcdUnavailableError("half of etcd's members have stopped")
 
-    async def reconcile_members(self) -> None:
+    async def _reconcile_members(self) -> None:
         """Make etcd's membership follow the hosts'."""
         while True:
-            await asyncio.sleep(self._leader.upkeep_interval_s)
+            await asyncio.sleep(self._interval_s)
             try:
-                while self._leader.is_established and await self._make_one_change():
+                while self._term.is_established and await self._make_one_change():
                     pass
+            except _IncompatibleVersionError:
+                raise
             except UnavailableError as error:
                 _logger.info("cannot change etcd's members yet: %s", error)
 
     def _runs_member(self, host: Report) -> bool:
-        return host.etcd.epoch == self._leader.term.epoch
+        return host.etcd.epoch == self._log.epoch
 
     async def _make_one_change(self) -> bool:
         """Remove or add one member, and return whether there was a reason to."""
@@ -123,7 +131,7 @@ class EtcdMaintenance:
         self._voter_urls = {m["peerURLs"][0] for m in reply["members"] if not m.get("isLearner")}
         members, size = self._replica.members, get_etcd_size(self._replica.members)
         answering = list_etcd_candidates(
-            members, self._leader.list_reports(LEADER_TIMEOUT_S).values()
+            members, self._replicator.list_reports(LEADER_TIMEOUT_S).values()
         )
         hosts = {get_peer_url(report.member): report for report in answering}
         spares = [
@@ -131,12 +139,14 @@ class EtcdMaintenance:
             for url, host in hosts.items()
             if url not in member_ids and host.has_space and self._is_due(host)
         ]
-        # A silent host keeps its member for a while, and for good unless another can replace it.
+        # An unresponsive host keeps its member for a while, and for good if it has no substitute.
         has_substitute = bool(spares) or len(member_ids) > size
-        silent_names = (
-            self._leader.list_silent_hosts(_REPLACEMENT_DELAY_S) if has_substitute else []
+        unresponsive_names = (
+            self._replicator.list_unresponsive_hosts(_REPLACEMENT_DELAY_S) if has_substitute else []
         )
-        kept_urls = {get_peer_url(v) for v in list_voters(members) if v.name not in silent_names}
+        kept_urls = {
+            get_peer_url(v) for v in list_voters(members) if v.name not in unresponsive_names
+        }
         kept_urls -= {url for url, host in hosts.items() if not self._runs_member(host)}
         obsolete_urls = [url for url in member_ids if url not in kept_urls & self._voter_urls]
         if len(member_ids) > size:
@@ -170,9 +180,7 @@ class EtcdMaintenance:
         has_other_failure = host.etcd.failure and "incompatible" not in host.etcd.failure
         if host.etcd.minor_version == oldest - 1 and not has_other_failure:
             reason = f"host {host.member.name} has an older etcd, which needs a new epoch"
-            self._leader.has_lost_etcd = True
-            self._leader.resign(reason)
-            raise UnavailableError(reason)
+            raise _IncompatibleVersionError(reason)
 
     async def _add_member(self, host: Report) -> None:
         """Add an empty member as a learner, which has no vote until it has caught up."""
@@ -185,11 +193,10 @@ class EtcdMaintenance:
             for etcd_member in reply["members"]
             for url in etcd_member["peerURLs"]
         }
-        start = StartEtcdRequest(self._leader.term.epoch, host.etcd.start_token, peer_urls, False)
+        start = StartEtcdRequest(self._log.epoch, host.etcd.start_token, peer_urls, False)
         self._learner_url = get_client_url(host.member)
         try:
-            rpc = self._leader.participant.rpc
-            await rpc.call(host.member, messages.START_ETCD, start, TRANSFER_TIMEOUT_S)
+            await self._rpc.call(host.member, messages.START_ETCD, start, TRANSFER_TIMEOUT_S)
             await self._promote_member(host, reply["member"]["ID"])
         finally:
             self._learner_url = None
@@ -200,7 +207,7 @@ class EtcdMaintenance:
         deadline = time.monotonic() + _PROMOTION_TIMEOUT_S
         while time.monotonic() < deadline:
             await asyncio.sleep(2 * RETRY_DELAY_S)
-            report = self._leader.list_reports(LEADER_TIMEOUT_S).get(host_name)
+            report = self._replicator.list_reports(LEADER_TIMEOUT_S).get(host_name)
             if report is None or (
                 report.etcd.start_token != start_token and not self._runs_member(report)
             ):

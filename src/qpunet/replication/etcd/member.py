@@ -24,7 +24,6 @@ from yarl import URL
 from qpunet.errors import QpunetError
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.files import create_private_directory
-from qpunet.ledger.model import Member
 from qpunet.network.identity import HostIdentity
 from qpunet.processes import exit_with_parent
 from qpunet.replication.etcd.binary import (
@@ -35,7 +34,8 @@ from qpunet.replication.etcd.binary import (
     read_etcd_version,
 )
 from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.messages import EtcdReport, StartEtcdRequest
+from qpunet.replication.protocol.etcd_layout import get_client_url, get_peer_url
+from qpunet.replication.protocol.messages import EtcdReport, StartEtcdRequest
 from qpunet.resource_limits import append_limits, get_limit
 
 _SERVING_TIMEOUT_S = 1.0
@@ -50,16 +50,6 @@ _QUOTA_FRACTION = 0.1
 """Of the limit on the address space."""
 
 _logger = logging.getLogger(__name__)
-
-
-def get_client_url(member: Member) -> str:
-    """Return the URL at which the etcd member of host `member` serves clients."""
-    return str(URL.build(scheme="https", host=member.address, port=member.port + 1))
-
-
-def get_peer_url(member: Member) -> str:
-    """Return the URL at which the etcd member of host `member` serves other members."""
-    return str(URL.build(scheme="https", host=member.address, port=member.port + 2))
 
 
 def _get_quota_bytes() -> int:
@@ -117,7 +107,7 @@ class EtcdMember:
             "listen-peer-urls": get_peer_url(member),
             "initial-advertise-peer-urls": get_peer_url(member),
             "initial-cluster": ",".join(map("=".join, request.peer_urls.items())),
-            "initial-cluster-state": "new" if request.is_founder else "existing",
+            "initial-cluster-state": "new" if request.is_initial_member else "existing",
             "initial-cluster-token": f"qpunet-epoch-{request.epoch}",
             "unsafe-no-fsync": "true",
             "pre-vote": "true",

@@ -1,11 +1,12 @@
-"""A survey of all hosts, and the rule that says when they hold every durable record."""
+"""A poll of all hosts, and the rule that says when they hold every durable record."""
 
 from dataclasses import dataclass
 
 from qpunet.ledger.model import Member
-from qpunet.replication import messages
-from qpunet.replication.generations import get_generation
-from qpunet.replication.messages import (
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.generations import get_generation
+from qpunet.replication.protocol.host_state import HostState
+from qpunet.replication.protocol.messages import (
     POLL_TIMEOUT_S,
     Report,
     find_highest_report,
@@ -13,7 +14,6 @@ from qpunet.replication.messages import (
     is_majority,
     list_voters,
 )
-from qpunet.replication.participant import Participant
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,7 @@ class Poll:
     def has_admitted_majority(self) -> bool:
         """Whether a majority has been running since it was admitted, and so forgot nothing.
 
-        A host of an earlier generation may be a fork, which has admitted itself.
+        A host of an earlier generation may be a split brain, which has admitted itself.
         """
         generation = get_generation(self.best.head.position.epoch)
         names = (
@@ -43,7 +43,7 @@ class Poll:
         )
         return is_majority(self.members, names)
 
-    def find_obstacle(self, is_forced: bool) -> str | None:
+    def find_failure_reason(self, is_forced: bool) -> str | None:
         """Return why these hosts may lack a durable record, or None if they hold them all.
 
         A restarted host may have an old disk, so one host more than a majority is required.
@@ -70,21 +70,21 @@ class Poll:
         return reason
 
 
-async def create_poll(participant: Participant, reports: dict[str, Report]) -> Poll:
+async def create_poll(host: HostState, reports: dict[str, Report]) -> Poll:
     """Return `reports` with the membership of the host that is furthest."""
     source = find_highest_report(reports.values()).member
     return Poll(
-        reports, await participant.rpc.call(source, messages.LIST_MEMBERS, None, POLL_TIMEOUT_S)
+        reports, await host.runner.call(source, messages.LIST_MEMBERS, None, POLL_TIMEOUT_S)
     )
 
 
-async def poll_hosts(participant: Participant) -> Poll:
+async def poll_hosts(host: HostState) -> Poll:
     """Ask every member for its report, including members that only other hosts know of."""
-    own_name = participant.member.name
-    poll = Poll({own_name: participant.get_report()}, participant.replica.members)
+    own_name = host.member.name
+    poll = Poll({own_name: host.get_report()}, host.replica.members)
     asked_names = {own_name}
     while peers := [member for name, member in poll.members.items() if name not in asked_names]:
         asked_names.update(poll.members)
-        reports = await participant.rpc.call_all(peers, messages.REPORT, None, POLL_TIMEOUT_S)
-        poll = await create_poll(participant, poll.reports | reports)
+        reports = await host.runner.call_all(peers, messages.REPORT, None, POLL_TIMEOUT_S)
+        poll = await create_poll(host, poll.reports | reports)
     return poll

@@ -1,26 +1,32 @@
 """The entries that wait at the leader for their record."""
 
-import asyncio
-import time
 from collections import deque
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 from qpunet.ledger.entries import Entry
 from qpunet.ledger.errors import UnavailableError
-from qpunet.network.concurrency import Notifier
-from qpunet.replication.messages import AppendResponse
+from qpunet.replication.protocol.messages import AppendResponse
+from qpunet.replication.protocol.procedures import ProcedureRunner, Signal
 
 _GROUP_BYTES = 2 << 20
 _MAX_QUEUE_TIME_S = 5.0
 
 
-class Proposal(NamedTuple):
-    """An entry, decoded from `entry_json`. `result` gets None if the leadership ends first."""
+@dataclass(slots=True)
+class Proposal:
+    """An entry, decoded from `entry_json`. `response` stays None if the leadership ends first."""
 
     entry: Entry
     entry_json: bytes
     time: float
-    result: "asyncio.Future[AppendResponse | None]"
+    is_done: bool = False
+    response: AppendResponse | None = None
+    finished: Signal = field(default_factory=Signal)
+
+    def set_response(self, response: AppendResponse | None) -> None:
+        """End the wait for this proposal."""
+        self.is_done, self.response = True, response
+        self.finished.notify()
 
     @property
     def is_urgent(self) -> bool:
@@ -31,18 +37,19 @@ class Proposal(NamedTuple):
 class ProposalQueue:
     """Groups proposals into records, in order. Only urgent ones start a record early."""
 
-    def __init__(self) -> None:
+    def __init__(self, runner: ProcedureRunner) -> None:
+        self._runner = runner
         self.proposals: deque[Proposal] = deque()
         self._urgent_count = 0
-        self._changed = Notifier()
+        self._changed = Signal()
 
     def add_entry(self, entry: Entry, entry_json: bytes) -> Proposal:
         """Queue `entry`, or raise `UnavailableError` if the queue has stalled."""
-        now = time.monotonic()
+        now = self._runner.now
         if self.proposals and now - self.proposals[0].time > _MAX_QUEUE_TIME_S:
             # Callers retry, so the queue would otherwise grow for as long as the disks stall.
             raise UnavailableError("the hosts' disks are full or too slow")
-        proposal = Proposal(entry, entry_json, now, asyncio.get_running_loop().create_future())
+        proposal = Proposal(entry, entry_json, now)
         self.proposals.append(proposal)
         self._urgent_count += proposal.is_urgent
         if self._urgent_count or len(self.proposals) == 1:
@@ -51,9 +58,9 @@ class ProposalQueue:
 
     async def wait_for_group(self, batch_deadline: float) -> None:
         """Wait for an urgent entry, or for any entry and the monotonic time `batch_deadline`."""
-        await self._changed.wait_until(lambda: self.proposals)
-        if (timeout := batch_deadline - time.monotonic()) > 0:
-            await self._changed.wait_until(lambda: self._urgent_count, timeout)
+        await self._runner.wait_until(self._changed, lambda: self.proposals)
+        if (timeout := batch_deadline - self._runner.now) > 0:
+            await self._runner.wait_until(self._changed, lambda: self._urgent_count, timeout)
 
     def take_group(self) -> list[Proposal]:
         """Remove and return the oldest proposals, up to about `_GROUP_BYTES`."""

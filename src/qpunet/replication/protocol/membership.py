@@ -1,18 +1,22 @@
 """The leader's changes to the cluster's membership, one host at a time."""
 
-import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import partial
 
+import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger.entries import Outcome, SetMembers
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Member
-from qpunet.replication.generations import matches_generation
-from qpunet.replication.leader import Leader
-from qpunet.replication.messages import (
+from qpunet.replication.protocol.generations import matches_generation
+from qpunet.replication.protocol.leader import Leader
+from qpunet.replication.protocol.messages import (
     RETRY_DELAY_S,
     MemberChange,
 )
+from qpunet.replication.protocol.procedures import Signal
 
 
 class Membership:
@@ -24,13 +28,28 @@ class Membership:
 
     def __init__(self, leader: Leader) -> None:
         self._leader = leader
-        self._replica = leader.participant.replica
-        self._lock = asyncio.Lock()
+        self._term = leader.term
+        self._host = leader.term.host
+        self._replica = self._host.replica
+        self._waiting_changes = deque[Signal]()
+
+    async def _run_exclusively(self, make_change: Callable[[], Awaitable[Outcome]]) -> Outcome:
+        """Call `make_change` after all earlier changes, and a confirmation of the leadership."""
+        waiting, signal = self._waiting_changes, Signal()
+        waiting.append(signal)
+        try:
+            await self._host.runner.wait_until(signal, lambda: waiting[0] is signal)
+            await self._leader.confirm_position()
+            return await make_change()
+        finally:
+            waiting.remove(signal)
+            if waiting:
+                waiting[0].notify()
 
     def _require_generation(self) -> None:
         """Raise after a change to or from a sole voter, which only a new epoch can follow."""
-        if self._leader.is_established and not matches_generation(
-            self._replica.state.members, self._leader.term.epoch
+        if self._term.is_established and not matches_generation(
+            self._replica.state.members, self._term.position.epoch
         ):
             raise UnavailableError("the number of voters needs an epoch of the next generation")
 
@@ -46,7 +65,8 @@ class Membership:
         if not await self._leader.has_running_majority(members):
             reason = f"after this change to host {name}, no majority of the hosts would be running"
             return Outcome("rejected", reason)
-        return (await self._leader.propose(SetMembers(members))).outcome
+        entry = SetMembers(members)
+        return (await self._leader.propose_entry(entry, msgspec.json.encode(entry))).outcome
 
     async def _apply_change(self, change: MemberChange) -> Outcome:
         name = change.member.name
@@ -69,26 +89,22 @@ class Membership:
 
     async def change_member(self, change: MemberChange) -> Outcome:
         """Make `change` durable."""
+        # A retry shares the procedure: the retries of many joining hosts would outgrow the queue.
+        procedure = self._host.procedures.start_once(
+            repr(change), lambda: self._run_exclusively(partial(self._apply_change, change))
+        )
+        return await self._host.runner.wait_for_result(procedure)
 
-        async def run_exclusively() -> Outcome:
-            async with self._lock:
-                await self._leader.confirm_position()
-                return await self._apply_change(change)
-
-        # A caller's timeout must not release the lock while the change is still pending.
-        # Its retry shares the task: the retries of many joining hosts would outgrow the queue.
-        tasks = self._leader.participant.tasks
-        return await asyncio.shield(tasks.start_once(repr(change), run_exclusively))
+    async def _promote_host(self, name: str) -> Outcome:
+        member = self._replica.members.get(name)
+        return await self._set_member(name, member and replace(member, is_voter=True))
 
     async def promote_hosts(self) -> None:
         """Give a vote to each host that has caught up, until this host cannot remain the leader."""
-        own_name = self._leader.participant.member.name
+        own_name = self._host.member.name
         while own_name in self._replica.members or own_name in self._replica.state.members:
-            await asyncio.sleep(2 * RETRY_DELAY_S)
+            await self._host.runner.sleep(2 * RETRY_DELAY_S)
             self._require_generation()
-            for name, link in list(self._leader.links.items()):
+            for name, link in list(self._leader.replicator.links.items()):
                 if not link.member.is_voter and link.acknowledged_index:
-                    async with self._lock:
-                        await self._leader.confirm_position()
-                        if member := self._replica.members.get(name):
-                            await self._set_member(name, replace(member, is_voter=True))
+                    await self._run_exclusively(partial(self._promote_host, name))

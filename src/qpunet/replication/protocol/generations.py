@@ -1,21 +1,21 @@
-"""Numbers the epochs so that a cluster's exceed those of any fork from when it had one voter.
+"""Numbers the epochs so that a cluster's exceed those of a host from when it was the only voter.
 
 A sole voter is its own majority. If its whole data directory is rolled back to that time, it
-cannot know of later members, and starts epochs of its own: a *fork*. So epochs are grouped into
-*generations*, even ones for a sole voter and odd ones for several voters. The cluster moves to the
-next generation when it gets its second voter, and the fork stays behind. To every host and client
-the fork is then the leader of an obsolete epoch, which they refuse already.
+cannot know of later members, and starts epochs of its own: a *split brain*. So epochs are grouped
+into *generations*, even ones for a sole voter and odd ones for several voters. The cluster moves to
+the next generation when it gets its second voter, and the split brain stays behind. To every host
+and client it is then the leader of an obsolete epoch, which they refuse already.
 """
 
-import secrets
+import random
 from collections.abc import Mapping
 
 from qpunet.ledger.model import Member
-from qpunet.replication.messages import list_voters
+from qpunet.replication.protocol.messages import list_voters
 
 EPOCHS_PER_GENERATION = 10**9
 _MAX_SOLE_VOTER_STEP = 1000
-"""A sole voter skips a random number of epochs, so that a fork rarely repeats one of its own."""
+"""A sole voter skips a random number of epochs, so that a split brain rarely repeats one."""
 
 
 def get_generation(epoch: int) -> int:
@@ -28,9 +28,9 @@ def matches_generation(members: Mapping[str, Member], epoch: int) -> bool:
     return get_generation(epoch) % 2 == (len(list_voters(members)) > 1)
 
 
-def choose_next_epoch(members: Mapping[str, Member], epoch: int) -> int:
+def choose_next_epoch(members: Mapping[str, Member], epoch: int, generator: random.Random) -> int:
     """Return an epoch above `epoch` in which `members` may lead."""
-    step = 1 if len(list_voters(members)) > 1 else 1 + secrets.randbelow(_MAX_SOLE_VOTER_STEP)
+    step = 1 if len(list_voters(members)) > 1 else generator.randint(1, _MAX_SOLE_VOTER_STEP)
     if matches_generation(members, epoch + step):
         return epoch + step
     return (get_generation(epoch + step) + 1) * EPOCHS_PER_GENERATION + step

@@ -5,21 +5,21 @@ leader counts exactly what it would count from direct requests. A host that does
 or lags, returns to its direct link. If the relay fails, the whole group does.
 """
 
-import asyncio
 import math
-import time
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from qpunet.ledger.errors import UnavailableError
-from qpunet.network.concurrency import TaskSet
-from qpunet.replication import messages
-from qpunet.replication.follower_link import FollowerLink, build_sync_request
-from qpunet.replication.messages import HEARTBEAT_INTERVAL_S, RelayRequest, Report, SyncRequest
-
-if TYPE_CHECKING:
-    from qpunet.replication.leader import Leader
+from qpunet.replication.protocol import messages
+from qpunet.replication.protocol.follower_link import FollowerLink
+from qpunet.replication.protocol.messages import (
+    HEARTBEAT_INTERVAL_S,
+    RelayRequest,
+    Report,
+    SyncRequest,
+)
+from qpunet.replication.protocol.procedures import Signal
+from qpunet.replication.protocol.term import Term
 
 _FORWARD_TIMEOUT_S = 0.4
 _RELAY_TIMEOUT_S = 0.6
@@ -32,16 +32,17 @@ _MAX_LATE_COUNT = 3
 class _Membership:
     """`late_count` counts the consecutive requests whose records the host did not sync in time."""
 
-    ended: asyncio.Event
+    ended: Signal
     late_count: int = 0
 
 
 class _RelayGroup:
     """Followers that get the same requests. The first of `memberships` is the relay."""
 
-    def __init__(self, leader: "Leader") -> None:
+    def __init__(self, term: Term) -> None:
         self.memberships: dict[FollowerLink, _Membership] = {}
-        self._leader = leader
+        self._term = term
+        self._runner = term.host.runner
 
     async def _call_relay(
         self, links: list[FollowerLink], request: SyncRequest
@@ -50,7 +51,7 @@ class _RelayGroup:
         hosts = [link.member for link in reversed(links)]
         transfer_timeout_s = request.transfer_timeout_s
         with suppress(UnavailableError):
-            return await self._leader.participant.rpc.call(
+            return await self._runner.call(
                 links[0].member,
                 messages.RELAY_SYNC,
                 RelayRequest(request, hosts, _FORWARD_TIMEOUT_S + transfer_timeout_s),
@@ -58,11 +59,11 @@ class _RelayGroup:
             )
         return {}
 
-    async def _exchange(self) -> None:
-        links, progress = list(self.memberships), self._leader.get_progress()
+    async def _sync_links(self) -> None:
+        links, progress = list(self.memberships), self._term.get_progress()
         heads = (link.report.head for link in links if link.report)
         previous = min(heads, key=lambda head: head.position.index)
-        request = build_sync_request(self._leader, previous, relay=links[0].member)
+        request = self._term.build_sync_request(previous, relay=links[0].member)
         last_index = request.previous.position.index + len(request.records)
         reports = await self._call_relay(links, request)
         if len(reports) < len(links):
@@ -76,44 +77,46 @@ class _RelayGroup:
             membership.late_count = membership.late_count + 1 if is_late else 0
             is_usable = report and link.is_active and link.acknowledged_index
             if not is_usable or membership.late_count >= _MAX_LATE_COUNT:
-                self.memberships.pop(link).ended.set()
+                self.memberships.pop(link).ended.notify()
 
     def _has_work(self) -> bool:
-        progress = self._leader.get_progress()
+        progress = self._term.get_progress()
         return not all(link.has_reached(progress) for link in self.memberships)
 
-    async def replicate(self) -> None:
+    async def serve_links(self) -> None:
         """Keep the hosts up to date until none is left, or the leadership ends."""
-        leader = self._leader
+        term = self._term
         try:
-            while self.memberships and leader.is_current:
-                start_time = time.monotonic()
-                await self._exchange()
-                await asyncio.sleep(start_time + leader.pacing_s - time.monotonic())
-                await leader.work_available.wait_until(
-                    self._has_work, start_time + HEARTBEAT_INTERVAL_S - time.monotonic()
+            while self.memberships and term.is_current:
+                start_time = self._runner.now
+                await self._sync_links()
+                await self._runner.sleep(start_time + term.pacing_s - self._runner.now)
+                await self._runner.wait_until(
+                    term.work_available,
+                    self._has_work,
+                    start_time + HEARTBEAT_INTERVAL_S - self._runner.now,
                 )
         finally:
             while self.memberships:
-                self.memberships.popitem()[1].ended.set()
+                self.memberships.popitem()[1].ended.notify()
 
 
 class RelayGroups:
     """Divides N followers into groups of 2 sqrt(N). The leader has more other work than a relay."""
 
-    def __init__(self, leader: "Leader", tasks: TaskSet) -> None:
-        self._leader = leader
-        self._tasks = tasks
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._runner = term.host.runner
         self._groups: list[_RelayGroup] = []
 
-    async def replicate(self, link: FollowerLink) -> None:
+    async def serve_link(self, link: FollowerLink) -> None:
         """Serve the host of `link` through a relay, and return once it needs direct requests."""
-        max_size = math.ceil(2 * math.sqrt(len(self._leader.links)))
+        max_size = math.ceil(2 * math.sqrt(self._term.follower_count))
         self._groups = [group for group in self._groups if group.memberships]
         group = next((group for group in self._groups if len(group.memberships) < max_size), None)
         if group is None:
-            self._groups.append(group := _RelayGroup(self._leader))
-            self._tasks.start(group.replicate())
-        membership = group.memberships[link] = _Membership(asyncio.Event())
-        self._leader.work_available.notify()
-        await membership.ended.wait()
+            self._groups.append(group := _RelayGroup(self._term))
+            self._term.procedures.start(group.serve_links())
+        membership = group.memberships[link] = _Membership(Signal())
+        self._term.work_available.notify()
+        await self._runner.wait_until(membership.ended, lambda: link not in group.memberships)

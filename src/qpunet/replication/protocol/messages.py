@@ -14,7 +14,7 @@ from qpunet.network.transfer import Chunk
 
 HEARTBEAT_INTERVAL_S = 0.25
 LEADER_TIMEOUT_S = 1.25
-"""Silence after which a follower considers its leader lost."""
+"""Time without a request after which a follower considers its leader lost."""
 ETCD_TIMEOUT_S = 2.0
 """Time without an answer after which etcd is replaced. Its own election takes 0.6 to 1.2 s."""
 POLL_TIMEOUT_S = 0.5
@@ -155,12 +155,12 @@ class PromiseRequest(msgspec.Struct, frozen=True):
 
 
 class StartEtcdRequest(msgspec.Struct, frozen=True):
-    """Starts an empty etcd member, as a founder of `epoch`'s etcd or as a member added to it."""
+    """Starts an empty etcd member, an initial one of `epoch` or one that was added later."""
 
     epoch: int
     start_token: str
     peer_urls: dict[str, str]
-    is_founder: bool
+    is_initial_member: bool = msgspec.field(name="is_founder")  # The name in protocol qpunet/2.
 
 
 class LogPage(msgspec.Struct, frozen=True):

@@ -1,0 +1,99 @@
+"""The state machine's input."""
+
+from types import NoneType
+from typing import Any
+
+import msgspec
+
+from qpunet.ledger.entries import Entry
+from qpunet.ledger.model import Member, Position
+from qpunet.network.methods import Method
+from qpunet.replication.protocol.instructions import Operation
+from qpunet.replication.protocol.messages import AppendResponse, EtcdReport
+
+
+class Health(msgspec.Struct, frozen=True):
+    """What the driver observes of the host's resources.
+
+    Attributes:
+        is_revoked: a peer has refused this host's certificate.
+        join_refusal: why the cluster refuses this host as a member.
+    """
+
+    etcd: EtcdReport = EtcdReport(None, "")
+    has_space: bool = True
+    is_writable: bool = True
+    is_revoked: bool = False
+    join_refusal: str | None = None
+
+
+class Started(msgspec.Struct):
+    """The replica is open and the host accepts connections, so elections may begin."""
+
+
+class Stopped(msgspec.Struct):
+    """The host shuts down."""
+
+
+class TimerExpired(msgspec.Struct):
+    """The deadline of the last `SetTimer` has passed."""
+
+
+class RequestReceived(msgspec.Struct):
+    """A call of `method`, from a host whose promised epoch is `caller_epoch`."""
+
+    request_id: int
+    method: Method[Any, Any]
+    request: object
+    caller_epoch: int = 0
+
+
+class OperationFinished(msgspec.Struct):
+    """The end of `operation`. An exception as `result` is a failure."""
+
+    operation: Operation[Any]
+    result: object
+
+
+class HealthChanged(msgspec.Struct):
+    """The host's resources are now as in `health`."""
+
+    health: Health
+
+
+class LeaderStopped(msgspec.Struct):
+    """The machine of `leader` refused a connection, so an election need not wait for a timeout."""
+
+    leader: Member
+
+
+class BlobsScanned(msgspec.Struct):
+    """The blob store has checked its files. The driver sends it periodically."""
+
+
+Event = (
+    Started
+    | Stopped
+    | TimerExpired
+    | RequestReceived
+    | OperationFinished
+    | HealthChanged
+    | LeaderStopped
+    | BlobsScanned
+)
+
+
+class ProposeRequest(msgspec.Struct, frozen=True):
+    """A valid `entry`, decoded from `entry_json`, whose blobs are on host `origin`."""
+
+    origin: Member
+    entry: Entry
+    entry_json: bytes
+
+
+# The host's own requests, which no socket serves.
+OPEN = Method("local.open", NoneType, NoneType)
+OBSERVE_EPOCH = Method("local.observe_epoch", NoneType, NoneType)
+PROPOSE = Method("local.propose", ProposeRequest, AppendResponse)
+CONFIRM_WITH_PEERS = Method("local.confirm_with_peers", NoneType, Position)
+FORCE_RECOVERY = Method("local.force_recovery", NoneType, NoneType)

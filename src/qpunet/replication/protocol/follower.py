@@ -1,0 +1,85 @@
+"""A host's answers to leaders, to the coordinators of epochs and to hosts that catch up."""
+
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import Member
+from qpunet.ledger.records import RecordId
+from qpunet.replication.protocol import instructions, messages
+from qpunet.replication.protocol.host_state import HostState
+from qpunet.replication.protocol.log_writer import LogWriter
+from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, Report, SyncRequest
+
+_COORDINATOR_TIMEOUT_S = 4.0
+
+
+class Follower:
+    """The methods that every host serves, also while it leads."""
+
+    def __init__(self, host: HostState, writer: LogWriter) -> None:
+        self._host = host
+        self._writer = writer
+        self._replica = host.replica
+        self._runner = host.runner
+
+    async def serve_report(self, _: None) -> Report:
+        """Return this host's replication state."""
+        return self._host.get_report()
+
+    async def serve_list_members(self, _: None) -> dict[str, Member]:
+        """Return the latest membership in the log."""
+        return self._replica.members
+
+    async def serve_sync(self, request: SyncRequest) -> Report:
+        """Follow the leader of `request` and sync its records, unless its term is obsolete."""
+        host = self._host
+        if host.accepts_term(request.term) and not self._replica.is_damaged:
+            host.highest_term = request.term
+            host.follow_leader(request.leader)
+            host.set_relay(request.relay)
+            # The answer does not wait long, so that a slow disk does not look like a lost host.
+            sync = host.procedures.start_once("sync", lambda: self._accept_sync(request))
+            await self._runner.wait_until(sync.finished, lambda: sync.is_done, HEARTBEAT_INTERVAL_S)
+        return host.get_report()
+
+    async def serve_relay_sync(self, relay: messages.RelayRequest) -> dict[str, Report]:
+        """Forward the leader's request, and return each host's own report."""
+        runner = self._runner
+        return await runner.call_all(relay.hosts, messages.SYNC, relay.request, relay.timeout_s)
+
+    async def _accept_sync(self, request: SyncRequest) -> None:
+        host, writer = self._host, self._writer
+        leader, epoch = request.leader, request.term.epoch
+        if not self._replica.has_record(request.previous):
+            host.procedures.start_once("catch up", lambda: writer.catch_up(leader, epoch))
+            return
+        last = request.records[-1].id if request.records else request.previous
+        if request.records:
+            await writer.store_records(request.records, epoch, leader, request.durable_index)
+        if self._replica.has_record(last):
+            writer.apply_through(min(request.durable_index, last.position.index))
+            host.trim_index = request.trim_index
+        if request.admission and request.admission[0] == host.incarnation:
+            await writer.admit_at(request.admission[1])
+
+    async def serve_promise(self, request: messages.PromiseRequest) -> Report:
+        """Durably refuse all epochs below that of `request`. Only one attempt gets each epoch."""
+        host = self._host
+        if request != host.promise:
+            if request.epoch <= host.promised_epoch:
+                raise UnavailableError(f"epoch {request.epoch} is already taken")
+            await self._runner.execute(instructions.StorePromise(request.epoch))
+            host.promise = request
+        if request.epoch != host.promised_epoch:
+            raise UnavailableError(f"epoch {request.epoch} is superseded")
+        host.follow_leader(request.coordinator, _COORDINATOR_TIMEOUT_S)
+        return host.get_report()
+
+    async def serve_start_etcd(self, request: messages.StartEtcdRequest) -> None:
+        """Start an empty etcd member of the promised epoch."""
+        if request.epoch != (promised_epoch := self._host.promised_epoch):
+            raise UnavailableError(f"epoch {request.epoch} is not epoch {promised_epoch}")
+        await self._runner.execute(instructions.StartEtcd(request))
+
+    async def serve_read_log(self, previous: RecordId) -> messages.LogPage:
+        """Return the first page of the records after `previous`."""
+        head, replica = self._host.get_report().head, self._replica
+        return messages.LogPage(replica.read_page(previous), head, replica.state.position.index)

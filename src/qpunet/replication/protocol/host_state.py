@@ -1,0 +1,190 @@
+"""The variables of one host that all its protocol roles share."""
+
+import random
+from typing import Protocol
+
+import msgspec
+
+from qpunet.ledger.entries import Outcome
+from qpunet.ledger.errors import UnavailableError
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.records import Record, RecordId
+from qpunet.replication.protocol.events import Health
+from qpunet.replication.protocol.instructions import PublishStatus, SetRelay
+from qpunet.replication.protocol.messages import LEADER_TIMEOUT_S, Admission, PromiseRequest, Report
+from qpunet.replication.protocol.procedures import ProcedureGroup, ProcedureRunner
+
+
+class _StateView(Protocol):
+    @property
+    def position(self) -> Position: ...
+    @property
+    def members(self) -> dict[str, Member]: ...
+
+
+class ReplicaView(Protocol):
+    """The part of `ledger.replica.Replica` that writes no file. Operations change the rest."""
+
+    is_damaged: bool
+    pending: list[Record]
+
+    @property
+    def state(self) -> _StateView: ...
+    @property
+    def head(self) -> RecordId: ...
+    @property
+    def term(self) -> Position: ...
+    @property
+    def promised_epoch(self) -> int: ...
+    @property
+    def is_intact(self) -> bool: ...
+    @property
+    def members(self) -> dict[str, Member]: ...
+    @property
+    def referenced_blobs(self) -> set[str]: ...
+    def get_record(self, index: int) -> Record | None: ...
+    def has_record(self, record_id: RecordId) -> bool: ...
+    def read_page(self, previous: RecordId) -> list[Record] | None: ...
+    def apply_through(self, index: int) -> dict[int, list[Outcome]]: ...
+
+
+class BlobView(Protocol):
+    """The digests of the synced blobs."""
+
+    def __contains__(self, digest: str, /) -> bool: ...
+
+
+class HostSettings(msgspec.Struct, frozen=True):
+    """The constants of one run of a host. `StorageSettings` describes the last two.
+
+    Attributes:
+        membership_index: a ledger index that was durable before this host started.
+    """
+
+    member: Member
+    membership_index: int
+    min_free_bytes: int
+    log_retention_s: float
+
+
+class HostState:
+    """What a host knows of terms, epochs and its own admission. It holds no procedure.
+
+    Attributes:
+        generator: the only source of randomness.
+        procedures: those that outlive a term.
+        open_snapshot_count: the snapshots in installation, whose blobs are not yet known.
+        trim_index: the log below it may be deleted.
+        promise: the last request that this incarnation granted.
+    """
+
+    def __init__(
+        self,
+        settings: HostSettings,
+        replica: ReplicaView,
+        blobs: BlobView,
+        generator: random.Random,
+        runner: ProcedureRunner,
+    ) -> None:
+        self.settings = settings
+        self.member = settings.member
+        self.replica = replica
+        self.blobs = blobs
+        self.generator = generator
+        self.runner = runner
+        self.procedures = ProcedureGroup(runner)
+        self.health = Health()
+        self.open_snapshot_count = 0
+        self._relay: Member | None = None
+        self.start_incarnation()
+
+    def create_token(self) -> str:
+        """Return a unique string."""
+        return f"{self.generator.getrandbits(64):016x}"
+
+    def start_incarnation(self) -> None:
+        """Forget everything that is not on the disk."""
+        self.incarnation = self.create_token()
+        self.trim_index = 0
+        self.admission_position: Position | None = None
+        self.is_admitted = False
+        self.highest_term = Position()
+        self.promise: PromiseRequest | None = None
+        self.missing_blobs: set[str] = set()
+        self.lost_blobs: set[str] = set()
+        self._leader: Member | None = None
+        self._leader_deadline = 0.0
+
+    @property
+    def term(self) -> Position:
+        """The highest term that this host has seen. It refuses the leaders of lower ones."""
+        return max(self.highest_term, self.replica.term)
+
+    @property
+    def promised_epoch(self) -> int:
+        """The lowest epoch whose leaders this host accepts."""
+        return max(self.replica.promised_epoch, self.highest_term.epoch)
+
+    @property
+    def epoch_failure(self) -> str | None:
+        """Why the attempts before the promised epoch failed, until that epoch has a leader."""
+        is_starting = self.promise and self.promise.epoch > self.term.epoch
+        return self.promise.previous_failure if self.promise and is_starting else None
+
+    def accepts_term(self, term: Position) -> bool:
+        """Return whether this host follows the leader of `term`."""
+        return term >= self.term and term.epoch >= self.promised_epoch
+
+    def get_leader(self, now: float) -> Member | None:
+        """Return the leader, or the coordinator of a new epoch, unless it timed out by `now`."""
+        return self._leader if now < self._leader_deadline else None
+
+    @property
+    def leader(self) -> Member | None:
+        """The result of `get_leader` at the time of the current events."""
+        return self.get_leader(self.runner.now)
+
+    def follow_leader(self, leader: Member | None, timeout_s: float = LEADER_TIMEOUT_S) -> None:
+        """Treat `leader` as the leader for the next `timeout_s`."""
+        previous = self.leader
+        self._leader, self._leader_deadline = leader, self.runner.now + timeout_s
+        if leader != previous:
+            self.set_relay(None)
+            self.runner.emit(PublishStatus())
+
+    def set_relay(self, relay: Member | None) -> None:
+        """Call the leader through `relay` from now on."""
+        if relay != self._relay:
+            self._relay = relay
+            self.runner.emit(SetRelay(relay))
+
+    @property
+    def admission(self) -> Admission:
+        """Whether this host counts towards a majority."""
+        if self.is_admitted and not self.replica.is_damaged:
+            return "admitted"
+        return "pending" if self.admission_position else "none"
+
+    @property
+    def has_blobs(self) -> bool:
+        """Whether this host holds every blob that its records refer to."""
+        return not self.missing_blobs and not self.open_snapshot_count
+
+    def get_report(self) -> Report:
+        """Return this host's replication state."""
+        if self.replica.is_damaged:
+            raise UnavailableError(f"host {self.member.name} is loading its replica")
+        return Report(
+            member=self.member,
+            incarnation=self.incarnation,
+            head=self.replica.head,
+            term=self.term,
+            promised_epoch=self.promised_epoch,
+            admission=self.admission,
+            is_intact=self.replica.is_intact,
+            has_blobs=self.has_blobs,
+            has_space=self.health.has_space,
+            is_writable=self.health.is_writable,
+            leader_name=leader.name if (leader := self.leader) else None,
+            etcd=self.health.etcd,
+        )

@@ -1,0 +1,136 @@
+"""Brings records and their blobs to this host's disk, for a leader and for a follower alike."""
+
+import logging
+
+from qpunet.ledger.entries import Outcome
+from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.ledger.model import Member, Position
+from qpunet.ledger.records import Record
+from qpunet.network.transfer import TRANSFER_TIMEOUT_S
+from qpunet.replication.protocol import instructions, messages
+from qpunet.replication.protocol.errors import BlobLostError
+from qpunet.replication.protocol.host_state import HostState
+
+_logger = logging.getLogger(__name__)
+
+
+class LogWriter:
+    """Syncs, applies and repairs the log of `host`."""
+
+    def __init__(self, host: HostState) -> None:
+        self._host = host
+        self._replica = host.replica
+        self._runner = host.runner
+        self._deferred_digests: list[set[str]] = []
+        """For each running `store_records`, the blobs that may arrive after their records."""
+
+    async def open_replica(self) -> None:
+        """Load the replica as a new incarnation, which counts for nothing until it is admitted."""
+        self._host.start_incarnation()
+        await self._runner.execute(instructions.OpenReplica())
+        self._host.start_incarnation()
+        self.find_missing_blobs()
+        await self._runner.execute(instructions.ProbeDisk())
+        self._runner.emit(instructions.PublishState(is_reset=True))
+
+    def apply_through(self, durable_index: int) -> dict[int, list[Outcome]]:
+        """Apply the synced records up to `durable_index`, and return their entries' outcomes."""
+        outcomes = self._replica.apply_through(durable_index)
+        if outcomes:
+            self._runner.emit(instructions.PublishState(is_reset=False))
+        return outcomes
+
+    async def store_records(
+        self, records: list[Record], epoch: int, source: Member | None, durable_index: int = 0
+    ) -> None:
+        """Sync `records`, after the blobs of those that are not yet durable.
+
+        The blobs of durable records are fetched afterwards, since some may have been collected.
+        """
+        host, runner = self._host, self._runner
+        required_digests: set[str] = set()
+        deferred_digests: set[str] = set()
+        for record in records:
+            is_durable = record.position.index <= durable_index
+            (deferred_digests if is_durable else required_digests).update(record.blob_digests)
+        self._deferred_digests.append(deferred_digests)
+        try:
+            if deferred_digests:
+                await runner.execute(instructions.RetainBlobs(deferred_digests))
+                host.missing_blobs.update(d for d in deferred_digests if d not in host.blobs)
+            if required_digests:
+                await runner.execute(instructions.FetchBlobs(required_digests, source))
+            await runner.execute(instructions.StoreRecords(records, epoch))
+        except StorageFullError:
+            runner.emit(instructions.RecordWriteFailure())
+            raise
+        finally:
+            self._deferred_digests.remove(deferred_digests)
+        self._start_repair()
+
+    async def catch_up(self, source: Member, epoch: int) -> None:
+        """Make this host's log equal to that of `source`, on the authority of `epoch`."""
+        replica = self._replica
+        previous = replica.head
+        while True:
+            page = await self._runner.call(source, messages.READ_LOG, previous, TRANSFER_TIMEOUT_S)
+            if page.head.position < replica.head.position:
+                raise UnavailableError(f"host {source.name} is behind this host")
+            applied = replica.get_record(replica.state.position.index)
+            if page.records is not None:
+                await self.store_records(page.records, epoch, source, page.durable_index)
+                previous = page.records[-1].id if page.records else previous
+                if replica.has_record(previous):
+                    self.apply_through(min(page.durable_index, previous.position.index))
+                if previous == page.head:
+                    return
+            elif applied and previous.position > applied.position:
+                previous = applied.id
+            else:
+                await self._install_snapshot(source, epoch)
+                previous = replica.head
+
+    async def _install_snapshot(self, source: Member, epoch: int) -> None:
+        _logger.info("installing a snapshot of host %s", source.name)
+        self._host.open_snapshot_count += 1
+        try:
+            await self._runner.execute(instructions.InstallSnapshot(source, epoch))
+        finally:
+            self._host.open_snapshot_count -= 1
+        self.find_missing_blobs()
+        self._runner.emit(instructions.PublishState(is_reset=True))
+
+    async def admit_at(self, position: Position) -> None:
+        """Count towards majorities once the log reaches `position` and no blob is missing."""
+        host, incarnation = self._host, self._host.incarnation
+        host.admission_position = position
+        if host.is_admitted or not host.has_blobs or self._replica.head.position < position:
+            return
+        if not self._replica.is_intact:
+            await self._runner.execute(instructions.MarkIntact())
+        host.is_admitted = incarnation == host.incarnation
+        self._runner.emit(instructions.PublishStatus())
+
+    def find_missing_blobs(self) -> None:
+        """Compare the referenced blobs with the stored ones, and start to repair the difference."""
+        host = self._host
+        referenced = self._replica.referenced_blobs.union(*self._deferred_digests) - host.lost_blobs
+        host.missing_blobs = {digest for digest in referenced if digest not in host.blobs}
+        self._start_repair()
+
+    def _start_repair(self) -> None:
+        if self._host.missing_blobs:
+            self._host.procedures.start_once("repair", self._repair_blobs)
+
+    async def _repair_blobs(self) -> None:
+        host = self._host
+        digests = sorted(host.missing_blobs & self._replica.referenced_blobs)
+        fetches = [instructions.FetchBlobs({digest}, host.leader) for digest in digests]
+        for digest, error in zip(digests, await self._runner.execute_all(fetches), strict=True):
+            if isinstance(error, BlobLostError) and digest in self._replica.referenced_blobs:
+                # Waiting cannot bring it back, and would stop the whole cluster.
+                _logger.error("no host has blob %s", digest)
+                host.lost_blobs.add(digest)
+            elif error:
+                _logger.info("cannot repair blob %s yet: %s", digest, error)
+        self.find_missing_blobs()

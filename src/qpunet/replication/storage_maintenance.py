@@ -1,0 +1,62 @@
+"""A host's periodic work on its own files: checkpoints, probes and garbage collection."""
+
+import asyncio
+import logging
+import time
+
+from qpunet.ledger.errors import UnavailableError
+from qpunet.replication.driver import Driver
+from qpunet.replication.protocol import events
+from qpunet.replication.storage import StorageSettings
+
+_INTERVAL_S = 1.0
+_CHECKPOINT_ROWS_PER_S = 100
+_MAX_BUFFERED_ROW_COUNT = 4000
+_MAX_CHECKPOINT_INTERVAL_S = 15.0
+
+_logger = logging.getLogger(__name__)
+
+
+class StorageMaintenance:
+    """Maintains the replica, the blobs and the etcd directory of `driver`."""
+
+    def __init__(self, driver: Driver, settings: StorageSettings) -> None:
+        self._driver = driver
+        self._settings = settings
+        self._checkpoint_time = time.monotonic()
+
+    def _is_checkpoint_due(self) -> bool:
+        """Running configurations change the same rows repeatedly, so a busy host waits longer."""
+        row_count = sum(len(table.changes) for table in self._driver.replica.state.tables)
+        age_s = time.monotonic() - self._checkpoint_time
+        return (
+            row_count <= _CHECKPOINT_ROWS_PER_S * age_s
+            or row_count >= _MAX_BUFFERED_ROW_COUNT
+            or age_s >= _MAX_CHECKPOINT_INTERVAL_S
+        )
+
+    async def _maintain_files(self) -> None:
+        driver, replica, host = self._driver, self._driver.replica, self._driver.machine.host
+        if await replica.needs_reopening():
+            _logger.error("the replica is damaged, and is being reloaded")
+            await driver.send_request(events.OPEN, None)
+        await driver.disk.probe()
+        driver.blobs.forget_deleted_files()
+        driver.send_event(events.BlobsScanned())
+        driver.transfer.delete_abandoned_snapshots()
+        await driver.etcd.stop(below_epoch=host.term.epoch)
+        if self._is_checkpoint_due():
+            await replica.write_checkpoint(host.trim_index)
+            self._checkpoint_time = time.monotonic()
+        driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
+
+    async def run_periodically(self) -> None:
+        """Checkpoint, trim, repair and collect garbage, until cancelled."""
+        while True:
+            await asyncio.sleep(_INTERVAL_S)
+            try:
+                await self._maintain_files()
+            except (UnavailableError, OSError) as error:
+                _logger.warning("maintenance failed: %s", error)
+            except Exception:
+                _logger.exception("maintenance failed")
