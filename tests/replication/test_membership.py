@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from qpunet.deployment.administration import change_member
-from qpunet.deployment.hosts import create_joining_host
+from qpunet.deployment.hosts import create_joining_host, create_local_hosts
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.blobs import compute_digest
 from qpunet.network.identity import read_known_membership
@@ -32,15 +32,20 @@ async def test_cluster_grows_from_one_host_to_five_and_outlives_its_founders(tmp
         assert await cluster.get_blob(4, compute_digest(cluster.circuit)) == cluster.circuit
 
 
+@pytest.mark.parametrize("nonvoter_count", [0, 2])
 @run_async
-async def test_disk_from_before_the_growth_does_not_start_a_cluster_of_one(tmp_path):
+async def test_disk_of_a_former_sole_voter_does_not_start_a_cluster(tmp_path, nonvoter_count):
     async with LedgerCluster(tmp_path, 1) as cluster:
         key = await cluster.start_configuration()
+        for identity in create_local_hosts(tmp_path, 1 + nonvoter_count)[1:]:
+            change = messages.MemberChange("join", identity.member)
+            await cluster.call(0, messages.CHANGE_MEMBER, change)
         cluster.save_disk(0)
+        saved_index = (await cluster.read(0)).position.index
         cluster.add_hosts(2)
         await cluster.wait_until_ready()
         await cluster.append(1, create_batch(key, 0))
-        await wait_until(lambda: len(read_known_membership(cluster.identities[0]).names) == 3)
+        await wait_until(lambda: read_known_membership(cluster.identities[0]).index > saved_index)
         cluster.kill(0, 1, 2)
         cluster.roll_back(0)
         cluster.start(0)

@@ -161,14 +161,20 @@ class Driver:
         if health != self.machine.host.health:
             new_events.insert(0, events.HealthChanged(health))
         for instruction in self.machine.handle_events(new_events, time.monotonic()):
-            if isinstance(instruction, instructions.EtcdOperation):
-                start = partial(self._run_etcd_operation, instruction, self._etcd_log)
-                self._track_operation(instruction, start, self._etcd_tasks)
-            elif isinstance(instruction, instructions.Operation):
-                start = partial(self._run_operation, instruction)
-                self._track_operation(instruction, start, self.tasks)
-            else:
-                self._apply_notification(instruction)
+            try:
+                self._start_instruction(instruction)
+            except Exception:  # The following instructions include the timer.
+                _logger.exception("instruction %s failed", type(instruction).__name__)
+
+    def _start_instruction(self, instruction: instructions.Instruction) -> None:
+        if isinstance(instruction, instructions.EtcdOperation):
+            start = partial(self._run_etcd_operation, instruction, self._etcd_log)
+            self._track_operation(instruction, start, self._etcd_tasks)
+        elif isinstance(instruction, instructions.Operation):
+            start = partial(self._run_operation, instruction)
+            self._track_operation(instruction, start, self.tasks)
+        else:
+            self._apply_notification(instruction)
 
     def _track_operation(
         self,
@@ -206,6 +212,8 @@ class Driver:
                 self.leader_calls.set_relay(relay)
             case instructions.RecordWriteFailure():
                 self.disk.record_write_failure()
+            case instructions.DeleteSnapshot(name):
+                self.transfer.delete_snapshot(name)
             case instructions.ReportDefect(error):
                 _logger.error("a replication procedure failed", exc_info=error)
             case instructions.ConnectEtcd(epoch, hosts):
@@ -233,8 +241,10 @@ class Driver:
                 await self.replica.promise_epoch(epoch)
             case instructions.MarkIntact():
                 await self.replica.mark_intact()
-            case instructions.InstallSnapshot(source, epoch):
-                await self.transfer.install_snapshot(source, epoch)
+            case instructions.DownloadSnapshot(source, name):
+                return await self.transfer.fetch_snapshot(source, name)
+            case instructions.InstallSnapshot(name, epoch):
+                await self.replica.install_snapshot(self.transfer.get_snapshot_path(name), epoch)
                 self.blobs.forget_deleted_files()
             case instructions.SaveSplitBrain():
                 await self._save_split_brain()

@@ -21,6 +21,7 @@ from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     MemberChange,
+    get_voter_names,
 )
 
 _logger = logging.getLogger(__name__)
@@ -53,19 +54,27 @@ class Enrollment:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def record_membership(self) -> None:
-        """Store each change of the members, so that a later start recognises an older disk."""
-        while True:
-            await self._driver.changed.wait_until(
-                lambda: (
-                    self._replica.state.position.index > self._membership.index
-                    and self._replica.state.members.keys() != self._membership.names
-                )
+        """Store each change of the members, so that a later start recognises an older disk.
+
+        A promotion is a change too: before it, this host may have been the only voter.
+        """
+        recorded_voters = get_voter_names(self._replica.state.members)
+
+        def has_changed() -> bool:
+            state = self._replica.state
+            return state.position.index > self._membership.index and (
+                state.members.keys() != self._membership.names
+                or get_voter_names(state.members) != recorded_voters
             )
+
+        while True:
+            await self._driver.changed.wait_until(has_changed)
             state = self._replica.state
             membership = KnownMembership(state.position.index, frozenset(state.members))
+            voter_names = get_voter_names(state.members)
             try:
                 await asyncio.to_thread(write_known_membership, self._identity, membership)
-                self._membership = membership
+                self._membership, recorded_voters = membership, voter_names
             except OSError as error:
                 _logger.warning("cannot store the membership: %s", error)
                 await asyncio.sleep(LEADER_TIMEOUT_S)

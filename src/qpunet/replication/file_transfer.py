@@ -7,16 +7,18 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from types import MappingProxyType
 from typing import BinaryIO, Literal
 
 from qpunet.ledger.blobs import BlobStore
+from qpunet.ledger.database import Database, list_database_files
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Member
+from qpunet.ledger.records import Record
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.rpc import RpcEndpoint
@@ -65,6 +67,11 @@ async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> N
         raise StorageFullError(f"cannot write {target}: {error}") from error
 
 
+def _read_unapplied_records(snapshot: Path) -> list[Record]:
+    with closing(Database(snapshot)) as database:
+        return list(database.iterate_records(database.metadata.position.index + 1))
+
+
 class FileTransfer:
     """Serves this host's blobs and snapshots, and fetches those of other hosts."""
 
@@ -84,12 +91,13 @@ class FileTransfer:
         rpc.register(messages.READ_CHUNK, self._serve_read_chunk)
         rpc.register(messages.FETCH_BLOBS, self._serve_fetch_blobs)
 
-    def _create_snapshot_path(self) -> Path:
-        create_private_directory(self._snapshot_directory)
-        return self._snapshot_directory / secrets.token_hex(8)
+    def get_snapshot_path(self, name: str) -> Path:
+        """Return the file of the snapshot `name`."""
+        return self._snapshot_directory / name
 
     async def _serve_create_snapshot(self, _: None) -> str:
-        path = self._create_snapshot_path()
+        create_private_directory(self._snapshot_directory)
+        path = self.get_snapshot_path(secrets.token_hex(8))
         try:
             await self._replica.write_snapshot(path)
         except BaseException:
@@ -105,32 +113,32 @@ class FileTransfer:
         if name not in self._snapshot_read_times:
             return Chunk(None, is_last=True)
         self._snapshot_read_times[name] = time.monotonic()
-        chunk = await asyncio.to_thread(read_chunk, self._snapshot_directory / name, request.offset)
+        chunk = await asyncio.to_thread(read_chunk, self.get_snapshot_path(name), request.offset)
         if chunk.is_last:
-            self._delete_snapshot(name)
+            self.delete_snapshot(name)
         return chunk
 
     async def _serve_fetch_blobs(self, request: FetchRequest) -> None:
         await self.fetch_blobs(request.checksums, request.source, request.checksums)
 
-    def _delete_snapshot(self, snapshot_id: str) -> None:
-        self._snapshot_read_times.pop(snapshot_id, None)
-        (self._snapshot_directory / snapshot_id).unlink(missing_ok=True)
+    def delete_snapshot(self, name: str) -> None:
+        """Delete the files of the snapshot `name`. The next start deletes any that remain."""
+        self._snapshot_read_times.pop(name, None)
+        for path in list_database_files(self.get_snapshot_path(name)):
+            with suppress(OSError):
+                path.unlink()
 
     def delete_abandoned_snapshots(self) -> None:
         """Delete the snapshots whose reader has stopped."""
         for snapshot_id, read_time in list(self._snapshot_read_times.items()):
             if time.monotonic() - read_time > _SNAPSHOT_RETENTION_S:
-                self._delete_snapshot(snapshot_id)
+                self.delete_snapshot(snapshot_id)
 
-    async def install_snapshot(self, source: Member, epoch: int) -> None:
-        """Replace this host's replica with a snapshot of `source`, on the authority of `epoch`."""
-        path = self._create_snapshot_path()
-        try:
-            await download_snapshot(self._rpc, source, path)
-            await self._replica.install_snapshot(path, epoch)
-        finally:
-            path.unlink(missing_ok=True)
+    async def fetch_snapshot(self, source: Member, name: str) -> list[Record]:
+        """Download a snapshot of `source` as `name`, and return the records after its state."""
+        create_private_directory(self._snapshot_directory)
+        await download_snapshot(self._rpc, source, self.get_snapshot_path(name))
+        return await asyncio.to_thread(_read_unapplied_records, self.get_snapshot_path(name))
 
     async def _fetch_blob(
         self, digest: str, first_source: Member | None, checksum: int | None

@@ -26,7 +26,7 @@ from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
-    Report,
+    ReplicaReport,
     StartEtcdRequest,
     list_voters,
 )
@@ -121,7 +121,7 @@ class EtcdMaintenance:
             except UnavailableError as error:
                 _logger.info("cannot change etcd's members yet: %s", error)
 
-    def _runs_member(self, host: Report) -> bool:
+    def _runs_member(self, host: ReplicaReport) -> bool:
         return host.etcd.epoch == self._log.epoch
 
     async def _make_one_change(self) -> bool:
@@ -165,12 +165,12 @@ class EtcdMaintenance:
             return False
         return True
 
-    def _is_due(self, host: Report) -> bool:
+    def _is_due(self, host: ReplicaReport) -> bool:
         """Return whether to start a member on `host` now. One that keeps failing has to wait."""
         attempt_time = self._attempt_times.get(host.member.name, -math.inf)
         return not host.etcd.failure or time.monotonic() > attempt_time + _FAILURE_RETRY_DELAY_S
 
-    def _require_compatible(self, host: Report, running: Iterable[Report]) -> None:
+    def _require_compatible(self, host: ReplicaReport, running: Iterable[ReplicaReport]) -> None:
         """End the epoch if the etcd of `host` is one minor version behind all `running` members.
 
         etcd adopts its oldest member's version, and then refuses older members. A new etcd accepts
@@ -182,7 +182,7 @@ class EtcdMaintenance:
             reason = f"host {host.member.name} has an older etcd, which needs a new epoch"
             raise _IncompatibleVersionError(reason)
 
-    async def _add_member(self, host: Report) -> None:
+    async def _add_member(self, host: ReplicaReport) -> None:
         """Add an empty member as a learner, which has no vote until it has caught up."""
         _logger.info("adding an etcd member on host %s", host.member.name)
         own_url = get_peer_url(host.member)
@@ -201,7 +201,7 @@ class EtcdMaintenance:
         finally:
             self._learner_url = None
 
-    async def _promote_member(self, host: Report, member_id: str) -> None:
+    async def _promote_member(self, host: ReplicaReport, member_id: str) -> None:
         """Give the new member its vote, once the host's reports show it and it has caught up."""
         host_name, start_token = host.member.name, host.etcd.start_token
         deadline = time.monotonic() + _PROMOTION_TIMEOUT_S

@@ -20,7 +20,7 @@ from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     POLL_TIMEOUT_S,
     RETRY_DELAY_S,
-    Report,
+    ReplicaReport,
     is_majority,
     list_voters,
 )
@@ -261,7 +261,7 @@ class Election:
             renewal.cancel()
 
     async def _lead_term(
-        self, record: Record, reports: dict[str, Report], initial_incarnations: list[str]
+        self, record: Record, reports: dict[str, ReplicaReport], initial_incarnations: list[str]
     ) -> None:
         term = Term(self._host, record.term)
         leader = self.leader = Leader(term, self._writer, reports, initial_incarnations)

@@ -17,7 +17,7 @@ from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     POLL_TIMEOUT_S,
     PromiseRequest,
-    Report,
+    ReplicaReport,
     StartEtcdRequest,
 )
 from qpunet.replication.protocol.poll import Poll, create_poll
@@ -38,7 +38,7 @@ class EpochCoordinator:
         failure = next(filter(None, etcd_failures), last_failure)
         self._request = PromiseRequest(self.epoch, host.member, host.create_token(), failure)
 
-    async def _request_promises(self, timeout: float) -> dict[str, Report]:
+    async def _request_promises(self, timeout: float) -> dict[str, ReplicaReport]:
         return await self._runner.call_all(self._peers, messages.PROMISE, self._request, timeout)
 
     async def collect_promises(self, is_forced: bool) -> Poll:

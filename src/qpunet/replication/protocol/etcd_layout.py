@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from yarl import URL
 
 from qpunet.ledger.model import Member
-from qpunet.replication.protocol.messages import Report, list_voters
+from qpunet.replication.protocol.messages import ReplicaReport, list_voters
 
 
 def get_client_url(member: Member) -> str:
@@ -23,7 +23,9 @@ def get_etcd_size(members: Mapping[str, Member]) -> int:
     return max(size for size in (1, 3, 5) if size <= len(list_voters(members)))
 
 
-def list_etcd_candidates(members: Mapping[str, Member], reports: Iterable[Report]) -> list[Report]:
+def list_etcd_candidates(
+    members: Mapping[str, Member], reports: Iterable[ReplicaReport]
+) -> list[ReplicaReport]:
     """Return the voters that can run etcd, best first: in good order, on separate machines."""
     voter_names = {voter.name for voter in list_voters(members)}
     voters = sorted(
@@ -37,6 +39,6 @@ def list_etcd_candidates(members: Mapping[str, Member], reports: Iterable[Report
     return [voters[index] for *_, index in sorted(ranks)]
 
 
-def list_etcd_hosts(reports: Iterable[Report], epoch: int) -> list[Member]:
+def list_etcd_hosts(reports: Iterable[ReplicaReport], epoch: int) -> list[Member]:
     """Return the hosts that run a member of the etcd of `epoch`."""
     return [report.member for report in reports if report.etcd.epoch == epoch]

@@ -6,7 +6,7 @@ from qpunet.ledger.records import RecordId
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.log_writer import LogWriter
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, Report, SyncRequest
+from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, ReplicaReport, SyncRequest
 
 _COORDINATOR_TIMEOUT_S = 4.0
 
@@ -20,7 +20,7 @@ class Follower:
         self._replica = host.replica
         self._runner = host.runner
 
-    async def serve_report(self, _: None) -> Report:
+    async def serve_report(self, _: None) -> ReplicaReport:
         """Return this host's replication state."""
         return self._host.get_report()
 
@@ -28,7 +28,7 @@ class Follower:
         """Return the latest membership in the log."""
         return self._replica.members
 
-    async def serve_sync(self, request: SyncRequest) -> Report:
+    async def serve_sync(self, request: SyncRequest) -> ReplicaReport:
         """Follow the leader of `request` and sync its records, unless its term is obsolete."""
         host = self._host
         if host.accepts_term(request.term) and not self._replica.is_damaged:
@@ -40,7 +40,7 @@ class Follower:
             await self._runner.wait_until(sync.finished, lambda: sync.is_done, HEARTBEAT_INTERVAL_S)
         return host.get_report()
 
-    async def serve_relay_sync(self, relay: messages.RelayRequest) -> dict[str, Report]:
+    async def serve_relay_sync(self, relay: messages.RelayRequest) -> dict[str, ReplicaReport]:
         """Forward the leader's request, and return each host's own report."""
         runner = self._runner
         return await runner.call_all(relay.hosts, messages.SYNC, relay.request, relay.timeout_s)
@@ -60,7 +60,7 @@ class Follower:
         if request.admission and request.admission[0] == host.incarnation:
             await writer.admit_at(request.admission[1])
 
-    async def serve_promise(self, request: messages.PromiseRequest) -> Report:
+    async def serve_promise(self, request: messages.PromiseRequest) -> ReplicaReport:
         """Durably refuse all epochs below that of `request`. Only one attempt gets each epoch."""
         host = self._host
         if request != host.promise:

@@ -1,7 +1,7 @@
 """What the leader knows of one follower."""
 
 from qpunet.ledger.model import Member
-from qpunet.replication.protocol.messages import Report
+from qpunet.replication.protocol.messages import ReplicaReport
 from qpunet.replication.protocol.term import Progress, Term
 
 
@@ -16,7 +16,7 @@ class FollowerLink:
         progress_time: when the host last synced a record, or lacked none.
     """
 
-    def __init__(self, term: Term, member: Member, report: Report | None) -> None:
+    def __init__(self, term: Term, member: Member, report: ReplicaReport | None) -> None:
         self.member = member
         self.report = report
         self.is_active = True
@@ -37,7 +37,7 @@ class FollowerLink:
         is_synced = self.report is not None and self.report.head == progress.head
         return is_synced and self._answered_progress == progress
 
-    def accept_report(self, report: Report, progress: Progress) -> None:
+    def accept_report(self, report: ReplicaReport, progress: Progress) -> None:
         """Count `report`, the host's answer to a request that was sent at `progress`."""
         term, replica = self._term, self._term.host.replica
         if report.term != term.position or report.promised_epoch != term.position.epoch:

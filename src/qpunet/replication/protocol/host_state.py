@@ -11,7 +11,12 @@ from qpunet.ledger.model import Member, Position
 from qpunet.ledger.records import Record, RecordId
 from qpunet.replication.protocol.events import Health
 from qpunet.replication.protocol.instructions import PublishStatus, SetRelay
-from qpunet.replication.protocol.messages import LEADER_TIMEOUT_S, Admission, PromiseRequest, Report
+from qpunet.replication.protocol.messages import (
+    LEADER_TIMEOUT_S,
+    Admission,
+    PromiseRequest,
+    ReplicaReport,
+)
 from qpunet.replication.protocol.procedures import ProcedureGroup, ProcedureRunner
 
 
@@ -170,11 +175,11 @@ class HostState:
         """Whether this host holds every blob that its records refer to."""
         return not self.missing_blobs and not self.open_snapshot_count
 
-    def get_report(self) -> Report:
+    def get_report(self) -> ReplicaReport:
         """Return this host's replication state."""
         if self.replica.is_damaged:
             raise UnavailableError(f"host {self.member.name} is loading its replica")
-        return Report(
+        return ReplicaReport(
             member=self.member,
             incarnation=self.incarnation,
             head=self.replica.head,

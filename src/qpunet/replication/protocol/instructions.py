@@ -70,6 +70,12 @@ class ReportDefect(Notification):
     error: Exception
 
 
+class DeleteSnapshot(Notification):
+    """Delete the downloaded snapshot `name`, if it still exists."""
+
+    name: str
+
+
 class ConnectEtcd(Notification):
     """Send the following etcd operations to the members of `epoch` on `hosts`."""
 
@@ -111,10 +117,17 @@ class MarkIntact(Operation[None]):
     """Sync the fact that the replica has caught up."""
 
 
-class InstallSnapshot(Operation[None]):
-    """Replace the replica with that of `source`, unless it has promised an epoch above `epoch`."""
+class DownloadSnapshot(Operation[list[Record]]):
+    """Copy the replica of `source` to the file `name`, and return its unapplied records."""
 
     source: Member
+    name: str
+
+
+class InstallSnapshot(Operation[None]):
+    """Replace the replica with snapshot `name`, unless it has promised an epoch above `epoch`."""
+
+    name: str
     epoch: int
 
 

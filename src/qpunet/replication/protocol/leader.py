@@ -16,7 +16,7 @@ from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     AppendResponse,
-    Report,
+    ReplicaReport,
     is_majority,
 )
 from qpunet.replication.protocol.proposals import Proposal, ProposalQueue
@@ -48,7 +48,7 @@ class Leader:
         self,
         term: Term,
         writer: LogWriter,
-        reports: dict[str, Report],
+        reports: dict[str, ReplicaReport],
         initial_incarnations: Iterable[str],
     ) -> None:
         self.term = term

@@ -5,7 +5,7 @@ import logging
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.model import Member, Position
-from qpunet.ledger.records import Record
+from qpunet.ledger.records import Record, RecordId
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.errors import BlobLostError
@@ -91,10 +91,28 @@ class LogWriter:
                 previous = replica.head
 
     async def _install_snapshot(self, source: Member, epoch: int) -> None:
+        """As in `store_records`, the blobs of records that are not yet durable come first.
+
+        Otherwise the loss of `source` could leave the longest log with a record that no host can
+        copy, and no epoch could start.
+        """
         _logger.info("installing a snapshot of host %s", source.name)
+        runner, name = self._runner, self._host.create_token()
+        try:
+            records = await runner.execute(instructions.DownloadSnapshot(source, name))
+            # During a long download, records become durable and their blobs may be collected.
+            page = await runner.call(source, messages.READ_LOG, RecordId(), TRANSFER_TIMEOUT_S)
+            for record in records:
+                if record.position.index > page.durable_index:
+                    await runner.execute(instructions.FetchBlobs(record.blob_digests, source))
+            await self._replace_replica(name, epoch)
+        finally:
+            runner.emit(instructions.DeleteSnapshot(name))
+
+    async def _replace_replica(self, snapshot_name: str, epoch: int) -> None:
         self._host.open_snapshot_count += 1
         try:
-            await self._runner.execute(instructions.InstallSnapshot(source, epoch))
+            await self._runner.execute(instructions.InstallSnapshot(snapshot_name, epoch))
         finally:
             self._host.open_snapshot_count -= 1
         self.find_missing_blobs()

@@ -33,6 +33,11 @@ def list_voters(members: Mapping[str, Member]) -> list[Member]:
     return [member for member in members.values() if member.is_voter]
 
 
+def get_voter_names(members: Mapping[str, Member]) -> set[str]:
+    """Return the names of `list_voters(members)`."""
+    return {name for name, member in members.items() if member.is_voter}
+
+
 def get_majority_size(members: Mapping[str, Member]) -> int:
     """Return the smallest number of voters that is more than half of them."""
     return len(list_voters(members)) // 2 + 1
@@ -40,7 +45,7 @@ def get_majority_size(members: Mapping[str, Member]) -> int:
 
 def is_majority(members: Mapping[str, Member], names: Iterable[str]) -> bool:
     """Return whether the hosts `names` include more than half of the voters."""
-    voter_names = {member.name for member in list_voters(members)}
+    voter_names = get_voter_names(members)
     return len(voter_names.intersection(names)) > len(voter_names) // 2
 
 
@@ -60,7 +65,7 @@ class EtcdReport(msgspec.Struct, frozen=True, array_like=True):
     failure: str | None = None
 
 
-class Report(msgspec.Struct, frozen=True, array_like=True):
+class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     """A host's replication state.
 
     Attributes:
@@ -86,7 +91,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     etcd: EtcdReport
 
 
-def find_highest_report(reports: Iterable[Report]) -> Report:
+def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
     """Return the report whose last record has the highest position."""
     return max(reports, key=lambda report: report.head.position)
 
@@ -207,12 +212,12 @@ class MemberChange(msgspec.Struct, frozen=True):
     member: Member
 
 
-REPORT = Method("ledger.report", NoneType, Report)
+REPORT = Method("ledger.report", NoneType, ReplicaReport)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
-SYNC = Method("ledger.sync", SyncRequest, Report)
-RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, Report])
+SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
+RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])
 FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, Reply)
-PROMISE = Method("ledger.promise", PromiseRequest, Report)
+PROMISE = Method("ledger.promise", PromiseRequest, ReplicaReport)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
 CREATE_SNAPSHOT = Method("ledger.create_snapshot", NoneType, str)

@@ -9,14 +9,14 @@ from contextlib import suppress
 from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import Member, Position
 from qpunet.replication.protocol.host_state import HostState
-from qpunet.replication.protocol.messages import POLL_TIMEOUT_S, REPORT, Report, is_majority
+from qpunet.replication.protocol.messages import POLL_TIMEOUT_S, REPORT, ReplicaReport, is_majority
 from qpunet.replication.protocol.procedures import Signal
 
 MAX_MEMBER_COUNT = 9
 """In a larger cluster, every reader's calls to every host would delay the election."""
 
 
-def _is_covered(report: Report, position: Position) -> bool:
+def _is_covered(report: ReplicaReport, position: Position) -> bool:
     return (
         report.admission == "admitted"
         and report.head.position <= position
@@ -26,7 +26,7 @@ def _is_covered(report: Report, position: Position) -> bool:
 
 async def confirm_with_peers(host: HostState) -> Position:
     """Ask every member once, and return a position that includes all that was shown before."""
-    reports: list[Report] = []
+    reports: list[ReplicaReport] = []
     open_peers, answered = list(host.replica.members.values()), Signal()
 
     async def add_report(peer: Member) -> None:

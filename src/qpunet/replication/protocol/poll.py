@@ -8,7 +8,7 @@ from qpunet.replication.protocol.generations import get_generation
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.messages import (
     POLL_TIMEOUT_S,
-    Report,
+    ReplicaReport,
     find_highest_report,
     get_majority_size,
     is_majority,
@@ -20,11 +20,11 @@ from qpunet.replication.protocol.messages import (
 class Poll:
     """The reports of the hosts that answered, and the membership of the one that is furthest."""
 
-    reports: dict[str, Report]
+    reports: dict[str, ReplicaReport]
     members: dict[str, Member]
 
     @property
-    def best(self) -> Report:
+    def best(self) -> ReplicaReport:
         """The report with the highest position."""
         return find_highest_report(self.reports.values())
 
@@ -70,7 +70,7 @@ class Poll:
         return reason
 
 
-async def create_poll(host: HostState, reports: dict[str, Report]) -> Poll:
+async def create_poll(host: HostState, reports: dict[str, ReplicaReport]) -> Poll:
     """Return `reports` with the membership of the host that is furthest."""
     source = find_highest_report(reports.values()).member
     return Poll(

@@ -15,7 +15,7 @@ from qpunet.replication.protocol.follower_link import FollowerLink
 from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     RelayRequest,
-    Report,
+    ReplicaReport,
     SyncRequest,
 )
 from qpunet.replication.protocol.procedures import Signal
@@ -46,7 +46,7 @@ class _RelayGroup:
 
     async def _call_relay(
         self, links: list[FollowerLink], request: SyncRequest
-    ) -> dict[str, Report]:
+    ) -> dict[str, ReplicaReport]:
         # The relay comes last, so that its own work does not delay the forwarding.
         hosts = [link.member for link in reversed(links)]
         transfer_timeout_s = request.transfer_timeout_s

@@ -10,7 +10,7 @@ from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
     SYNC,
-    Report,
+    ReplicaReport,
     is_majority,
     list_voters,
 )
@@ -41,7 +41,7 @@ class Replicator:
         self._get_admission = get_admission
         self._relay_groups = RelayGroups(term)
 
-    def update_links(self, reports: dict[str, Report]) -> None:
+    def update_links(self, reports: dict[str, ReplicaReport]) -> None:
         """Make `links` match the latest membership. `reports` has what is known of new hosts."""
         members = self._host.replica.members
         for name in self.links.keys() - members.keys():
@@ -54,7 +54,7 @@ class Replicator:
                 self._term.procedures.start(self._serve_link(link))
         self._term.follower_count = len(self.links)
 
-    def list_reports(self, max_age_s: float) -> dict[str, Report]:
+    def list_reports(self, max_age_s: float) -> dict[str, ReplicaReport]:
         """Return the reports of this host and of those that answered within `max_age_s`."""
         oldest_time = self._runner.now - max_age_s
         links = (link for link in self.links.values() if link.answer_time > oldest_time)
@@ -66,7 +66,7 @@ class Replicator:
         oldest_time = self._runner.now - duration_s
         return [name for name, link in self.links.items() if link.answer_time < oldest_time]
 
-    def has_majority(self, predicate: Callable[[Report], bool]) -> bool:
+    def has_majority(self, predicate: Callable[[ReplicaReport], bool]) -> bool:
         """Return whether the recent reports of a majority satisfy `predicate`."""
         reports = self.list_reports(LEADER_TIMEOUT_S).items()
         return is_majority(self._host.replica.members, (n for n, r in reports if predicate(r)))

@@ -1,0 +1,1 @@
+"""Runs the real replication state machine on simulated hosts, disks, clocks, network and etcd."""

@@ -1,0 +1,90 @@
+"""Protocol bugs that the simulation must find. Each one edits the source of one real function."""
+
+import inspect
+import textwrap
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+from qpunet.replication.protocol import peer_confirmation
+from qpunet.replication.protocol.election import Election
+from qpunet.replication.protocol.epochs import EpochCoordinator
+from qpunet.replication.protocol.follower import Follower
+from qpunet.replication.protocol.follower_link import FollowerLink
+from qpunet.replication.protocol.host_state import HostState
+from qpunet.replication.protocol.leader import Leader
+from qpunet.replication.protocol.log_writer import LogWriter
+from qpunet.replication.protocol.poll import Poll
+from qpunet.replication.protocol.replicator import Replicator
+
+
+class Bug(NamedTuple):
+    """Replaces `correct_source` in `function` with `faulty_source`."""
+
+    function: Any
+    correct_source: str
+    faulty_source: str
+
+
+BUGS = {
+    "half-is-a-majority": Bug(
+        Replicator.get_majority_value, "len(voters) // 2", "(len(voters) - 1) // 2"
+    ),
+    "read-without-confirmation": Bug(
+        Leader.confirm_position, "self._confirmed_round >= round_number", "True"
+    ),
+    "read-before-first-commit": Bug(Leader.confirm_position, "term.is_established", "True"),
+    "peer-read-ignores-head": Bug(
+        peer_confirmation._is_covered, "report.head.position <= position", "True"
+    ),
+    "restarted-host-counts": Bug(
+        HostState.start_incarnation, "is_admitted = False", "is_admitted = True"
+    ),
+    "admission-below-head": Bug(Leader._confirm_admission, "head.position", "state.position"),
+    "bare-majority-cold-start": Bug(Poll.find_failure_reason, "majority_size + 1", "majority_size"),
+    "one-round-of-promises": Bug(
+        EpochCoordinator.collect_promises, "await self._request_promises(LEADER_TIMEOUT_S)", "first"
+    ),
+    "epoch-without-catch-up": Bug(
+        Election._start_epoch, "promises.best.member", "self._host.member"
+    ),
+    "term-without-compare-and-swap": Bug(
+        Election._write_first_record, "AppendToEtcd(record, previous)", "WaitForEtcd(1)"
+    ),
+    "commit-of-earlier-epoch": Bug(
+        Leader._count_acknowledgements, "index >= self.term.position.index", "True"
+    ),
+    "leader-ignores-later-term": Bug(
+        FollowerLink.accept_report,
+        "report.term != term.position or report.promised_epoch != term.position.epoch",
+        "False",
+    ),
+    "acknowledgement-of-other-log": Bug(
+        FollowerLink.accept_report, "not replica.has_record(report.head)", "False"
+    ),
+    "record-before-blobs": Bug(LogWriter.store_records, "if required_digests:", "if False:"),
+    "snapshot-before-blobs": Bug(
+        LogWriter._install_snapshot, "record.position.index > page.durable_index", "False"
+    ),
+    "false-relay-reports": Bug(
+        Follower.serve_relay_sync,
+        "return await",
+        "return {host.name: await self.serve_sync(relay.request) for host in relay.hosts} | await",
+    ),
+}
+
+
+@contextmanager
+def plant_bug(name: str) -> Iterator[None]:
+    """Run the block with the bug `name` in this process."""
+    function, correct_source, faulty_source = BUGS[name]
+    source = textwrap.dedent(inspect.getsource(function))
+    if source.count(correct_source) != 1:
+        raise ValueError(f"{function.__qualname__} must contain {correct_source!r} exactly once")
+    definitions: dict[str, Any] = {}
+    exec(source.replace(correct_source, faulty_source), function.__globals__, definitions)
+    correct_code, function.__code__ = function.__code__, definitions[function.__name__].__code__
+    try:
+        yield
+    finally:
+        function.__code__ = correct_code

@@ -1,0 +1,79 @@
+"""The real state machine under seeded simulated faults."""
+
+import logging
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from faults.simulation.bugs import BUGS, plant_bug
+from faults.simulation.checker import ViolationError
+from faults.simulation.schedule import run_schedule
+
+SCHEDULE_COUNT = 2000
+SHARD_COUNT = 4
+RARE_BUGS = {
+    "admission-below-head",
+    "commit-of-earlier-epoch",
+    "one-round-of-promises",
+    "snapshot-before-blobs",
+}
+"""Not found within 10,000 schedules: see journal/replication-state-machine.md."""
+
+FIRST_SEEDS = {
+    "read-before-first-commit": 850,
+    "false-relay-reports": 857,
+    "leader-ignores-later-term": 1135,
+    "bare-majority-cold-start": 2864,
+    "acknowledgement-of-other-log": 892,
+}
+"""Where the search starts, to save time. After a change of the protocol it only takes longer."""
+
+
+@pytest.fixture(autouse=True)
+def disable_logging():
+    logging.disable()
+    yield
+    logging.disable(logging.NOTSET)
+
+
+def find_violating_seed(seeds):
+    for seed in seeds:
+        try:
+            run_schedule(seed)
+        except ViolationError:
+            return seed
+    return None
+
+
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
+def test_promises_hold_in_every_schedule(shard_index):
+    seeds, counts = range(shard_index, SCHEDULE_COUNT, SHARD_COUNT), Counter()
+    for seed in seeds:
+        try:
+            counts += run_schedule(seed)
+        except ViolationError as error:
+            pytest.fail(f"{error}; run `python -m faults.simulation replay {seed}`")
+    assert min(counts["drawn faults"], counts["appends"], counts["reads"]) > 3 * len(seeds)
+
+
+@pytest.mark.parametrize("name", sorted(BUGS.keys() - RARE_BUGS))
+def test_simulation_finds_planted_bug(name):
+    first_seed = FIRST_SEEDS.get(name, 0)
+    with plant_bug(name):
+        seed = find_violating_seed(range(first_seed, first_seed + 10_000))
+    assert seed is not None
+    assert find_violating_seed([seed]) is None
+
+
+def test_seed_gives_the_same_trace_in_every_process():
+    def replay_schedule(seed, hash_seed):
+        command = [sys.executable, "-m", "faults.simulation", "replay", str(seed)]
+        environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
+        trace = subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment)
+        return [sorted(line) for line in trace.splitlines()]  # A set prints in hash order.
+
+    assert replay_schedule(1, 1) == replay_schedule(1, 2) != replay_schedule(2, 1)
