@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.estimator_cases import compile_large_case
+from benchmarks.estimation.estimator_cases import compile_large_case
 from qpunet.estimation.single_moves import PerturbedMatcher
 from qpunet.estimation.splitting import sample_failures
 from tests.support.estimates import create_estimator

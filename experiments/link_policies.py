@@ -3,7 +3,7 @@
 Each runs one shot at a time on the steps of the baseline plan, which keeps no slot. Its mean waits
 then replace the pilot's in the predicted error rate.
 
-python experiments/link_policies.py --qpus 48 64
+python -m experiments.link_policies --qpus 48 64
 """
 
 import argparse
@@ -15,10 +15,10 @@ import numba
 import numpy as np
 
 from qpunet.compiler.evaluation import change_options
-from qpunet.compiler.pipeline import compile_configuration
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.engine.sorting import sort_by_key
 from qpunet.estimation.prediction import predict_error_rate
+from qpunet.kernels.sorting import sort_by_key
+from qpunet.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration, Link, Qpu
 
 LINK, QPU = Link(), Qpu()
@@ -133,10 +133,12 @@ def compare_policies(qpu_count, distance, rounds, shot_count):
         "network": {"qpu_count": qpu_count},
         "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
     }
-    recipe = compile_configuration(Configuration.model_validate(settings), None).recipe
+    serialized_plan = compile_configuration(
+        Configuration.model_validate(settings), None
+    ).serialized_plan
     for depth in (0, 1, 3, 8, 2):
         configuration = Configuration.model_validate(settings | {"link": {"borrow_depth": depth}})
-        compiled = compile_configuration(configuration, None, recipe=recipe)
+        compiled = compile_configuration(configuration, None, serialized_plan=serialized_plan)
         evaluation = change_options(compiled.plan.evaluation, ScheduleOptions(False))
         rate = predict_error_rate(evaluation.distributed.circuit, compiled.circuit)
         print(f"{qpu_count} depth {depth}: {evaluation.pilot.mean_duration_s:.2f} s, {rate:.2e}")

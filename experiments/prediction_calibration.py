@@ -1,6 +1,6 @@
 """Fits the walk sum's weights and its conversion to a rate, on sampled plans of surface codes.
 
-    python experiments/prediction_calibration.py [NETWORK_COUNT]
+    python -m experiments.prediction_calibration [NETWORK_COUNT]
 
 See journal/prediction.md.
 """
@@ -15,10 +15,10 @@ import pymatching
 import stim
 
 import qpunet
-from qpunet.compiler.pipeline import compile_configuration
-from qpunet.decoding.decomposition import split_hyperedges
-from qpunet.decoding.error_model import build_error_model
+from qpunet.error_model.decomposition import split_hyperedges
+from qpunet.error_model.detector_model import build_error_model
 from qpunet.estimation.prediction import DetectorGraph, list_edge_ends
+from qpunet.pipeline.compilation import compile_configuration
 
 PLANS = [
     {"partition": "graph", "remote_gate": "gate", "packing": "none"},

@@ -3,7 +3,7 @@
 Two processes bounce a frame over a Unix socket, and each must end up with it as a writable NumPy
 array. The figure is CPU time per frame, for its sender and receiver together. Run with:
 
-    uv run --with pyzmq python experiments/transports.py
+    uv run --with pyzmq python -m experiments.transports
 """
 
 import asyncio

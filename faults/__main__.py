@@ -13,6 +13,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from faults.expected_results import load_expected_results_by_name
 from faults.history import Event, read_history
 from faults.measurements import format_percentiles, measure_storage, measure_stragglers
 from faults.network import ISOLATION_COMMAND, NETWORK_REQUIREMENTS, is_network_available
@@ -26,10 +27,9 @@ from faults.runner import (
     run_scenario,
 )
 from faults.scenarios import CAMPAIGN_SCENARIOS, SCENARIOS, Scenario
-from faults.truth import load_truths
-from qpunet.cluster.client_file import read_client_file
+from qpunet.deployment.client_file import read_client_file
 
-_TRUTH_FILE_NAME = "truth.json"
+_EXPECTED_RESULTS_FILE_NAME = "expected_results.json"
 _SHOWN_VIOLATION_COUNT = 5
 _CORES_PER_CLUSTER = 2
 _ISOLATION_VARIABLE = "FAULTS_IS_ISOLATED"
@@ -60,7 +60,9 @@ def _print_reports(reports: Mapping[str, Report]) -> None:
 
 
 def _report_run(events: Sequence[Event], directory: Path) -> None:
-    report = build_report(events, load_truths(directory.parent / _TRUTH_FILE_NAME))
+    report = build_report(
+        events, load_expected_results_by_name(directory.parent / _EXPECTED_RESULTS_FILE_NAME)
+    )
     (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.encode(report))
     _print_reports({directory.name: report})
 
@@ -106,10 +108,10 @@ def run_campaign(
 ) -> None:
     """Run the scenarios, several at once, each on its own cluster."""
     if output.exists() and any(output.iterdir()):
-        # Its reports would pass for this campaign's, and its truth may be another version's.
+        # Its reports and expected results would be mistaken for this campaign's.
         raise typer.BadParameter(f"output is {output}, expected a new or empty directory")
     output.mkdir(parents=True, exist_ok=True)
-    load_truths(output / _TRUTH_FILE_NAME)
+    load_expected_results_by_name(output / _EXPECTED_RESULTS_FILE_NAME)
     names = scenario or list(CAMPAIGN_SCENARIOS)
     if not is_network_available():
         skipped = [name for name in names if _get_scenario(name).has_network]

@@ -1,4 +1,5 @@
-"""Checks a history against the promises. It reads nothing but the history and the truth."""
+"""Checks a history against the promises. It reads nothing but the history and the expected
+results."""
 
 import heapq
 from collections import defaultdict
@@ -10,8 +11,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from faults.estimate_checker import can_follow, check_estimate
+from faults.expected_results import ExpectedResults, get_variant
 from faults.history import Call, Event, Note
-from faults.truth import Truth, get_variant
 
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
 _STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
@@ -138,14 +139,14 @@ def _check_order(views: Sequence[View]) -> Iterator[Violation]:
 class _ConfigurationChecker:
     """Checks every reply about one configuration of one sweep."""
 
-    def __init__(self, truth: Truth, cancellations: Sequence[Call]) -> None:
+    def __init__(self, expected_results: ExpectedResults, cancellations: Sequence[Call]) -> None:
         self.violations: list[Violation] = []
         self.views: list[View] = []
-        self._truth = truth
+        self._expected_results = expected_results
         self._cancellations = cancellations
 
     def add_batches(self, call: Call) -> None:
-        expected = dict(enumerate(self._truth.batches or ()))
+        expected = dict(enumerate(self._expected_results.batches or ()))
         indices = frozenset(index for index, _, _ in call.reply)
         if len(indices) < len(call.reply):
             self._fail("wrong_count", call, f"a batch is listed twice: {call.reply}")
@@ -156,20 +157,22 @@ class _ConfigurationChecker:
         self._add_view(View(call, sum(row[1] for row in call.reply), batches=indices))
 
     def add_samples(self, call: Call) -> None:
-        if [call.reply] != [batch.sample_digest for batch in (self._truth.batches or [])[:1]]:
+        if [call.reply] != [
+            batch.sample_digest for batch in (self._expected_results.batches or [])[:1]
+        ]:
             self._fail("wrong_digest", call, f"the samples of batch 0 have digest {call.reply}")
 
     def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
         counts = result["counts"]
         shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
-        batches = self._truth.find_batches(result["outcome_digest"], shot_count)
+        batches = self._expected_results.find_batches(result["outcome_digest"], shot_count)
         if batches is None:
             self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
         else:
-            expected = self._truth.sum_counts(batches)
-            if counts != (expected if self._truth.is_recomputed else counts | expected):
+            expected = self._expected_results.sum_counts(batches)
+            if counts != (expected if self._expected_results.is_recomputed else counts | expected):
                 self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
-        if (result["min_pair_fidelity"] or 1.0) < self._truth.min_pair_fidelity:
+        if (result["min_pair_fidelity"] or 1.0) < self._expected_results.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
         self._add_view(View(call, shot_count, error_count, result["state"], batches, result))
         self._check_state(self.views[-1], result["reason"])
@@ -178,7 +181,7 @@ class _ConfigurationChecker:
         view = View(
             call, progress["committed_shots"], progress["errors"], progress["state"], row=progress
         )
-        if not self._truth.has_subset(view.shot_count, progress["errors"]):
+        if not self._expected_results.has_subset(view.shot_count, progress["errors"]):
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
         self._check_state(view, progress["reason"])
@@ -188,13 +191,17 @@ class _ConfigurationChecker:
 
     def _add_view(self, view: View) -> None:
         self.views.append(view)
-        if self._truth.is_ordered and view.batches and max(view.batches) >= len(view.batches):
+        if (
+            self._expected_results.is_ordered
+            and view.batches
+            and max(view.batches) >= len(view.batches)
+        ):
             self._fail("wrong_count", view.call, f"{sorted(view.batches)} is not a prefix")
 
     def _check_state(self, view: View, reason: str | None) -> None:
-        call, batches = view.call, self._truth.batches
+        call, batches = view.call, self._expected_results.batches
         allowed = {"queued", "refused"} if batches is None else {"queued", "running", "completed"}
-        if not self._truth.is_complete:
+        if not self._expected_results.is_complete:
             allowed.discard("completed")
         if any(c.is_successful and c.end_s < call.start_s for c in self._cancellations):
             allowed &= FINAL_STATES
@@ -225,11 +232,14 @@ def _select_rows(calls: Sequence[Call], index: int) -> Iterator[tuple[Call, Mapp
 
 
 def _has_identical_configuration(
-    call: Call, index: int, submissions: Sequence[Call], truths: Mapping[str, Truth]
+    call: Call,
+    index: int,
+    submissions: Sequence[Call],
+    expected_results_by_name: Mapping[str, ExpectedResults],
 ) -> bool:
     """Return whether another configuration submitted by the end of `call` has the same shots."""
     first_batches = {
-        (submission.key, other_index): (truths[name].batches or [])[:1]
+        (submission.key, other_index): (expected_results_by_name[name].batches or [])[:1]
         for submission in submissions
         if submission.start_s < call.end_s
         for other_index, name in enumerate(submission.argument)
@@ -238,13 +248,17 @@ def _has_identical_configuration(
 
 
 def _check_configurations(
-    calls: Sequence[Call], truths: Mapping[str, Truth], submissions: Sequence[Call]
+    calls: Sequence[Call],
+    expected_results_by_name: Mapping[str, ExpectedResults],
+    submissions: Sequence[Call],
 ) -> Iterator[Violation]:
     """Check the calls about one sweep. `submissions` has the first of each sweep of its variant."""
     names = next(call.argument for call in calls if call.operation == "submit")
     cancellations = [call for call in calls if call.operation == "cancel"]
     writes = [call for call in calls if call.operation in ("cancel", "estimate")]
-    checkers = [_ConfigurationChecker(truths[name], cancellations) for name in names]
+    checkers = [
+        _ConfigurationChecker(expected_results_by_name[name], cancellations) for name in names
+    ]
     reads = []
     for call in (call for call in calls if call.is_successful):
         if call.operation == "batches":
@@ -261,19 +275,23 @@ def _check_configurations(
             add_row = checker.add_result if call.operation == "results" else checker.add_progress
             add_row(call, row)
             for rule, message in check_estimate(
-                call, row["estimate"], truths[names[index]], writes
+                call, row["estimate"], expected_results_by_name[names[index]], writes
             ):
                 yield _report(rule, call, message)
             if row["reused_shots"] and (
                 row["reused_shots"] > checker.views[-1].shot_count
-                or not _has_identical_configuration(call, index, submissions, truths)
+                or not _has_identical_configuration(
+                    call, index, submissions, expected_results_by_name
+                )
             ):
                 yield _report("false_reuse", call, f"no configuration can have supplied {row}")
         yield from checker.violations
         yield from _check_order(checker.views)
 
 
-def check_history(events: Iterable[Event], truths: Mapping[str, Truth]) -> list[Violation]:
+def check_history(
+    events: Iterable[Event], expected_results_by_name: Mapping[str, ExpectedResults]
+) -> list[Violation]:
     """Return every violation in `events`, in the order of time."""
     calls: list[Call] = []
     violations: list[Violation] = []
@@ -295,5 +313,7 @@ def check_history(events: Iterable[Event], truths: Mapping[str, Truth]) -> list[
         if key_calls[0].operation == "add_user":
             violations += _check_account(key_calls)
         elif key_calls[0].operation == "submit":
-            violations += _check_configurations(key_calls, truths, submissions[get_variant(key)])
+            violations += _check_configurations(
+                key_calls, expected_results_by_name, submissions[get_variant(key)]
+            )
     return sorted(violations, key=lambda violation: violation.time_s)

@@ -21,8 +21,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
 from faults.workload import LivenessError, wait_until
-from qpunet.cluster.client_file import ClientSettings, read_client_file
-from qpunet.cluster.machine import LOADING_KERNELS, DataDirectory
+from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.network.identity import load_identity
 from qpunet.replication.protocol.etcd_layout import get_client_url
 

@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+from faults.expected_results import ExpectedResults
 from faults.history import Call
-from faults.truth import Truth
 
 ACTIVE_STATES = ("queued", "running")
 _FIGURES = ("logical_error_rate", "confidence_interval")
@@ -13,7 +13,7 @@ Estimate = Mapping[str, Any] | None
 
 
 def check_estimate(
-    call: Call, estimate: Estimate, truth: Truth, writes: Sequence[Call]
+    call: Call, estimate: Estimate, expected_results: ExpectedResults, writes: Sequence[Call]
 ) -> Iterator[tuple[str, str]]:
     """Yield the rule and the message of each violation in the `estimate` that `call` showed.
 
@@ -22,26 +22,31 @@ def check_estimate(
     started = {write.operation for write in writes if write.start_s < call.end_s}
     acknowledged = {w.operation for w in writes if w.is_successful and w.end_s < call.start_s}
     if estimate is None:
-        if truth.estimates and (truth.is_estimated or "estimate" in acknowledged):
+        if expected_results.estimates and (
+            expected_results.is_estimated or "estimate" in acknowledged
+        ):
             yield "lost_acknowledgement", "the requested estimate is missing"
         return
     run_count = estimate["run_count"]
-    is_final = 0 < run_count == len(truth.estimates)
-    allowed = {truth.estimates[-1]["state"]} if is_final else set(ACTIVE_STATES)
+    is_final = 0 < run_count == len(expected_results.estimates)
+    allowed = {expected_results.estimates[-1]["state"]} if is_final else set(ACTIVE_STATES)
     if not is_final and "cancel" in started:
         allowed.add("cancelled")
-    if truth.batches is None:
+    if expected_results.batches is None:
         allowed.add("refused")
     if "cancel" in acknowledged:
         allowed.difference_update(ACTIVE_STATES)
-    if not (truth.is_estimated or "estimate" in started):
+    if not (expected_results.is_estimated or "estimate" in started):
         allowed.clear()
     if estimate["state"] not in allowed:
         yield "wrong_state", f"the estimate is {estimate}, expected a state in {sorted(allowed)}"
-    if run_count > len(truth.estimates):
-        yield "wrong_estimate", f"{run_count} runs, but the final prefix has {len(truth.estimates)}"
+    if run_count > len(expected_results.estimates):
+        yield (
+            "wrong_estimate",
+            f"{run_count} runs, but the final prefix has {len(expected_results.estimates)}",
+        )
         return
-    expected = truth.estimates[run_count - 1] if run_count else dict.fromkeys(_FIGURES)
+    expected = expected_results.estimates[run_count - 1] if run_count else dict.fromkeys(_FIGURES)
     if any(estimate[name] != expected[name] for name in _FIGURES if name in estimate):
         yield "wrong_estimate", f"the estimate is {estimate}, expected {expected}"
 

@@ -14,7 +14,7 @@ _ALL_SWEEPS = 10**9
 
 
 def format_configuration_name(key: str, index: int) -> str:
-    """Return the name under which the checker looks up the truth of a sweep's configuration."""
+    """Return the checker's key for the expected results of a sweep's configuration."""
     return f"{key}/{index}"
 
 

@@ -12,14 +12,14 @@ import msgspec
 
 from faults.checker import Violation, check_history
 from faults.deployment import Deployment
+from faults.expected_results import ExpectedResults
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
 from faults.network import Network
 from faults.scenario_steps import Run
 from faults.scenarios import Scenario
-from faults.truth import Truth
 from faults.workload import LivenessError, Workload
-from qpunet.cluster.client_file import ClientSettings
+from qpunet.deployment.client_file import ClientSettings
 from qpunet.errors import QpunetError
 
 HISTORY_FILE_NAME = "history.jsonl"
@@ -42,7 +42,9 @@ class Report(msgspec.Struct):
     violations: list[Violation]
 
 
-def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report:
+def build_report(
+    events: Sequence[Event], expected_results_by_name: Mapping[str, ExpectedResults]
+) -> Report:
     """Check `events`, and count what they cover."""
     calls = [event for event in events if isinstance(event, Call)]
     replies = [call for call in calls if call.is_successful]
@@ -62,7 +64,7 @@ def build_report(events: Sequence[Event], truths: Mapping[str, Truth]) -> Report
         estimate_count=sum(bool(r["estimate"] and r["estimate"]["run_count"]) for r in results),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
         durations_s=durations_s,
-        violations=check_history(events, truths),
+        violations=check_history(events, expected_results_by_name),
     )
 
 

@@ -11,6 +11,7 @@ import psutil
 from faults import client_outages, etcd_outages
 from faults.deployment import Deployment, Host
 from faults.etcd_outages import install_etcd_wrapper
+from faults.expected_results import CONFIGURATION_NAMES, build_submission
 from faults.injector import DISK_DAMAGES, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
 from faults.relay_scenario import disturb_relay_groups
@@ -26,7 +27,6 @@ from faults.scenario_steps import (
     save_disks,
 )
 from faults.session import Session, open_http_client
-from faults.truth import CONFIGURATION_NAMES, build_submission
 from faults.workload import wait_until
 from qpunet.replication.etcd.binary import find_etcd
 
@@ -35,7 +35,7 @@ _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
 
 
 def run_without_faults(run: Run) -> None:
-    """Shows that the truth, which is computed without a cluster, equals a cluster's results."""
+    """Shows that the expected results, computed without a cluster, equal a cluster's."""
     time.sleep(run.duration_s)
 
 
@@ -196,7 +196,7 @@ def restart_with_old_disk(run: Run) -> None:
         deployment.start_machines()
 
 
-def _save_founder_and_grow(run: Run) -> list[Host]:
+def _save_initial_member_and_grow(run: Run) -> list[Host]:
     save_disks(run)
     run.deployment.grow(3)
     run.workload.settings = run.deployment.settings
@@ -204,48 +204,56 @@ def _save_founder_and_grow(run: Run) -> list[Host]:
     return run.deployment.hosts
 
 
-def roll_back_founder(run: Run) -> None:
+def roll_back_initial_member(run: Run) -> None:
     """A host returns with a disk from when it was the only member, while the others are paused."""
     deployment = run.deployment
-    founder, *others = _save_founder_and_grow(run)
+    initial_member, *others = _save_initial_member_and_grow(run)
     with create_fault(run, "pause", "host", others):
-        with run.injector.damage_disks("roll back", [founder]):
+        with run.injector.damage_disks("roll back", [initial_member]):
             pass
-        wait_until(lambda: deployment.get_document(founder, "/health"), "the host does not start")
+        wait_until(
+            lambda: deployment.get_document(initial_member, "/health"), "the host does not start"
+        )
         time.sleep(10)
 
 
-def fork_founder(run: Run) -> None:
-    """As `roll_back_founder`, but with its identity too, so that it runs as a cluster of one.
+def split_initial_member(run: Run) -> None:
+    """As `roll_back_initial_member`, but with its identity too, so that it runs as a cluster of
+    one.
 
-    Nothing can protect a client that sends no position to the fork, so of the recorded clients
-    only one that does send it asks the fork. An unrecorded one makes the fork's ledger diverge.
+    Nothing can protect a client that sends no position to the split-brain host, so of the recorded
+    clients only one that does send it asks the split-brain host. An unrecorded one makes the
+    split-brain host's ledger diverge.
     """
     deployment, settings = run.deployment, run.workload.settings
-    founder, *others = _save_founder_and_grow(run)
+    initial_member, *others = _save_initial_member_and_grow(run)
     run.workload.settings = replace(settings, endpoints=tuple(host.endpoint for host in others))
     run.workload.wait_for_new_sweep()
     names = list(CONFIGURATION_NAMES[:1])
     with open_http_client(settings, 10) as http:
-        session = Session("fork-client", http, run.workload.history, sends_position=True)
+        session = Session("split_brain-client", http, run.workload.history, sends_position=True)
 
         def list_sweeps() -> bool:
-            return session.call(founder.endpoint, "list").is_successful
+            return session.call(initial_member.endpoint, "list").is_successful
 
-        wait_until(list_sweeps, "the founder does not answer")
+        wait_until(list_sweeps, "the initial member does not answer")
         with create_fault(run, "pause", "host", others):
-            with run.injector.crash_hosts([founder], "roll back machine"):
-                roll_back_machine(founder)
+            with run.injector.crash_hosts([initial_member], "roll back machine"):
+                roll_back_machine(initial_member)
             wait_until(
-                lambda: deployment.get_document(founder, "/health").get("reason", "") is None,
-                "the fork does not start",
+                lambda: (
+                    deployment.get_document(initial_member, "/health").get("reason", "") is None
+                ),
+                "the split-brain host does not start",
             )
-            submission = build_submission("fork", names)
-            http.post(f"{founder.endpoint}/v1/sweeps", json=submission).raise_for_status()
+            submission = build_submission("split_brain", names)
+            http.post(f"{initial_member.endpoint}/v1/sweeps", json=submission).raise_for_status()
             list_sweeps()
-            session.call(founder.endpoint, "submit", "refused-by-fork", argument=names)
+            session.call(
+                initial_member.endpoint, "submit", "refused-by-split_brain", argument=names
+            )
         run.workload.wait_for_new_sweep()
-        wait_until(list_sweeps, "the founder does not rejoin")
+        wait_until(list_sweeps, "the initial member does not rejoin")
     run.workload.settings = deployment.settings
 
 
@@ -315,8 +323,8 @@ CAMPAIGN_SCENARIOS = {
     "stalls": Scenario(stall_every_role, 3),
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
-    "founder": Scenario(roll_back_founder, 1),
-    "fork": Scenario(fork_founder, 1),
+    "initial-member": Scenario(roll_back_initial_member, 1),
+    "split-brain": Scenario(split_initial_member, 1),
     "backlog": Scenario(client_outages.queue_many_sweeps, 3),
     "busy-user": Scenario(client_outages.overload_one_host, 3),
     "idle-connections": Scenario(client_outages.hold_idle_connections, 1, True, restrict_resources),

@@ -8,9 +8,9 @@ from typing import Any
 
 import httpx
 
+from faults.expected_results import ESTIMATE_PRECISION, build_submission, extract_counts
 from faults.history import NO_REPLY, Call, History
-from faults.truth import ESTIMATE_PRECISION, build_submission, extract_counts
-from qpunet.cluster.client_file import POSITION_HEADER, ClientSettings
+from qpunet.deployment.client_file import POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
 _RESULT_KEYS = (

@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 
 from faults.checker import FINAL_STATES
 from faults.estimate_checker import ACTIVE_STATES
+from faults.expected_results import CONFIGURATION_NAMES
 from faults.history import Call, History
 from faults.session import Session, open_http_client
-from faults.truth import CONFIGURATION_NAMES
-from qpunet.cluster.client_file import ClientSettings
+from qpunet.deployment.client_file import ClientSettings
 
 LIVENESS_TIMEOUT_S = 120
 """How long a cluster may take for anything that the injected faults must not prevent."""

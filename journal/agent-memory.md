@@ -7,7 +7,7 @@ the tables counted JSON bytes, although a list of integers takes five times more
 `tracemalloc`. The budget has three fixed parts. A single LRU was rejected on paper: reading one large sweep's plans once would
 evict every user's encoded results.
 
-`benchmarks/agent_memory.py` completes, cancels and reads about 170 configurations a second on one host:
+`benchmarks/traffic/agent_memory.py` completes, cancels and reads about 170 configurations a second on one host:
 
 | Minute | 0 | 1 | 2 | 5 | 10 | 13 | 16 | 19 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

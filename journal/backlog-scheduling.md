@@ -4,7 +4,7 @@
 
 About 2,400 one-configuration sweeps of one user caused 23 elections in 50 s. Every report inspected every
 sweep, and counted its user's active sweeps for each, on the event loop that also sends heartbeats. A user with
-more than 8 running sweeps also got no turn for a new one. `benchmarks/scheduling.py` reproduces that on simulated
+more than 8 running sweeps also got no turn for a new one. `benchmarks/traffic/scheduling.py` reproduces that on simulated
 hosts: with commit 21da57e, the heaviest users' new jobs had no result after over 200 s.
 
 ## Design
@@ -20,7 +20,7 @@ indices. Moving the scheduler to another process was not built: it would hide a 
 
 ## Results
 
-`benchmarks/backlog.py --cores 3 --seconds 30`: 49,990 sweeps of 10^9 shots, at the request limit of three hosts, on a
+`benchmarks/traffic/backlog.py --cores 3 --seconds 30`: 49,990 sweeps of 10^9 shots, at the request limit of three hosts, on a
 shared 32-core machine at a load average of 25 to 60. The small job's compilation alone takes 1.4 s. The leader changed
 only when it was killed. Times are p50 and worst, in seconds.
 
@@ -36,7 +36,7 @@ only when it was killed. Times are p50 and worst, in seconds.
   took 231 s. Priority for the 8 smallest failed the opposite test, a new job behind smaller stuck ones. It is now 4 of each.
 - **Shares keyed by sweep ID.** A sweep leaves the queue when its sampling ends and returns for its estimate. The old
   entry's removal then deleted the new one's share, and every report raised an exception. The fault workload found it.
-- **A penalty of 10 s for batches out of order** (`experiments/out_of_order_penalty.patch`), below.
+- **A penalty of 10 s for batches out of order** (`experiments/out_of_order_penalty.patch` in d37ad86), below.
 
 ## Finishing one after another
 
@@ -72,7 +72,7 @@ lookahead includes the sweep's longest compilation. In five simulated reference 
 
 ## Forty users
 
-`benchmarks/load.py --phases leader --seconds 100`: 12,000 queued configurations on 32 otherwise idle AMD EPYC vCPUs, with
+`benchmarks/traffic/load.py --phases leader --seconds 100`: 12,000 queued configurations on 32 otherwise idle AMD EPYC vCPUs, with
 the leader killed once. Each column is one run, in seconds at the client. No run had a violation.
 
 | p50, p99 | Samples | Commit 21da57e | Now | With 18 instead of 12 long compilations at priority | Target |

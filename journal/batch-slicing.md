@@ -40,7 +40,7 @@ one reference configuration of 1,000,000 shots on a default 32-core cluster peak
 
 ## Packing
 
-`benchmarks/packing.py --decoder none --shots 400000`, one run on 32 cores at a load average of 40 to 90
+`benchmarks/throughput/packing.py --decoder none --shots 400000`, one run on 32 cores at a load average of 40 to 90
 from other programs, with every buffer's first page faults included:
 
 | QPUs per node | Link | QPU | Decoder | All nodes | Correction bytes | Peak PSS |

@@ -58,7 +58,7 @@ operators took 0.5 of its 0.85 s on 245 MB. It now uses uint64 arrays, with the 
 from `maximum.accumulate`. A Numba state machine was not built, because importing Numba costs as much
 as the pass.
 
-Three alternating runs of `benchmarks/oversized_input.py`, in seconds for the command line:
+Three alternating runs of `benchmarks/inputs/oversized_input.py`, in seconds for the command line:
 
 | Case | Before | After |
 |---|---|---|

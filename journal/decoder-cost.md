@@ -26,7 +26,7 @@ shot, or as long as BP+OSD if Stim cannot decompose the model, and gets 16 s of 
 
 ## The laws
 
-`benchmarks/decoder_cost.py` draws 80 bicycle, color, transversal and surface circuits with noise from 0.0004 to
+`benchmarks/decoding/decoder_cost.py` draws 80 bicycle, color, transversal and surface circuits with noise from 0.0004 to
 0.013. The laws were fitted to seed 0. Measured over predicted time on seed 1, on a busy machine:
 
 | Decoder | Least | 10% | Median | 90% | Most |

@@ -25,7 +25,7 @@ splits cases by those counts, and forms only the parts.
 | Branch-free minimum in the search for a case's first part | No gain: two-qubit sites 0.33 s before, 0.36 s after. The branches were a wrong guess. |
 | First probe in a bucket of the set's smallest detector, 32-bit slots | Backward pass 0.16 s to 0.09 s in the better runs, 0.15 s in the worse; sites unchanged within noise |
 | Search 105 pairs of cases in place of 225 (case, part) combinations | Two-qubit sites 0.30-0.40 s to 0.20-0.25 s |
-| Final, `benchmarks/readout.py` | 0.40 to 0.54 s against Stim's 8.5 to 9.5 s; 0.80 to 0.92 s against 12.8 to 15.4 s with all cores busy |
+| Final, `benchmarks/decoding/readout.py` | 0.40 to 0.54 s against Stim's 8.5 to 9.5 s; 0.80 to 0.92 s against 12.8 to 15.4 s with all cores busy |
 
 The first version is the commit "Add readout, tallying, the native error model and the decoders".
 Only correlated matching and plug-ins need whole mechanisms. They now get Stim's model, which is also

@@ -70,7 +70,7 @@ with hosts times nodes: 16,000 at 16 hosts and 1,024 nodes.
 
 ## Under load
 
-`benchmarks/load.py` with reference-size sweeps, 120 s each, while other work shared the machine:
+`benchmarks/traffic/load.py` with reference-size sweeps, 120 s each, while other work shared the machine:
 
 | Run | Load average | Acknowledge, p99 | Read, p99 | Small job, p95 | New reference job, worst | Shares |
 |---|---|---|---|---|---|---|

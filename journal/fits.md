@@ -24,7 +24,7 @@ one family, which cuts on 3 to 10 QPUs do not.
 The rates per shot and per round cross at different values (0.960 and 0.951 in one sweep of distances 7 to 15), and
 papers use both, so both are given.
 
-`python -m benchmarks.fit_coverage`, 1,000 random sweeps a model; coverage of the 95% interval, and its median width:
+`python -m benchmarks.analysis.fit_coverage`, 1,000 random sweeps a model; coverage of the 95% interval, and its median width:
 
 | Interpolation | Power law | Majority vote | Saturating vote |
 |---|---|---|---|
@@ -42,7 +42,7 @@ distance 7. Adding the excess to each point's variance gives 0.35 (0.22 to 0.55)
 
 ## Time
 
-`python -m benchmarks.analysis` on a loaded machine. A comparison with fits takes 0.25 CPU-seconds for 300
+`python -m benchmarks.analysis.large_sweep` on a loaded machine. A comparison with fits takes 0.25 CPU-seconds for 300
 configurations and 6.8 for 9,900. That would hold an agent's interpreter lock, so it runs in a worker process.
 
 | Change, one after the other, single runs at 9,900 | Seconds |

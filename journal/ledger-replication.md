@@ -4,7 +4,7 @@
 
 Every batch must be synced on a majority of up to 128 hosts before it is visible. A small job wants its
 first result within 1 s, the leader may use half a core, and a restart with 100,000 finished configurations
-may take 30 s. Figures are from `python -m benchmarks.ledger` on a shared machine, single runs.
+may take 30 s. Figures are from `python -m benchmarks.cluster.ledger` on a shared machine, single runs.
 
 ## Getting records to the hosts
 

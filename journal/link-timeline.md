@@ -25,7 +25,7 @@ a sort.
 ## Vectors
 
 Numba widens 32-bit arithmetic and LLVM does not vectorise loops over many arrays that may alias, so
-`engine/simd.py` gives kernels an explicit vector type. Link time per shot, reference circuit on 48 QPUs,
+`kernels/simd.py` gives kernels an explicit vector type. Link time per shot, reference circuit on 48 QPUs,
 one 2.5 GHz Zen 5 core of a shared machine, single runs:
 
 | Version | T2 = 60 s | T2 = 10 s |
@@ -188,7 +188,7 @@ vector extensions gives the same bits. Two register widths raise the kernel's co
 
 ## Result
 
-`python benchmarks/schedule.py`, baseline plans, microseconds a shot: the range of six runs in three alternations on the Xeon.
+`python -m benchmarks.throughput.schedule`, baseline plans, microseconds a shot: the range of six runs in three alternations on the Xeon.
 
 | Case | Version 1 | Version 2 | Seconds a shot, 1 and 2 |
 |---|---|---|---|

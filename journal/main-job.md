@@ -7,7 +7,7 @@ new run on another machine could not, by itself, say what those changes gained.
 
 ## Method
 
-`benchmarks/main_job.py` ran 18 configurations of 1,000,000 shots at each commit, alternately, three times, on one
+`benchmarks/throughput/main_job.py` ran 18 configurations of 1,000,000 shots at each commit, alternately, three times, on one
 otherwise idle virtual machine with 32 Zen 3 vCPUs. 524daa7 ran with `--no-sinter`, and d4f90d5 with
 `--sinter-seconds 15 --sinter-file sinter.json`.
 

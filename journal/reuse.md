@@ -27,7 +27,7 @@ fingerprint must survive an upgrade.
 
 ## Results
 
-`benchmarks/top_up.py --distances 5 11 21 31 --cores 3`, one run on a busy machine: CPU seconds of all processes,
+`benchmarks/traffic/top_up.py --distances 5 11 21 31 --cores 3`, one run on a busy machine: CPU seconds of all processes,
 with a restart between the runs.
 
 | Distance | 1,000,000 shots | Then 1,100,000 | Then 1,000,000 again |

@@ -66,7 +66,7 @@ applying 5%.
 
 ### A cheap measurement
 
-`python -m benchmarks.ledger leader --hosts 128` runs the real ledger, scheduler and executors, with batches
+`python -m benchmarks.cluster.ledger leader --hosts 128` runs the real ledger, scheduler and executors, with batches
 that only sleep. On one machine of 8 cores it collapsed, because the followers alone need 13 cores. The figures
 below spread the same 128 hosts over nine machines. The leader's machine also ran a real sweep, since cold
 caches decide the result: a decode of 45 us in a loop took about 300 us beside memory-bound processes. The
@@ -112,7 +112,7 @@ machines. The aim of 0.3 cores was missed, and the target of 0.5 met.
 | Carry commits in the answers to heartbeats | Not built. A lease would wait for one and a half rounds. |
 | Fold a batch's QPU records before committing | Not built. Every host checks that a batch is complete, and that check needs them. |
 
-Three hosts are not slower. `benchmarks.ledger latency`, old and new alternately on three busy cores: a commit's
+Three hosts are not slower. `benchmarks.cluster.ledger latency`, old and new alternately on three busy cores: a commit's
 median was 27.6, 28.8 and 30.4 ms against 22.1, 28.1 and 22.4 ms, and concurrent commits 514, 445 and 561 a
 second against 608, 721 and 713. Reads took 1.2, 3.0 and 3.8 ms against 2.3, 3.4 and 4.3 ms; the new code also
 asks its peers.

@@ -79,7 +79,7 @@ a reserved slot until its owner starts. The owner never notices, so requests can
 fixed order. A borrower needs 0.7 ms of notice to finish its gates. Nothing may follow a consumption by
 less than that, so every start is known that early.
 
-`python experiments/link_policies.py`: the reference circuit's baseline plan at T2 = 10 s, without
+`python -m experiments.link_policies`: the reference circuit's baseline plan at T2 = 10 s, without
 prefetching. Errors are the predicted X rates at mean waits. CPU is per shot on a busy 2.1 GHz Xeon.
 
 | Policy | Causal | 48 QPUs: seconds, errors | 64 QPUs | CPU |

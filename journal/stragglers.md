@@ -38,7 +38,7 @@ only after a timed busy loop: readmission by timer would cost a retry of every b
 
 ## Results
 
-`benchmarks/stragglers.py --distance 15 --seconds 20` on four cores that other programs also used:
+`benchmarks/throughput/stragglers.py --distance 15 --seconds 20` on four cores that other programs also used:
 
 | One node | Batches/s | p50 | p99 | Worst | Blamed after | Others blamed |
 |---|---|---|---|---|---|---|

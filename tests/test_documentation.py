@@ -73,7 +73,9 @@ def test_sweep_files_are_valid(page, tmp_path):
 def test_every_key_is_documented():
     page = "".join((ROOT / "docs" / name).read_text() for name in ("sweep-file.md", "decoders.md"))
     names = {key.rpartition(".")[2] for key in CONFIGURATION_KEYS + SWEEP_WIDE_KEYS}
-    assert {name for name in names if not re.search(rf"[`\[.]{name}[`\]]|\b{name} =", page)} == set()
+    assert {
+        name for name in names if not re.search(rf"[`\[.]{name}[`\]]|\b{name} =", page)
+    } == set()
 
 
 def test_matcher_example():

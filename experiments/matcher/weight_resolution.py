@@ -1,13 +1,13 @@
 """Counts logical errors at several integer weight scales, on the same shots of a hard graph.
 
-Run from the repository root: PYTHONPATH=benchmarks python experiments/matcher/weight_resolution.py
+Run from the repository root: python -m experiments.matcher.weight_resolution
 """
 
 import numpy as np
 import stim
-from main_job import NETWORKS, build_case
-from matching_problems import create_circuit_problem, list_defects
 
+from benchmarks.decoding.matching_problems import create_circuit_problem, list_defects
+from benchmarks.throughput.main_job import NETWORKS, build_case
 from qpunet import Sweep
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding import graph as graph_module

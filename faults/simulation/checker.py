@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from faults.simulation.disk import Batch, State
 from faults.simulation.machines import Machine
-from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record
+from qpunet.network.members import Member
 from qpunet.replication.protocol.messages import AppendResponse
 
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from faults.simulation.world import Process, World, sleep
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record, RecordId
 from qpunet.replication.protocol.errors import EtcdUnavailableError
 from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S, StartEtcdRequest

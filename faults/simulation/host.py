@@ -11,9 +11,9 @@ from faults.simulation.disk import Disk, SimulatedReplica, State
 from faults.simulation.etcd import EtcdConnection, EtcdService
 from faults.simulation.machines import Machine
 from faults.simulation.world import Callback, Process, World, sleep
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record
+from qpunet.network.members import Member
 from qpunet.network.methods import Method, PeerStoppedError
 from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.errors import BlobLostError

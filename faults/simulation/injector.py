@@ -7,7 +7,7 @@ from faults.simulation.disk import Disk
 from faults.simulation.host import Cluster, SimulatedHost
 from faults.simulation.machines import Machine
 from faults.simulation.world import Process
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol.messages import LEADER_CHANGE_MEMBER, MemberAction, MemberChange
 
 MAX_HOST_COUNT = 15

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from faults.simulation.disk import Disk
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 
 
 @dataclass

@@ -7,7 +7,7 @@ import types
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 
 Callback = Callable[[Any], object]
 

@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from qpunet.analysis.results import Results
-    from qpunet.api.local_cluster import LocalCluster
-    from qpunet.api.sweep import Sweep
-    from qpunet.client import Client
+    from qpunet.client.cluster_client import Client
+    from qpunet.client.local_cluster import LocalCluster
+    from qpunet.client.sweep import Sweep
     from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 
 __all__ = [
@@ -24,13 +24,13 @@ __all__ = [
 ]
 
 _MODULE_NAMES = {
-    "Client": "client",
+    "Client": "client.cluster_client",
     "InvalidInputError": "errors",
-    "LocalCluster": "api.local_cluster",
+    "LocalCluster": "client.local_cluster",
     "QpunetError": "errors",
     "RefusalError": "errors",
     "Results": "analysis.results",
-    "Sweep": "api.sweep",
+    "Sweep": "client.sweep",
 }
 
 

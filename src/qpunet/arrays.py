@@ -20,7 +20,7 @@ _ALIGNMENT = 64
 _PREFIX_SIZE = len(_MAGIC) + 8
 
 
-def _align(size: int) -> int:
+def _align_size(size: int) -> int:
     return size + -size % _ALIGNMENT
 
 
@@ -32,9 +32,9 @@ def pack_arrays(arrays: ArrayBundle) -> bytes:
     for name, array in sorted(arrays.items()):
         header.append([name, dtype_to_descr(array.dtype), array.shape, offset])
         chunks += [array.tobytes(), bytes(-array.nbytes % _ALIGNMENT)]
-        offset += _align(array.nbytes)
+        offset += _align_size(array.nbytes)
     text = json.dumps(header).encode()
-    text = text.ljust(_align(_PREFIX_SIZE + len(text)) - _PREFIX_SIZE)
+    text = text.ljust(_align_size(_PREFIX_SIZE + len(text)) - _PREFIX_SIZE)
     return b"".join([_MAGIC, len(text).to_bytes(8, "little"), text, *chunks])
 
 

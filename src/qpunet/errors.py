@@ -11,3 +11,11 @@ class InvalidInputError(QpunetError, ValueError):
 
 class RefusalError(QpunetError):
     """A valid configuration that cannot run as specified. The message is the reason."""
+
+
+class UnavailableError(QpunetError):
+    """A request got no answer. A write may still have taken effect, and is safe to repeat."""
+
+
+class StorageFullError(UnavailableError):
+    """Too few hosts have free disk space."""

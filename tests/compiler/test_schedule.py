@@ -6,10 +6,10 @@ from qpunet.circuit.model import PAULI_Z
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.evaluation import change_options, evaluate_routing
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.pipeline import compile_configuration
-from qpunet.compiler.recipe import encode_recipe
 from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.serialized_plans import serialize_plan
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_rate
 from tests.support.simulation import (
     IDEAL_NETWORK,
@@ -109,7 +109,7 @@ def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():
     assert len(evaluation.schedule.clocks) < 4 * len(evaluation.request_pairs)
 
 
-def test_recipe_purifies_only_the_links_that_it_names():
+def test_serialized_plan_purifies_only_the_links_that_it_names():
     text, link = "CX 0 1 2 3\nM 1 3", {"fidelity": 0.7, "pair_bias": [1, 0, 0]}
     rows = [(0, OPEN_COPY, PAULI_Z, 0, 1), (1, CLOSE_COPY, 0, 0, 1)]
     rows += [(1, OPEN_COPY, PAULI_Z, 2, 2), (2, CLOSE_COPY, 0, 2, 2)]
@@ -117,7 +117,7 @@ def test_recipe_purifies_only_the_links_that_it_names():
     sections = {"network": {"qpu_count": 3}, "link": link | {"purification_rounds": "auto"}}
     configuration = build_configuration(text, IDEAL_NETWORK, sections)
     compiled = compile_configuration(
-        configuration, text, recipe=encode_recipe(routing, ScheduleOptions())
+        configuration, text, serialized_plan=serialize_plan(routing, ScheduleOptions())
     )
     flips = simulate_batch(compiled, 100_000).get_samples("measurements")
     assert_rate(flips[:, 0], 0.3)

@@ -4,9 +4,9 @@ import stim
 from qpunet.arrays import unpack_arrays
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.error_model import build_error_model
 from qpunet.decoding.matchability import is_matchable
 from qpunet.decoding.models import get_decoder_name
+from qpunet.error_model.detector_model import build_error_model
 from tests.support.decoding import generate_memory, sample_shots, tally_shots
 from tests.support.simulation import compile_text
 

@@ -8,8 +8,8 @@ from urllib.parse import urlsplit
 import pytest
 
 from qpunet import Client, QpunetError
-from qpunet.cluster import launcher
-from qpunet.cluster.client_file import read_client_file
+from qpunet.deployment import launcher
+from qpunet.deployment.client_file import read_client_file
 from tests.support.cluster import (
     SMALL_SIZE,
     RunningCluster,

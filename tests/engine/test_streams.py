@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from qpunet.engine.simd import VECTOR_LANES, get_lane_indices, load, store
 from qpunet.engine.streams import (
     compute_decay,
     compute_geometric_scales,
@@ -13,7 +12,8 @@ from qpunet.engine.streams import (
     to_exponential,
     to_uniform,
 )
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
+from qpunet.kernels.simd import VECTOR_LANES, get_lane_indices, load, store
 
 
 @leaf_kernel

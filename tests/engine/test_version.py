@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from qpunet.compiler.pipeline import compile_configuration
 from qpunet.engine.version import ENGINE_VERSION
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
@@ -13,7 +13,9 @@ DIGESTS_BY_VERSION = {2: ("0709ce8aea0280d58bfaf738e2af8920", "c08c3f7588564690f
 
 def test_change_of_bits_raises_the_engine_version():
     text = (STORED_PLAN / "circuit.stim").read_text()
-    recipe = (STORED_PLAN / "recipe-1.bin").read_bytes()
-    compiled = compile_configuration(build_configuration(text, SECTIONS), text, recipe=recipe)
+    serialized_plan = (STORED_PLAN / "recipe-1.bin").read_bytes()
+    compiled = compile_configuration(
+        build_configuration(text, SECTIONS), text, serialized_plan=serialized_plan
+    )
     digests = (compiled.program_digest, simulate_batch(compiled, 5000).digest)
     assert digests == DIGESTS_BY_VERSION[ENGINE_VERSION]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.exact_rates import build_repetition_codes, build_waiting_code
+from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
 from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.decoding.tally import Tallier

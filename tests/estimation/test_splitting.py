@@ -11,7 +11,7 @@ import pytest
 import xxhash
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
-from benchmarks.exact_rates import build_repetition_codes, build_waiting_code
+from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.estimation.model_file import write_uncut_model

@@ -1,8 +1,10 @@
 import pytest
 
-from faults.truth import load_truths
+from faults.expected_results import load_expected_results_by_name
 
 
 @pytest.fixture(scope="session")
-def truths(tmp_path_factory):
-    return load_truths(tmp_path_factory.mktemp("truth") / "truth.json")
+def expected_results_by_name(tmp_path_factory):
+    return load_expected_results_by_name(
+        tmp_path_factory.mktemp("expected_results") / "expected_results.json"
+    )

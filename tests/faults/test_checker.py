@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from faults.checker import check_history
+from faults.expected_results import ExpectedBatch, ExpectedResults
 from faults.history import NO_REPLY, Call, History, Note, read_history
-from faults.truth import BatchTruth, Truth
 from qpunet.spec.batches import combine_digests
 
 BATCHES = [
-    BatchTruth(digest, {"committed_shots": 10, "errors": error_count})
+    ExpectedBatch(digest, {"committed_shots": 10, "errors": error_count})
     for digest, error_count in (("a", 1), ("b", 2), ("c", 4))
 ]
 ESTIMATES = [
@@ -22,14 +22,14 @@ ESTIMATES = [
     for count, state in enumerate(("running", "running", "completed"), 1)
 ]
 DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None}
-TRUTHS = {
-    "plain": Truth(BATCHES, min_pair_fidelity=0.9),
-    "ordered": Truth(BATCHES, is_ordered=True),
-    "refused": Truth(None),
-    "wide": Truth(BATCHES, estimates=ESTIMATES),
+EXPECTED_RESULTS_BY_NAME = {
+    "plain": ExpectedResults(BATCHES, min_pair_fidelity=0.9),
+    "ordered": ExpectedResults(BATCHES, is_ordered=True),
+    "refused": ExpectedResults(None),
+    "wide": ExpectedResults(BATCHES, estimates=ESTIMATES),
 }
-LISTED_TRUTH = Truth(
-    [BatchTruth(batch.digest, {"committed_shots": 10}) for batch in BATCHES], is_recomputed=False
+LISTED_EXPECTED_RESULTS = ExpectedResults(
+    [ExpectedBatch(batch.digest, {"committed_shots": 10}) for batch in BATCHES], is_recomputed=False
 )
 
 
@@ -47,7 +47,7 @@ def create_submission(name="plain", start_s=0, sweep_id="id"):
 def create_results(start_s, indices, state="running", row=None, **fields):
     digest = combine_digests(BATCHES[index].digest for index in indices) if indices else None
     result = {"state": state, "reason": None, "outcome_digest": digest, "min_pair_fidelity": 0.95}
-    result["counts"] = TRUTHS["plain"].sum_counts(indices)
+    result["counts"] = EXPECTED_RESULTS_BY_NAME["plain"].sum_counts(indices)
     return create_call("results", start_s, [DEFAULT_FIELDS | result | (row or {})], **fields)
 
 
@@ -61,7 +61,7 @@ def create_batch_list(start_s, *rows):
 
 
 def find_rules(*events):
-    return {violation.rule for violation in check_history(events, TRUTHS)}
+    return {violation.rule for violation in check_history(events, EXPECTED_RESULTS_BY_NAME)}
 
 
 def test_accepts_any_commit_order_overlapping_reads_and_outages():
@@ -186,28 +186,32 @@ def test_finds_a_stale_row_among_many_equal_ones():
 
 
 def test_identifies_a_subset_of_many_batches():
-    batches = [BatchTruth(str(i), {"committed_shots": 10, "errors": 2 * i}) for i in range(62)]
+    batches = [ExpectedBatch(str(i), {"committed_shots": 10, "errors": 2 * i}) for i in range(62)]
     indices = [index for index in range(55) if index not in (7, 50, 53)]
-    digest, truth = combine_digests(map(str, indices)), Truth(batches)
-    assert truth.find_batches(digest, 10 * len(indices)) == set(indices)
-    assert truth.has_subset(10 * len(indices), 2 * sum(indices))
-    assert not truth.has_subset(10 * len(indices), 2 * sum(indices) + 1)
+    digest, expected_results = combine_digests(map(str, indices)), ExpectedResults(batches)
+    assert expected_results.find_batches(digest, 10 * len(indices)) == set(indices)
+    assert expected_results.has_subset(10 * len(indices), 2 * sum(indices))
+    assert not expected_results.has_subset(10 * len(indices), 2 * sum(indices) + 1)
 
 
 @pytest.mark.parametrize(
-    ("truth", "event", "rules"),
+    ("expected_results", "event", "rules"),
     [
         (
-            Truth(BATCHES, is_complete=False),
+            ExpectedResults(BATCHES, is_complete=False),
             create_results(1, [0, 1, 2], "completed"),
             {"wrong_state"},
         ),
-        (LISTED_TRUTH, create_results(1, [0, 2]), set()),
-        (LISTED_TRUTH, create_progress(1, 20, 5), set()),
-        (LISTED_TRUTH, create_progress(1, 40, 5), {"wrong_count"}),
-        (LISTED_TRUTH, create_results(1, [0], row={"outcome_digest": "other"}), {"wrong_digest"}),
+        (LISTED_EXPECTED_RESULTS, create_results(1, [0, 2]), set()),
+        (LISTED_EXPECTED_RESULTS, create_progress(1, 20, 5), set()),
+        (LISTED_EXPECTED_RESULTS, create_progress(1, 40, 5), {"wrong_count"}),
+        (
+            LISTED_EXPECTED_RESULTS,
+            create_results(1, [0], row={"outcome_digest": "other"}),
+            {"wrong_digest"},
+        ),
     ],
 )
-def test_checks_against_a_partial_truth(truth, event, rules):
-    violations = check_history([create_submission(), event], {"plain": truth})
+def test_checks_against_a_partial_expected_results(expected_results, event, rules):
+    violations = check_history([create_submission(), event], {"plain": expected_results})
     assert {violation.rule for violation in violations} == rules

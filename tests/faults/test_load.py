@@ -7,14 +7,14 @@ from pathlib import Path
 
 import pytest
 
-SCRIPT = Path(__file__).parents[2] / "benchmarks" / "load.py"
+REPOSITORY = Path(__file__).parents[2]
 OPTIONS = "--users 3 --sweep-size 3 --distance 5 --shots 600000 --cores 2 --warm-up-seconds 5"
 pytestmark = pytest.mark.xdist_group("load")
 
 
 def run_load_generator(options):
-    command = [sys.executable, SCRIPT, *OPTIONS.split(), *options.split()]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+    command = [sys.executable, "-m", "benchmarks.traffic.load", *OPTIONS.split(), *options.split()]
+    return subprocess.run(command, capture_output=True, text=True, cwd=REPOSITORY, check=False)
 
 
 def test_every_answer_is_right_while_the_leader_dies():

@@ -19,7 +19,9 @@ pytestmark = pytest.mark.xdist_group("outages")
         ("shared-directory", {"interrupt run": 1}),
     ],
 )
-def test_scenarios_cause_no_outage(tmp_path, truths, names, expected_fault_counts):
+def test_scenarios_cause_no_outage(
+    tmp_path, expected_results_by_name, names, expected_fault_counts
+):
     scenarios = [SCENARIOS[name] for name in names.split(",")]
 
     def run_schedules(run):
@@ -27,6 +29,6 @@ def test_scenarios_cause_no_outage(tmp_path, truths, names, expected_fault_count
             scenario.schedule(run)
 
     combined = Scenario(run_schedules, scenarios[0].host_count, prepare=scenarios[0].prepare)
-    report = build_report(run_scenario(combined, 1, 0, tmp_path), truths)
+    report = build_report(run_scenario(combined, 1, 0, tmp_path), expected_results_by_name)
     assert not report.violations, f"the history and the logs are in {tmp_path}"
     assert report.fault_counts == expected_fault_counts

@@ -19,8 +19,10 @@ SEED = 1
 pytestmark = pytest.mark.xdist_group("faults")
 
 
-def test_promises_hold_under_random_faults(tmp_path, truths):
-    report = build_report(run_scenario(SCENARIOS["random-3"], SEED, 75, tmp_path), truths)
+def test_promises_hold_under_random_faults(tmp_path, expected_results_by_name):
+    report = build_report(
+        run_scenario(SCENARIOS["random-3"], SEED, 75, tmp_path), expected_results_by_name
+    )
     assert not report.violations, f"the history and the logs are in {tmp_path}"
     assert report.fault_counts
     assert report.partial_result_count
@@ -34,10 +36,12 @@ def test_promises_hold_under_random_faults(tmp_path, truths):
         ("idle-connections", {"idle connections"}),
     ],
 )
-def test_promises_hold_on_a_network(tmp_path, truths, name, expected_faults):
+def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, expected_faults):
     command = [sys.executable, "-m", "faults", "run", name, "--output", tmp_path]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
-    report = build_report(read_history(tmp_path / f"{name}-1" / HISTORY_FILE_NAME), truths)
+    report = build_report(
+        read_history(tmp_path / f"{name}-1" / HISTORY_FILE_NAME), expected_results_by_name
+    )
     assert report.fault_counts.keys() == expected_faults
     assert report.partial_result_count
 
@@ -52,15 +56,19 @@ def test_promises_hold_on_a_network(tmp_path, truths, name, expected_faults):
         ("clock-seeded-link", "wrong_digest"),
     ],
 )
-def test_checker_finds_planted_defect(tmp_path, truths, defect, rule):
+def test_checker_finds_planted_defect(tmp_path, expected_results_by_name, defect, rule):
     events = run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path, defect)
-    assert rule in {violation.rule for violation in build_report(events, truths).violations}
+    assert rule in {
+        violation.rule for violation in build_report(events, expected_results_by_name).violations
+    }
 
 
 @pytest.mark.parametrize(
     ("defect", "rule"), [("wrong-reuse", "wrong_digest"), ("repeated-run", "wrong_estimate")]
 )
-def test_checker_finds_defect_of_reuse_or_estimates(tmp_path, truths, monkeypatch, defect, rule):
+def test_checker_finds_defect_of_reuse_or_estimates(
+    tmp_path, expected_results_by_name, monkeypatch, defect, rule
+):
     for name, value in build_preload_environment(defect).items():
         monkeypatch.setenv(name, value)
     history = History(tmp_path / HISTORY_FILE_NAME)
@@ -73,10 +81,15 @@ def test_checker_finds_defect_of_reuse_or_estimates(tmp_path, truths, monkeypatc
             sweep_id = session.call(endpoint, "submit", name, argument=[name]).reply
             cluster.client.wait_for_results(sweep_id)
             session.call(endpoint, "results", name, sweep_id)
-    assert rule in {violation.rule for violation in build_report(history.events, truths).violations}
+    assert rule in {
+        violation.rule
+        for violation in build_report(history.events, expected_results_by_name).violations
+    }
 
 
-def test_the_same_run_without_a_defect_has_no_violation(tmp_path, truths):
-    report = build_report(run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path), truths)
+def test_the_same_run_without_a_defect_has_no_violation(tmp_path, expected_results_by_name):
+    report = build_report(
+        run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path), expected_results_by_name
+    )
     assert not report.violations
     assert report.sweep_count

@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from qpunet.cluster.estimate_publisher import build_publication
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, EndConfiguration, RequestEstimates
+from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.spec.estimates import EstimateInputs, RunResult, decide_estimate
 from tests.support.ledger_entries import create_batch
 

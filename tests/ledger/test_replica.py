@@ -7,9 +7,9 @@ from contextlib import asynccontextmanager, closing, contextmanager
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import QpunetError
+from qpunet.errors import QpunetError, StorageFullError, UnavailableError
 from qpunet.ledger.database import FORMAT_VERSION
-from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError
+from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica

@@ -29,8 +29,8 @@ def test_sweep_without_shots_is_rejected(ledger, options):
 
 def test_first_plan_wins(ledger):
     key = ledger.start_configuration()
-    assert ledger.apply(create_plan(key, recipe=b"other")).status == "duplicate"
-    assert ledger.state.get_plan(key).recipe == b"recipe"
+    assert ledger.apply(create_plan(key, serialized_plan=b"other")).status == "duplicate"
+    assert ledger.state.get_plan(key).serialized_plan == b"serialized_plan"
 
 
 @pytest.mark.parametrize("seed", range(4))

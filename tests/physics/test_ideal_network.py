@@ -173,11 +173,12 @@ def draw_sections(generator):
 
 
 def count_sufficient_comm_qubits(sections):
-    """A hop's end needs one per purification level, a relay twice that, a visitor one more."""
+    """A hop's end needs one per purification level, a repeater twice that, a temporary move one
+    more."""
     end_count = sections["link"]["purification_rounds"] + 1
-    has_relays = sections["network"]["topology"] != "all_to_all"
-    has_visitors = sections["plan"]["remote_gate"] == "state"
-    return max(end_count * (1 + has_relays), end_count + has_visitors)
+    has_repeaters = sections["network"]["topology"] != "all_to_all"
+    has_temporary_moves = sections["plan"]["remote_gate"] == "state"
+    return max(end_count * (1 + has_repeaters), end_count + has_temporary_moves)
 
 
 @pytest.mark.parametrize("seed", range(150))

@@ -8,9 +8,9 @@ import stim
 
 from qpunet.circuit.model import PAULI_NAMES
 from qpunet.compiler import routing_actions as actions
-from qpunet.compiler.pipeline import compile_configuration
-from qpunet.compiler.recipe import encode_recipe
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.serialized_plans import serialize_plan
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_same_rates
 from tests.support.simulation import IDEAL_NETWORK, build_configuration, simulate_batch
 
@@ -62,8 +62,8 @@ def test_root_moves_while_copies_are_open(sequence, basis, gate):
     ]
     routing = actions.Routing(np.array([0, 1, 2, 0], np.int32), np.array(rows, actions.ACTION))
     configuration = build_configuration(text, IDEAL_NETWORK, {"network": {"qpu_count": 3}})
-    recipe = encode_recipe(routing, ScheduleOptions())
-    compiled = compile_configuration(configuration, text, recipe=recipe)
+    serialized_plan = serialize_plan(routing, ScheduleOptions())
+    compiled = compile_configuration(configuration, text, serialized_plan=serialized_plan)
 
     def sample_observables(source):
         sampler = stim.Circuit(source).compile_detector_sampler(seed=0)

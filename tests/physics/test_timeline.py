@@ -152,6 +152,8 @@ def test_no_consumption_depends_on_a_later_draw(plan, prefetch):
         longer = draws.copy()
         longer[requests, lanes] += 3
         sampler.run(0, longer)
-        changed, horizon = sampler.totals.trace[:, -1], heralds[requests, lanes]
+        changed, cutoff_time = sampler.totals.trace[:, -1], heralds[requests, lanes]
         assert (changed != original).any()
-        np.testing.assert_array_equal(np.minimum(changed, horizon), np.minimum(original, horizon))
+        np.testing.assert_array_equal(
+            np.minimum(changed, cutoff_time), np.minimum(original, cutoff_time)
+        )

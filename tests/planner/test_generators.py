@@ -7,7 +7,7 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.pipeline import compile_configuration
+from qpunet.pipeline.compilation import compile_configuration
 from qpunet.planner.generators import list_generators
 from tests.support.simulation import build_configuration, compile_text
 

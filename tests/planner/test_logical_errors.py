@@ -4,8 +4,8 @@ import itertools
 
 import numpy as np
 
-from qpunet.decoding.error_model import ErrorModel
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.detector_model import ErrorModel
+from qpunet.kernels.set_table import SetTable
 from qpunet.planner.logical_errors import LogicalErrors
 
 

@@ -6,8 +6,8 @@ import stim
 
 from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.pipeline import compile_configuration
 from qpunet.compiler.routing_actions import OPEN_COPY
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.plans import compute_optimal_failure_rate, sample_error_rate
 from tests.support.simulation import compile_text
 
@@ -82,7 +82,7 @@ def test_plan_for_a_poor_qpu_beats_the_plan_that_ignores_it(values):
             compile_memories(5, sections, override), ignorant_plans, strict=True
         ):
             replayed = compile_configuration(
-                aware.configuration, aware.circuit_text, recipe=ignorant.recipe
+                aware.configuration, aware.circuit_text, serialized_plan=ignorant.serialized_plan
             )
             aware_rate += sample_error_rate(aware, 20_000)
             ignorant_rate += sample_error_rate(replayed, 20_000)

@@ -10,8 +10,8 @@ import pytest
 from qpunet import Sweep
 from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.pipeline import compile_configuration
 from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import hash_circuit_text
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit

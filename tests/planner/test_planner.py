@@ -7,9 +7,9 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.pipeline import compile_configuration
 from qpunet.compiler.verifier import verify_plan
 from qpunet.errors import RefusalError
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
 from tests.support.simulation import build_configuration, compile_text
 
@@ -125,8 +125,8 @@ def test_plan_does_not_depend_on_the_cache_or_on_other_configurations(tmp_path):
     for variant in variants:
         configuration = build_configuration(text, NETWORK, variant)
         other = build_configuration(text, NETWORK, variant, {"shots": 7, "decoder": "none"})
-        expected = compile_configuration(configuration, text).recipe
-        assert compile_configuration(other, text, tmp_path).recipe == expected
+        expected = compile_configuration(configuration, text).serialized_plan
+        assert compile_configuration(other, text, tmp_path).serialized_plan == expected
 
 
 def test_sweep_over_fidelity_adds_only_its_trials_to_the_cache(tmp_path):

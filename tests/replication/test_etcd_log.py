@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.records import Record, RecordId
 from qpunet.replication.etcd.binary import find_etcd
@@ -41,7 +41,9 @@ async def start_etcd(directory, member_count):
 
 
 def create_record(previous, author, size=0):
-    plan = create_plan(ConfigurationKey("sweep", 0), recipe=random.Random(0).randbytes(size))
+    plan = create_plan(
+        ConfigurationKey("sweep", 0), serialized_plan=random.Random(0).randbytes(size)
+    )
     return Record.create_first_of_term(previous, 1, author, [plan])
 
 

@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.blobs import compute_digest
-from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch

@@ -12,9 +12,9 @@ from contextlib import closing
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
+from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import SetMembers
-from qpunet.ledger.errors import StorageFullError, UnavailableError
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.etcd.client import EtcdClient
@@ -47,9 +47,9 @@ async def test_entries_and_blobs_above_the_limits_of_etcd_commit(tmp_path):
     async with LedgerCluster(tmp_path, 3) as cluster:
         sweep = create_sweep("large", circuit=large)
         assert (await cluster.append(1, sweep, [large])).reason is None
-        plan = create_plan(get_key(sweep), recipe=large)
+        plan = create_plan(get_key(sweep), serialized_plan=large)
         assert (await cluster.append(2, plan)).reason is None
-        oversized = create_plan(get_key(sweep), recipe=bytes(MAX_ENTRY_BYTES))
+        oversized = create_plan(get_key(sweep), serialized_plan=bytes(MAX_ENTRY_BYTES))
         assert "the limit is" in (await cluster.append(0, oversized)).reason
         cluster.kill(1)
         await cluster.read(0)

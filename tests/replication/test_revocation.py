@@ -4,7 +4,7 @@ import pytest
 
 from qpunet.deployment.administration import change_member
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.network.identity import delete_host
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.etcd.client import EtcdClient

@@ -8,7 +8,7 @@ import pytest
 
 from qpunet.deployment.administration import change_member
 from qpunet.deployment.backup import restore_backup
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async

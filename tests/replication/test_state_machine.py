@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import Replica
 from qpunet.replication import protocol

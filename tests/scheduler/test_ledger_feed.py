@@ -6,10 +6,10 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from qpunet.cluster.estimate_publisher import build_publication
 from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, RequestEstimates, ReuseBatches
 from qpunet.ledger.reuse import find_batch
 from qpunet.scheduler import ledger_feed
+from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.leases import HostReport
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult

@@ -7,8 +7,8 @@ import urllib.parse
 
 import pytest
 
-from qpunet.cluster.client_file import HEARTBEAT_HEADER
-from qpunet.cluster.launcher import ClusterSize
+from qpunet.deployment.client_file import HEARTBEAT_HEADER
+from qpunet.deployment.launcher import ClusterSize
 from qpunet.server.admission import RateLimiter
 from tests.support.cluster import RunningCluster, create_sweep, wait_until
 

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from qpunet.cluster.client_file import POSITION_HEADER
+from qpunet.deployment.client_file import POSITION_HEADER
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES
 from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
 

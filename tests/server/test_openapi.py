@@ -5,8 +5,8 @@ from hypothesis import HealthCheck, given, settings
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
-from qpunet.cluster.client_file import POSITION_HEADER
-from qpunet.cluster.launcher import ClusterSize
+from qpunet.deployment.client_file import POSITION_HEADER
+from qpunet.deployment.launcher import ClusterSize
 from tests.support.cluster import RunningCluster, create_sweep
 
 CHECKS = (

@@ -1,14 +1,16 @@
 from contextlib import closing
 
 from qpunet.ledger.database import Database
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Position, Sweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Position, StoredSweep
 from qpunet.ledger.state import LedgerState
 from qpunet.server.queue_positions import explain_queue
 
 
 def create_queued_sweep(sweep_id, owner, queued_count):
     sweep_id = sweep_id.ljust(16)
-    return Sweep(sweep_id, "", owner, (), 0, "", queued_count, 1, 0, 0, {"queued": queued_count})
+    return StoredSweep(
+        sweep_id, "", owner, (), 0, "", queued_count, 1, 0, 0, {"queued": queued_count}
+    )
 
 
 def test_users_take_turns_and_a_sweep_follows_its_users_older_ones(tmp_path):

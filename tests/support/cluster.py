@@ -13,8 +13,8 @@ import psutil
 import pytest
 
 from qpunet import Client, Sweep
-from qpunet.cluster import launcher
-from qpunet.cluster.machine import DataDirectory
+from qpunet.deployment import launcher
+from qpunet.deployment.machine import DataDirectory
 from qpunet.spec.batches import combine_digests
 
 SMALL_SIZE = launcher.ClusterSize(hosts=3, qpu_nodes=4, cores=2)
@@ -59,12 +59,14 @@ def get_outcomes(results):
 
 def compute_outcomes(sweep):
     """Return the `get_outcomes` of a sweep of generated circuits, computed without a cluster."""
-    from faults.truth import compute_truth  # It loads Numba, which most tests do not need.
+    from faults.expected_results import (
+        compute_expected_results,
+    )  # It loads Numba, which most tests do not need.
 
     outcomes = []
     for configuration in sweep.configurations:
         batch_count = -(-configuration.shots // configuration.batch_size)
-        batches = compute_truth(configuration, None, batch_count).batches
+        batches = compute_expected_results(configuration, None, batch_count).batches
         names = ("committed_shots", "errors", "detection_events")
         counts = {name: sum(batch.counts[name] for batch in batches) for name in names}
         digest = combine_digests(batch.digest for batch in batches)

@@ -1,8 +1,8 @@
 """Executes a configuration's estimation runs in this process."""
 
-from qpunet.compiler.fault_model import write_estimation_file
-from qpunet.compiler.pipeline import write_decoder_file
 from qpunet.estimation.runs import Estimator
+from qpunet.pipeline.compilation import write_decoder_file
+from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.spec.estimates import EstimateInputs, decide_estimate
 
 

@@ -15,9 +15,9 @@ from pathlib import Path
 import psutil
 
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.processes import exit_with_parent
+from qpunet.processes.linux import exit_with_parent
 from qpunet.replication.etcd.binary import find_etcd
 from tests.support import ledger_host_main as methods
 from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key

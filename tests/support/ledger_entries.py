@@ -23,12 +23,23 @@ def get_key(sweep, index=0):
     return ConfigurationKey(sweep.sweep_id, index)
 
 
-def create_plan(key, *, decoder=None, qpu_count=2, recipe=b"recipe", reuse_key=None):
+def create_plan(
+    key, *, decoder=None, qpu_count=2, serialized_plan=b"serialized_plan", reuse_key=None
+):
     digest = compute_digest(decoder) if decoder else None
     return CommitPlan(
         key,
         Plan(
-            recipe, "{}", PROGRAM_DIGEST, 1, 7, BATCH_SIZE, qpu_count, digest, reuse_key, reuse_key
+            serialized_plan,
+            "{}",
+            PROGRAM_DIGEST,
+            1,
+            7,
+            BATCH_SIZE,
+            qpu_count,
+            digest,
+            reuse_key,
+            reuse_key,
         ),
     )
 

@@ -12,8 +12,9 @@ import msgspec
 import uvloop
 
 from qpunet.ledger.entries import Entry, Outcome
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.network.identity import load_identity
+from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.replication.etcd.binary import find_etcd
 from qpunet.replication.host import HostStatus, LedgerHost

@@ -7,14 +7,14 @@ import time
 import msgspec
 
 from qpunet.arrays import map_arrays
-from qpunet.cluster.gang_program import BatchProgram
-from qpunet.cluster.node_options import NodeCounts, NodeOptions
-from qpunet.cluster.node_pool import NodePool
-from qpunet.cluster.worker_operations import build_manifest
-from qpunet.compiler.pipeline import compile_configuration, write_decoder_file
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
+from qpunet.gangs.batch_program import BatchProgram
+from qpunet.gangs.node_options import NodeCounts, NodeOptions
+from qpunet.gangs.node_pool import NodePool
+from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
+from qpunet.server.worker_operations import build_manifest
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 

@@ -1,6 +1,6 @@
 """The commutation test for kernels. It is not in `gates`, so that parsing does not load Numba."""
 
-from qpunet.jit import inline_kernel
+from qpunet.kernels.jit import inline_kernel
 
 
 @inline_kernel

@@ -85,14 +85,18 @@ class _Translator:
         self.sort_keys = [np.zeros(0, np.int64)]
         self.rows_by_width: dict[int, dict[tuple[float, ...], int]] = {4: {}, 16: {}}
 
-    def _append(self, operations: Array, instructions: Array, ranks: int | Array) -> None:
+    def _append_operations(
+        self, operations: Array, instructions: Array, ranks: int | Array
+    ) -> None:
         """Operations end up ordered by instruction, then by rank, then by the order of calls."""
         self.operations.append(operations)
         self.sort_keys.append(instructions.astype(np.int64) << 32 | ranks)
 
-    def _emit(self, targets: Array, **fields: int | Array) -> None:
+    def _emit_operations(self, targets: Array, **fields: int | Array) -> None:
         """Add one operation at the position of each of `targets`."""
-        self._append(_build_operations(len(targets), **fields), self.owners[targets], targets)
+        self._append_operations(
+            _build_operations(len(targets), **fields), self.owners[targets], targets
+        )
 
     def _map_arguments(self, targets: Array, convert: Callable[[tuple[float, ...]], int]) -> Array:
         """Return `convert` of each target's instruction arguments, calling it once per value."""
@@ -132,11 +136,11 @@ class _Translator:
             argument=instructions,
         )
         is_kept = (stops > starts) | (markers["code"] == model.TICK)
-        self._append(markers[is_kept], instructions[is_kept], 0)
+        self._append_operations(markers[is_kept], instructions[is_kept], 0)
 
     def add_single_qubit_gates(self, name: str, targets: Array) -> None:
         is_wait = name == "I" and np.isin(self.owners[targets], list(self.scanned.waits))
-        self._emit(
+        self._emit_operations(
             targets,
             kind=model.GATE1,
             code=SINGLE_QUBIT_CODES[name],
@@ -151,7 +155,7 @@ class _Translator:
             self._add_feedback(name, pairs[~is_quantum])
             pairs = pairs[is_quantum]
         for index, (kind, code, a, b) in enumerate(decompose_two_qubit_gate(name)):
-            self._emit(
+            self._emit_operations(
                 pairs[:, 0],
                 kind=kind,
                 code=code,
@@ -172,7 +176,7 @@ class _Translator:
                 problem = f"a record or sweep bit can only be the Z-type operand of {name}"
                 raise self.scanned.build_error(self.owners[bits[is_classical][0]], problem)
             selected = (self.types[bits] == RECORD_TARGET) & (self.types[others] == QUBIT_TARGET)
-            self._emit(
+            self._emit_operations(
                 bits[selected],
                 kind=model.FEEDBACK,
                 code=paulis[1 - side],
@@ -181,7 +185,7 @@ class _Translator:
             )
 
     def add_measurements(self, name: str, targets: Array) -> None:
-        self._emit(
+        self._emit_operations(
             targets,
             kind=model.MEASURE,
             code=_get_basis(name),
@@ -204,27 +208,27 @@ class _Translator:
             a=qubits,
         )
         is_interleaved = np.isin(owners, _find_groups_with_repeats(owners, qubits))
-        self._append(resets, owners, np.where(is_interleaved, targets, len(self.owners)))
+        self._append_operations(resets, owners, np.where(is_interleaved, targets, len(self.owners)))
 
     def add_pads(self, name: str, targets: Array) -> None:
-        self._emit(
+        self._emit_operations(
             targets, kind=model.PAD, code=self.values[targets], b=self._get_flip_rows(targets)
         )
 
     def add_one_qubit_noise(self, name: str, targets: Array) -> None:
         rows = self._get_channel_rows(name, targets)
-        self._emit(targets, kind=model.NOISE1, a=self.values[targets], argument=rows)
+        self._emit_operations(targets, kind=model.NOISE1, a=self.values[targets], argument=rows)
 
     def add_two_qubit_noise(self, name: str, targets: Array) -> None:
         first, second = targets[::2], targets[1::2]
         rows = self._get_channel_rows(name, first)
-        self._emit(
+        self._emit_operations(
             first, kind=model.NOISE2, a=self.values[first], b=self.values[second], argument=rows
         )
 
     def add_heralded_noise(self, name: str, targets: Array) -> None:
         rows = self._get_channel_rows(name, targets)
-        self._emit(targets, kind=model.HERALD, a=self.values[targets], b=rows)
+        self._emit_operations(targets, kind=model.HERALD, a=self.values[targets], b=rows)
 
     def add_correlated_noise(self, name: str, targets: Array) -> None:
         instructions = self._find_instructions(name)
@@ -234,19 +238,21 @@ class _Translator:
             code=name != "E",
             argument=self.scanned.instructions["arguments"][instructions],
         )
-        self._append(members, instructions, 0)
-        self._emit(
+        self._append_operations(members, instructions, 0)
+        self._emit_operations(
             targets, kind=model.CORRELATED_TARGET, code=self.types[targets], a=self.values[targets]
         )
 
     def add_detectors(self, name: str, targets: Array) -> None:
         instructions = self._find_instructions(name)
-        self._append(_build_operations(len(instructions), kind=DETECTOR_START), instructions, 0)
-        self._emit(targets, kind=DETECTOR_RECORD, argument=self.values[targets])
+        self._append_operations(
+            _build_operations(len(instructions), kind=DETECTOR_START), instructions, 0
+        )
+        self._emit_operations(targets, kind=DETECTOR_RECORD, argument=self.values[targets])
 
     def add_observables(self, name: str, targets: Array) -> None:
         is_record = self.types[targets] == RECORD_TARGET
-        self._emit(
+        self._emit_operations(
             targets,
             kind=np.where(is_record, OBSERVABLE_RECORD, model.PROBE),
             code=self.types[targets] & 3,
@@ -278,7 +284,7 @@ class _Translator:
                 b=flip_rows,
             )
             empty = weights == 0
-            self._emit(
+            self._emit_operations(
                 first_targets[empty], kind=model.PAD, code=is_negative[empty], b=flip_rows[empty]
             )
         else:
@@ -293,7 +299,7 @@ class _Translator:
         kept, qubits = weights > 0, self.values[targets[paulis != 0]]
         chains = build_chains(centers[kept], weights[kept], qubits, paulis[paulis != 0])
         ranks = np.repeat(first_targets[kept], 2 * weights[kept] - 1)
-        self._append(chains, self.owners[ranks], ranks)
+        self._append_operations(chains, self.owners[ranks], ranks)
 
     def _merge_factors(self, targets: Array, paulis: Array) -> bool:
         """Multiply each qubit's `paulis` into its first one, in place. Return if the sign is -1."""

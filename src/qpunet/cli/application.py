@@ -24,7 +24,7 @@ from qpunet.cli import (
 )
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
-from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
+from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
 from qpunet.resource_limits import append_limits
 
 app = typer.Typer(
@@ -53,7 +53,7 @@ app.command("dashboard")(sweep_commands.show_dashboard_url)
 @app.command("setup")
 def prepare_installation() -> None:
     """Compile the kernels and install etcd before a first run."""
-    from qpunet.api import installation
+    from qpunet.client import installation
 
     installation.prepare_installation(show_progress=True)
 

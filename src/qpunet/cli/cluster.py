@@ -22,11 +22,11 @@ from qpunet.cli.cluster_options import (
 )
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
 from qpunet.cli.user import emit_client_file
-from qpunet.cluster.client_file import CLIENT_FILE_NAME
+from qpunet.deployment.client_file import CLIENT_FILE_NAME
 from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from qpunet.cluster.launcher import ClusterSize
+    from qpunet.deployment.launcher import ClusterSize
 
 DEFAULT_MEMBER_PORT = 7420
 _ROLES = ("agent", "etcd", "qpu", "link", "decoder")
@@ -56,7 +56,7 @@ def _build_size(
     memory_limit_mib: int | None,
     request_rate: int | None = None,
 ) -> ClusterSize:
-    from qpunet.cluster.launcher import ClusterSize
+    from qpunet.deployment.launcher import ClusterSize
 
     memory_limit_bytes = memory_limit_mib and memory_limit_mib << 20
     return ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes, request_rate)
@@ -69,7 +69,7 @@ def _start_hosts(
     output_format: Format,
     port: int | None = None,
 ) -> None:
-    from qpunet.cluster.launcher import start_local_cluster
+    from qpunet.deployment.launcher import start_local_cluster
 
     settings = start_local_cluster(data_directory, size, port=port, detach=True, etcd_path=etcd)
     client_file = str(data_directory.absolute() / CLIENT_FILE_NAME) if settings.token else None
@@ -108,7 +108,7 @@ def start_cluster(
 
     A new directory gets a whole cluster and its client.toml. An existing one resumes its sweeps.
     """
-    from qpunet.cluster.launcher import run_in_foreground
+    from qpunet.deployment.launcher import run_in_foreground
 
     size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib, request_rate)
     if foreground:
@@ -121,8 +121,8 @@ def stop_cluster(
     data_directory: DataDirectoryOption, output_format: FormatOption = Format.TEXT
 ) -> None:
     """Stop every process of a data directory. Its sweeps resume at the next start."""
-    from qpunet.cluster.launcher import stop_local_cluster
-    from qpunet.cluster.machine import DataDirectory
+    from qpunet.deployment.launcher import stop_local_cluster
+    from qpunet.deployment.machine import DataDirectory
 
     if DataDirectory(data_directory).read_settings() is None:
         raise InvalidInputError(f"--data-dir is {data_directory}, which holds no cluster")
@@ -145,7 +145,7 @@ def create_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Start the first host of a cluster of several machines, and write the secret join.json."""
-    from qpunet.cluster.launcher import create_member
+    from qpunet.deployment.launcher import create_member
 
     create_member(data_directory, address, port, name, None)
     size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
@@ -171,7 +171,7 @@ def join_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Add this machine to a cluster, and return when it has caught up."""
-    from qpunet.cluster.launcher import create_member
+    from qpunet.deployment.launcher import create_member
 
     create_member(data_directory, address, port, name, join_file)
     size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
@@ -195,8 +195,8 @@ def show_status(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes and the users' shares."""
-    from qpunet.api.connection import ClusterUnavailableError, find_client_file
-    from qpunet.cluster.machine import DataDirectory
+    from qpunet.client.connection import ClusterUnavailableError, find_client_file
+    from qpunet.deployment.machine import DataDirectory
 
     client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()
     try:

@@ -80,8 +80,8 @@ def remove_host(data_directory: DataDirectoryOption, host: _HostOption = None) -
     """
     import asyncio
 
-    from qpunet.cluster.launcher import delete_last_host
     from qpunet.deployment.administration import change_member
+    from qpunet.deployment.launcher import delete_last_host
 
     local_names = _list_host_names(data_directory)
     name = host or local_names[-1]

@@ -37,7 +37,7 @@ _MAX_LIST_WIDTH = 100
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
-    from qpunet.api.connection import find_client_file
+    from qpunet.client.connection import find_client_file
 
     client_file = find_client_file()
     if client_file is None:
@@ -56,7 +56,7 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
 
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
-    from qpunet.api.connection import find_client_file
+    from qpunet.client.connection import find_client_file
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:

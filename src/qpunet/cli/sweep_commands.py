@@ -131,7 +131,7 @@ def download_samples(
     They are replayed, and checked against the committed digests.
     """
     from qpunet.analysis.progress import track_items
-    from qpunet.api.samples import write_samples
+    from qpunet.client.samples import write_samples
 
     with qpunet.Client() as client:
         batches = _select_batches(client, sweep_id, index, batch)

@@ -12,7 +12,7 @@ from qpunet.cli.cluster_options import ClientFileOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
 
 if TYPE_CHECKING:
-    from qpunet.client import Client
+    from qpunet.client.cluster_client import Client
 
 app = typer.Typer(no_args_is_help=True, help="Add, list and revoke accounts.")
 
@@ -23,7 +23,7 @@ def emit_client_file(
     client: "Client", token: str, output: Path | None, output_format: Format, **fields: str
 ) -> None:
     """Write or print a client file with `token` and every host's endpoint."""
-    from qpunet.ledger.files import write_durably
+    from qpunet.durable_files import write_durably
 
     endpoints = [host["endpoint"] for host in client.get_cluster_status()["hosts"]]
     if None in endpoints:

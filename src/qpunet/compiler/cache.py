@@ -28,6 +28,8 @@ _HASHED_PACKAGES = (
     "engine",
     "error_model",
     "estimation",
+    "kernels",
+    "pipeline",
     "planner",
 )
 

@@ -28,7 +28,7 @@ from qpunet.compiler.waiting_sites import (
 from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.engine.timeline_format import FIRST_DATA_CLASS
 from qpunet.errors import RefusalError
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 
 _MIN_PROBABILITY = 1e-12
 """The floor for an error that can occur although no pilot shot waited for it. The error model

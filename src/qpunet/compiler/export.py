@@ -37,7 +37,7 @@ def get_export_record_indices(circuit: Circuit) -> Array:
     return indices
 
 
-class _Writer:
+class _StimWriter:
     """Collects the rows of one circuit. An `add_*` method handles one kind of operation."""
 
     def __init__(self, circuit: Circuit, annotations: Annotations) -> None:
@@ -46,11 +46,11 @@ class _Writer:
         self.kinds = np.ascontiguousarray(circuit.operations["kind"])
         self.token_indices = {"": 0}
         self.rows: list[Array] = []
-        self.qubits = self._intern(f" {label}" for label in circuit.qubit_labels.tolist())
+        self.qubits = self._intern_tokens(f" {label}" for label in circuit.qubit_labels.tolist())
         self.record_indices = get_export_record_indices(circuit)
         self.record_positions = 2 * np.flatnonzero(model.WRITES_MEASUREMENT[self.kinds]) + 1
 
-    def _intern(self, tokens: Iterable[str]) -> Array:
+    def _intern_tokens(self, tokens: Iterable[str]) -> Array:
         indices = self.token_indices
         return np.array([indices.setdefault(token, len(indices)) for token in tokens], np.int32)
 
@@ -60,9 +60,9 @@ class _Writer:
         for column in columns:
             keys = keys << 32 | column.astype(np.uint32)
         _, rows, inverse = np.unique(keys, return_index=True, return_inverse=True)
-        return self._intern(map(format_token, *(c[rows].tolist() for c in columns)))[inverse]
+        return self._intern_tokens(map(format_token, *(c[rows].tolist() for c in columns)))[inverse]
 
-    def _select(self, kind: int) -> tuple[Array, Array]:
+    def _select_operations(self, kind: int) -> tuple[Array, Array]:
         """Return the positions and the operations of `kind`."""
         indices = np.flatnonzero(self.kinds == kind)
         return 2 * indices + 1, self.circuit.operations.take(indices)
@@ -87,7 +87,9 @@ class _Writer:
 
     def _format_channels(self, names: Iterable[str], table: Array, rows: Array) -> Array:
         used_rows, inverse = np.unique(rows, return_inverse=True)
-        return self._intern("\n" + channels.format_channels(names, table[used_rows]))[inverse]
+        return self._intern_tokens("\n" + channels.format_channels(names, table[used_rows]))[
+            inverse
+        ]
 
     def _format_flip(self, row: int) -> str:
         return f"({float(self.circuit.channels1[row, PAULI_X])!r})" if row >= 0 else ""
@@ -97,18 +99,18 @@ class _Writer:
 
     def _format_controlled_paulis(self, codes: Array, tag: str = "") -> Array:
         names = (CONTROLLED_PAULI_NAMES.get(code) for code in range(16))
-        return self._intern(f"\n{name}{tag}" if name else "" for name in names)[codes]
+        return self._intern_tokens(f"\n{name}{tag}" if name else "" for name in names)[codes]
 
     def add_gates(self) -> None:
-        positions, gates = self._select(model.GATE1)
-        headers = self._intern(f"\n{name}" for name in SINGLE_QUBIT_NAMES)[gates["code"]]
+        positions, gates = self._select_operations(model.GATE1)
+        headers = self._intern_tokens(f"\n{name}" for name in SINGLE_QUBIT_NAMES)[gates["code"]]
         self._add_rows(positions, headers, self.qubits[gates["a"]])
-        positions, gates = self._select(model.GATE2)
+        positions, gates = self._select_operations(model.GATE2)
         headers = self._format_controlled_paulis(gates["code"])
         self._add_rows(positions, headers, self.qubits[gates["a"]], self.qubits[gates["b"]])
 
     def add_measurements(self) -> None:
-        positions, operations = self._select(model.MEASURE)
+        positions, operations = self._select_operations(model.MEASURE)
         headers = self._format_each(
             lambda code, row: f"\nM{_BASIS_SUFFIXES[code]}{self._format_flip(row)}",
             operations["code"],
@@ -120,17 +122,17 @@ class _Writer:
             self.circuit.qubit_labels[operations["a"]],
         )
         self._add_rows(positions, headers, targets)
-        positions, pads = self._select(model.PAD)
+        positions, pads = self._select_operations(model.PAD)
         headers = self._format_each(lambda row: f"\nMPAD{self._format_flip(row)}", pads["b"])
-        self._add_rows(positions, headers, self._intern([" 0", " 1"])[pads["code"]])
+        self._add_rows(positions, headers, self._intern_tokens([" 0", " 1"])[pads["code"]])
 
     def add_resets(self) -> None:
-        positions, resets = self._select(model.RESET)
-        headers = self._intern(f"\nR{suffix}" for suffix in _BASIS_SUFFIXES)[resets["code"]]
+        positions, resets = self._select_operations(model.RESET)
+        headers = self._intern_tokens(f"\nR{suffix}" for suffix in _BASIS_SUFFIXES)[resets["code"]]
         self._add_rows(positions, headers, self.qubits[resets["a"]])
 
     def add_feedback(self) -> None:
-        positions, operations = self._select(model.FEEDBACK)
+        positions, operations = self._select_operations(model.FEEDBACK)
         headers = self._format_controlled_paulis(model.PAULI_Z | operations["code"] << 2)
         lookbacks = self._format_lookbacks(positions, operations["argument"])
         self._add_rows(positions, headers, lookbacks, self.qubits[operations["a"]])
@@ -142,49 +144,52 @@ class _Writer:
             (model.NOISE2, channels.TWO_QUBIT_CHANNELS, circuit.channels2, "argument"),
             (model.HERALD, channels.HERALDED_CHANNELS, circuit.channels1, "b"),
         ):
-            positions, operations = self._select(kind)
+            positions, operations = self._select_operations(kind)
             headers = self._format_channels(names, table, operations[row_field])
             second = self.qubits[operations["b"]] if kind == model.NOISE2 else 0
             self._add_rows(positions, headers, self.qubits[operations["a"]], second)
 
     def add_correlated_errors(self) -> None:
         """The instruction is written as a target, so that it merges with no neighbour."""
-        positions, members = self._select(model.CORRELATED)
+        positions, members = self._select_operations(model.CORRELATED)
         probabilities = self.circuit.correlated_probabilities[members["argument"]]
-        instructions = self._intern(
+        instructions = self._intern_tokens(
             f"\n{'ELSE_CORRELATED_ERROR' if code else 'E'}({probability!r})"
             for code, probability in zip(members["code"], probabilities.tolist(), strict=True)
         )
         self._add_rows(positions, 0, instructions)
-        positions, targets = self._select(model.CORRELATED_TARGET)
+        positions, targets = self._select_operations(model.CORRELATED_TARGET)
         self._add_rows(positions, 0, self._format_paulis(targets))
 
     def add_probes(self) -> None:
-        positions, probes = self._select(model.PROBE)
+        positions, probes = self._select_operations(model.PROBE)
         headers = self._format_each(self._format_observable, probes["b"])
         self._add_rows(positions, headers, self._format_paulis(probes))
 
     def add_pairs_and_transfers(self) -> None:
-        reset_x, reset_z, entangle, swap = self._intern(
+        reset_x, reset_z, entangle, swap = self._intern_tokens(
             ["\nRX[pair]", "\nR[pair]", "\nCX[pair]", "\nSWAP[transfer]"]
         )
-        positions, pairs = self._select(model.PAIR)
+        positions, pairs = self._select_operations(model.PAIR)
         first, second = self.qubits[pairs["a"]], self.qubits[pairs["b"]]
         self._add_rows(positions, reset_x, first)
         self._add_rows(positions, reset_z, second)
         self._add_rows(positions, entangle, first, second)
-        positions, transfers = self._select(model.TRANSFER)
+        positions, transfers = self._select_operations(model.TRANSFER)
         self._add_rows(positions, swap, self.qubits[transfers["a"]], self.qubits[transfers["b"]])
 
     def add_noise_copies(self) -> None:
-        """Conjugate the channel by a gate that spreads the root's error to the cat copy."""
-        positions, copies = self._select(model.NOISE_COPY)
+        """Conjugate the channel by a gate that spreads the primary qubit's error to the cat
+        copy."""
+        positions, copies = self._select_operations(model.NOISE_COPY)
         other_positions = 2 * np.flatnonzero(self.kinds != model.NOISE_COPY) + 1
         channel_positions = other_positions[np.searchsorted(other_positions, positions) - 1]
         headers = self._format_controlled_paulis(copies["code"] | PAULI_X << 2, "[copy_noise]")
-        roots, targets = self.qubits[copies["b"]], self.qubits[copies["a"]]
-        self._add_rows(channel_positions[::-1] - 1, headers[::-1], roots[::-1], targets[::-1])
-        self._add_rows(positions, headers, roots, targets)
+        primary_qubits, targets = self.qubits[copies["b"]], self.qubits[copies["a"]]
+        self._add_rows(
+            channel_positions[::-1] - 1, headers[::-1], primary_qubits[::-1], targets[::-1]
+        )
+        self._add_rows(positions, headers, primary_qubits, targets)
 
     def _locate_terms(self, parities: Parities) -> tuple[Array, Array, Array]:
         """Return the set, the record and the earliest position of each term that is no probe.
@@ -207,7 +212,7 @@ class _Writer:
         suffixes = self.annotations.detector_suffixes or [""] * detector_count
         tokens = np.concatenate(
             [
-                self._intern(f"\nDETECTOR{suffix}" for suffix in suffixes),
+                self._intern_tokens(f"\nDETECTOR{suffix}" for suffix in suffixes),
                 self._format_lookbacks(positions[detectors], records),
             ]
         )
@@ -217,7 +222,7 @@ class _Writer:
 
     def add_observables(self) -> None:
         indices = range(len(self.circuit.observables))
-        headers = self._intern(map(self._format_observable, indices))
+        headers = self._intern_tokens(map(self._format_observable, indices))
         observables, records, positions = self._locate_terms(self.circuit.observables)
         self._add_rows(positions, headers[observables], self._format_lookbacks(positions, records))
         without_records = np.setdiff1d(indices, observables).astype(np.intp)
@@ -269,7 +274,7 @@ def format_circuit(
     """
     if not keeps_labels:
         circuit = dataclasses.replace(circuit, qubit_labels=np.arange(circuit.qubit_count))
-    writer = _Writer(circuit, annotations or Annotations())
+    writer = _StimWriter(circuit, annotations or Annotations())
     # Annotations come first, because they share positions with the gates of `add_noise_copies`.
     writer.add_detectors()
     writer.add_observables()

@@ -9,7 +9,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.errors import InvalidInputError
-from qpunet.jit import int64_kernel, kernel
+from qpunet.kernels.jit import int64_kernel, kernel
 from qpunet.spec.configuration import Configuration, Link, Network, Qpu
 
 LINK_CLASS = np.dtype(

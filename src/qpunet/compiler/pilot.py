@@ -11,10 +11,10 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.engine.links import Constants, summarize_totals
-from qpunet.engine.simd import convert, load, prefetch, sum_lanes
 from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
 from qpunet.errors import RefusalError
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
+from qpunet.kernels.simd import convert, load, prefetch, sum_lanes
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
 
 _MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096

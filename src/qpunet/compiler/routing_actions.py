@@ -1,16 +1,17 @@
 """The planner's output: where each qubit starts, and the actions that make every gate local.
 
-A qubit has one root, which holds its state, and at most one cat copy on each other QPU. Each
-occupies a data slot or a communication slot. Slot limits hold at every position of the action list,
-so a copy or root that stays in a communication slot reduces the slots left for new pairs.
+A circuit qubit has one primary qubit, which holds its state, and at most one cat copy on each other
+QPU. Each occupies a data slot or a communication slot. Slot limits hold at every position of the
+action list, so a copy or primary qubit that stays in a communication slot reduces the slots left
+for new pairs.
 
 A cat copy holds the eigenvalue of one Pauli of its qubit, its basis. A single-qubit gate on the
-root conjugates the basis. Noise and feedback reach the copy too. Every other operation on the qubit
-(`GATE2`, `MEASURE`, `PROBE`) must act with the basis Pauli while the copy is open, and `RESET`
-needs every copy closed.
+primary qubit conjugates the basis. Noise and feedback reach the copy too. Every other operation on
+the qubit (`GATE2`, `MEASURE`, `PROBE`) must act with the basis Pauli while the copy is open, and
+`RESET` needs every copy closed.
 
-A `GATE2` runs on the first QPU that has both operands, in this order: both roots; a copy of `a`
-with the root of `b`; the root of `a` with a copy of `b`; two copies.
+A `GATE2` runs on the first QPU that has both operands, in this order: both primary qubits; a copy
+of `a` with the primary qubit of `b`; the primary qubit of `a` with a copy of `b`; two copies.
 """
 
 from dataclasses import dataclass, field
@@ -31,17 +32,19 @@ Needs a free communication slot at both ends."""
 CLOSE_COPY = 1
 """Cat-disentangle the copy on `qpu`, which frees its slot."""
 TELEPORT = 2
-"""Use one pair to move the root to a communication slot of `qpu`, which has no copy of the qubit.
-Needs a free communication slot at both ends, and frees the root's old slot. Copies stay open."""
+"""Use one pair to move the primary qubit to a communication slot of `qpu`, which has no copy of the
+qubit. Needs a free communication slot at both ends, and frees the primary qubit's old slot. Copies
+stay open."""
 STORE = 3
-"""Move the root or copy on `qpu` from its communication slot to a free data slot."""
+"""Move the primary qubit or copy on `qpu` from its communication slot to a free data slot."""
 RELEASE = 4
-"""Free the root's slot. The qubit has no copy, and its next operation, if any, is a `RESET`."""
+"""Free the primary qubit's slot. The qubit has no copy, and its next operation, if any, is a
+`RESET`."""
 PLACE = 5
 """Give a released qubit a free data slot on `qpu`, before its `RESET`. Uses no pair."""
 PROMOTE_COPY = 6
-"""The copy on `qpu` becomes the root and keeps its slot. The old root is cat-disentangled, which
-frees its slot. Uses no pair; other copies stay open."""
+"""The copy on `qpu` becomes the primary qubit and keeps its slot. The old primary qubit is
+cat-disentangled, which frees its slot. Uses no pair; other copies stay open."""
 
 
 @dataclass(frozen=True)

@@ -14,14 +14,14 @@ from qpunet.circuit.products import enumerate_members
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.errors import QpunetError
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
 
-_UNUSED, _VACANT, _ROOT, _COPY = range(4)
+_UNUSED, _EMPTY, _PRIMARY_QUBIT, _COPY = range(4)
 """What a physical qubit holds. A half of a pair counts as a cat copy."""
 
-_VALID, _USES_VACANT_QUBIT, _OVERWRITES_STATE, _LACKS_CORRECTION = range(4)
+_VALID, _USES_EMPTY_QUBIT, _OVERWRITES_STATE, _LACKS_CORRECTION = range(4)
 _OCCUPANCY_PROBLEMS = {
-    _USES_VACANT_QUBIT: "acts on a qubit that holds no state",
+    _USES_EMPTY_QUBIT: "acts on a qubit that holds no state",
     _OVERWRITES_STATE: "overwrites an occupied qubit",
     _LACKS_CORRECTION: "is a protocol measurement that no correction follows",
 }
@@ -76,8 +76,9 @@ def _check_qubit_counts(evaluation: Evaluation) -> None:
 def _track_occupancy(operations: Array, states: Array, release_count: int) -> tuple[int, int]:
     """Update `states` through `operations`. Return the first problem and its operation's index.
 
-    A release leaves no operation behind, so up to `release_count` roots may be overwritten.
-    Protocol noise is skipped, because that of a `TRANSFER` also covers the vacated qubit.
+    A release leaves no operation behind, so up to `release_count` primary qubits may be
+    overwritten. Protocol noise is skipped, because that of a `TRANSFER` also covers the vacated
+    qubit.
     """
     for index, operation in enumerate(operations):
         kind, a = operation.kind, operation.a
@@ -86,32 +87,32 @@ def _track_occupancy(operations: Array, states: Array, release_count: int) -> tu
         b = operation.b if model.HAS_SECOND_QUBIT[kind] else a
         for side, qubit in enumerate((a, b)):
             if kind == model.PAIR or (kind == model.TRANSFER and side == 1):
-                release_count -= states[qubit] == _ROOT
+                release_count -= states[qubit] == _PRIMARY_QUBIT
                 if states[qubit] == _COPY or release_count < 0:
                     return _OVERWRITES_STATE, index
             elif states[qubit] == _COPY and kind == model.RESET:
                 return _OVERWRITES_STATE, index
             elif states[qubit] == _UNUSED or kind == model.RESET:
-                states[qubit] = _ROOT
-            elif states[qubit] == _VACANT:
-                return _USES_VACANT_QUBIT, index
+                states[qubit] = _PRIMARY_QUBIT
+            elif states[qubit] == _EMPTY:
+                return _USES_EMPTY_QUBIT, index
         if kind == model.PAIR:
             states[a] = states[b] = _COPY
         elif kind == model.TRANSFER:
-            states[a], states[b] = _VACANT, states[a]
+            states[a], states[b] = _EMPTY, states[a]
         elif kind == model.MEASURE and operation.flags & model.PROTOCOL:
             correction = operations[min(index + 1, len(operations) - 1)]
             if correction.kind != model.FEEDBACK or correction.argument != operation.argument:
                 return _LACKS_CORRECTION, index
-            if states[a] == _ROOT and states[correction.a] == _COPY:
-                states[correction.a] = _ROOT
-            states[a] = _VACANT
+            if states[a] == _PRIMARY_QUBIT and states[correction.a] == _COPY:
+                states[correction.a] = _PRIMARY_QUBIT
+            states[a] = _EMPTY
     return _VALID, 0
 
 
 def _check_occupancy(evaluation: Evaluation) -> None:
     protocols = evaluation.protocols
-    states = np.where(protocols.is_comm_qubit, _VACANT, _UNUSED)
+    states = np.where(protocols.is_comm_qubit, _EMPTY, _UNUSED)
     release_count = int((evaluation.routing.actions["kind"] == routing_actions.RELEASE).sum())
     problem, index = _track_occupancy(protocols.circuit.operations, states, release_count)
     if problem != _VALID:

@@ -24,7 +24,7 @@ from qpunet.compiler.schedule.tasks import (
 )
 from qpunet.engine.streams import derive_key
 from qpunet.engine.timeline_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
-from qpunet.jit import inline_kernel, kernel
+from qpunet.kernels.jit import inline_kernel, kernel
 
 SITE = np.dtype([("operation", "i4"), ("qubit", "i4"), ("group", "i4")])
 GROUP = np.dtype([("offset", "i8"), ("start", "i4"), ("stop", "i4"), ("decay_class", "i8")])

@@ -1,1 +1,1 @@
-"""Detector assembly, error models and decoders. No I/O."""
+"""Detector assembly and decoders. No I/O."""

@@ -9,10 +9,10 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import encode_text
-from qpunet.decoding.decomposition import find_covers
-from qpunet.decoding.error_model import ErrorModel, list_case_parts, propagate_deterministic
-from qpunet.decoding.fault_sites import list_fault_sites
-from qpunet.decoding.set_pool import get_table
+from qpunet.error_model.decomposition import find_covers
+from qpunet.error_model.detector_model import ErrorModel, list_case_parts, propagate_deterministic
+from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.kernels.set_pool import get_table
 
 
 def build_correlated_model(

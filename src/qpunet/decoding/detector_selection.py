@@ -8,10 +8,10 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit, Parities
-from qpunet.decoding.error_model import ErrorModel, build_error_model, propagate_deterministic
-from qpunet.decoding.fault_sites import list_fault_sites
-from qpunet.decoding.set_pool import get_table
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.detector_model import ErrorModel, build_error_model, propagate_deterministic
+from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.kernels.set_pool import get_table
+from qpunet.kernels.set_table import SetTable
 
 _MAX_ELIMINATION_STEPS = 1 << 23
 """Bounds the search for redundant detectors in dense models. Those that it misses are decoded."""

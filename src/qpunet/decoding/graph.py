@@ -5,8 +5,8 @@ import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
 from qpunet.arrays import Array
-from qpunet.decoding.error_model import ErrorModel
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.detector_model import ErrorModel
+from qpunet.kernels.set_table import SetTable
 
 WEIGHT_SCALE = 16
 """An edge's integer weight is `WEIGHT_SCALE * ln((1 - p) / p)`, rounded."""

@@ -10,13 +10,13 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.detector_selection import clear_detectors, remove_redundant_detectors
 from qpunet.decoding.ensemble.sectors import build_sectors, project_faults
-from qpunet.decoding.error_model import ErrorModel, build_error_model
 from qpunet.decoding.graph import (
     build_check_matrix,
     keep_connected_faults,
     label_components,
     remove_likely_faults,
 )
+from qpunet.error_model.detector_model import ErrorModel, build_error_model
 from qpunet.errors import RefusalError
 
 MAX_ENTRY_COUNT = 1 << 22

@@ -8,7 +8,7 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import Predict, get_options, load_error_model
 from qpunet.decoding.packed_rows import convert_to_bytes, convert_to_words, unpack_mask
-from qpunet.decoding.set_table import SetTable
+from qpunet.kernels.set_table import SetTable
 
 MAX_SWEEP_COLUMNS = 1 << 13
 """ldpc's combination sweep (OSD-CS) takes memory and time quadratic in the number of columns."""

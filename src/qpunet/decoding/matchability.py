@@ -13,16 +13,16 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
-from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.detector_selection import (
     clear_detectors,
     find_heralds,
     remove_redundant_detectors,
 )
-from qpunet.decoding.error_model import ErrorModel, build_error_model
 from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remove_likely_faults
 from qpunet.decoding.matching import Matcher, build_matching_tables
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
+from qpunet.error_model.detector_model import ErrorModel, build_error_model
+from qpunet.kernels.set_table import SetTable
 
 MAX_FAILURE_RATIO = 1.25
 """How much more often than the best decoder the matcher may fail on a single fault."""

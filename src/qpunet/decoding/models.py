@@ -21,14 +21,14 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.decoding.correlations import build_correlated_model
 from qpunet.decoding.decoders import create_refusal, load_decoder
-from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
-from qpunet.decoding.error_model import ErrorModel, propagate_deterministic
 from qpunet.decoding.graph import build_matching_graph, remove_likely_faults
 from qpunet.decoding.hypergraphs import build_hypergraph_model
 from qpunet.decoding.matchability import is_matchable, is_small
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_model, is_decomposable
+from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
+from qpunet.error_model.detector_model import ErrorModel, propagate_deterministic
 from qpunet.errors import InvalidInputError
 from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 

@@ -10,9 +10,10 @@ from typing import Any
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
 from qpunet.engine.frame_format import BLOCK_WORDS
-from qpunet.engine.simd import (
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import (
     Vector,
     allocate_aligned,
     broadcast_line,
@@ -21,7 +22,6 @@ from qpunet.engine.simd import (
     prefetch,
     store,
 )
-from qpunet.jit import inline_kernel, leaf_kernel
 
 _ONE = np.uint64(1)
 _DEFECTS_PER_STEP = 8

@@ -18,11 +18,11 @@ from qpunet.circuit import model
 from qpunet.circuit.commutation import anticommute
 from qpunet.circuit.gates import ANTICOMMUTING_PAULI, CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
-from qpunet.decoding.set_pool import MAX_ELEMENT_COUNT, extend_array
-from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import count_trailing_zeros
 from qpunet.errors import RefusalError
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
+from qpunet.kernels.set_pool import MAX_ELEMENT_COUNT, extend_array
+from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import count_trailing_zeros
 
 _ONE = np.uint64(1)
 # The last rows of `frames`: two for scratch, and the mask of free columns.

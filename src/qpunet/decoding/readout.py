@@ -18,8 +18,8 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.decoding.bundles import check_version, create_bundle
 from qpunet.decoding.packed_rows import convert_to_blocks, convert_to_bytes, transpose_parities
-from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError
+from qpunet.kernels.set_table import SetTable
 
 SAMPLE_KINDS = ("detectors", "observables", "measurements")
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
 
 MAX_NODE_COUNT = 256
 """Larger graphs rarely repeat a syndrome."""
@@ -34,7 +34,7 @@ class SyndromeCache:
         misses = misses[: _look_up(self._table, syndromes, flips, misses)]
         if len(misses):
             decoded = self._predict(syndromes.take(misses, axis=0))
-            _store(self._table, syndromes, misses, decoded, flips)
+            _store_predictions(self._table, syndromes, misses, decoded, flips)
         return flips
 
 
@@ -72,7 +72,9 @@ def _look_up(table: Array, syndromes: Array, flips: Array, misses: Array) -> int
 
 
 @leaf_kernel
-def _store(table: Array, syndromes: Array, misses: Array, decoded: Array, flips: Array) -> None:
+def _store_predictions(
+    table: Array, syndromes: Array, misses: Array, decoded: Array, flips: Array
+) -> None:
     key_words = syndromes.shape[1]
     for index, shot in enumerate(misses):
         slot = _get_slot(syndromes, shot, key_words)

@@ -1,1 +1,1 @@
-"""Creation, administration, backup and restoration of clusters."""
+"""The agent, and what starts, provisions, administers and backs up hosts."""

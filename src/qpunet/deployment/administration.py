@@ -7,8 +7,9 @@ from pathlib import Path
 
 from qpunet.deployment.backup import write_backup
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.network.identity import list_identities
+from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import MemberAction, MemberChange
@@ -18,7 +19,7 @@ _REQUEST_TIMEOUT_S = 60.0
 
 
 @asynccontextmanager
-async def _connect(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
+async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
     """Yield an endpoint, and the running host of `data_directory` that is furthest ahead."""
     identities = list_identities(data_directory)
     if not identities:
@@ -45,13 +46,13 @@ async def _connect(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Mem
 
 async def recover_cluster(data_directory: Path) -> Position:
     """Resume service from a majority of intact hosts. A working cluster is left as it is."""
-    async with _connect(data_directory) as (rpc, host):
+    async with _connect_endpoint(data_directory) as (rpc, host):
         return await rpc.call(host, messages.RECOVER, None, _REQUEST_TIMEOUT_S)
 
 
 async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
     """Drain, resume or remove the member `host_name`."""
-    async with _connect(data_directory) as (rpc, host):
+    async with _connect_endpoint(data_directory) as (rpc, host):
         members = await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
         if host_name not in members:
             raise InvalidInputError(
@@ -65,6 +66,6 @@ async def change_member(data_directory: Path, action: MemberAction, host_name: s
 
 async def back_up_cluster(data_directory: Path, target: Path) -> Position:
     """Write everything that was acknowledged before the call to the new directory `target`."""
-    async with _connect(data_directory) as (rpc, host):
+    async with _connect_endpoint(data_directory) as (rpc, host):
         await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
         return await write_backup(rpc, host, target)

@@ -8,19 +8,20 @@ from contextlib import closing
 from pathlib import Path
 
 from qpunet.deployment.bootstrap import get_bootstrap_directory, require_no_ledger
-from qpunet.errors import InvalidInputError
-from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
-from qpunet.ledger.database import Database
-from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
-from qpunet.ledger.files import (
+from qpunet.durable_files import (
     copy_directory_durably,
     sync_path,
 )
-from qpunet.ledger.model import Member, Position
+from qpunet.errors import InvalidInputError, UnavailableError
+from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
+from qpunet.ledger.database import Database
+from qpunet.ledger.errors import CorruptReplicaError
+from qpunet.ledger.model import Position
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
 from qpunet.ledger.transitions import apply_record
 from qpunet.network.identity import JOIN_FILE_NAME
+from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.file_transfer import download_blob, download_snapshot
 from qpunet.replication.protocol.generations import EPOCHS_PER_GENERATION

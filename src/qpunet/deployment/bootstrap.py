@@ -5,16 +5,16 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from qpunet.durable_files import copy_directory_durably, create_private_directory
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
 from qpunet.ledger.entries import AddUser, Entry, RevokeUser, SetMembers
-from qpunet.ledger.files import copy_directory_durably, create_private_directory
-from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
 from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
+from qpunet.network.members import Member
 
 
 def get_bootstrap_directory(data_directory: Path) -> Path:

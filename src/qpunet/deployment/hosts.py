@@ -7,9 +7,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from qpunet.deployment.bootstrap import bootstrap_ledger
+from qpunet.durable_files import create_private_directory, write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import Entry
-from qpunet.ledger.files import create_private_directory, write_durably
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
     PORTS_PER_HOST,

@@ -8,10 +8,10 @@ registers, whose base stays 0. The results are the same in either width.
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import Vector, broadcast, convert, load, pack_mask, select, store
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import Vector, broadcast, convert, load, pack_mask, select, store
 
 _MAX_ADVANCE = 12288
 _MIN_SHIFT = 12288

@@ -6,16 +6,6 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import PAULI_X, PAULI_Z
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import (
-    Vector,
-    allocate_aligned,
-    convert,
-    count_trailing_zeros,
-    load,
-    pack_mask,
-    store,
-)
 from qpunet.engine.streams import (
     IDLE_STREAMS,
     TILE_BITS,
@@ -28,7 +18,17 @@ from qpunet.engine.streams import (
     to_uniform,
 )
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import (
+    Vector,
+    allocate_aligned,
+    convert,
+    count_trailing_zeros,
+    load,
+    pack_mask,
+    store,
+)
 
 PROCESS_STATE = np.dtype(
     [("sparse_key", "u8"), ("packed_key", "u8")]

@@ -7,7 +7,16 @@ import numpy as np
 from qpunet.arrays import Array, Row
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import BLOCK_WORDS, DENSITY_BITS, FLIP_SET_SHIFT, OUTCOME_COUNT
-from qpunet.engine.simd import (
+from qpunet.engine.streams import (
+    FRAME_STREAMS,
+    TILE_BITS,
+    TILE_SHOTS,
+    TILE_WORDS,
+    derive_key,
+    draw_vector,
+)
+from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.simd import (
     LINE_LANES,
     SHORT_LANES,
     Vector,
@@ -20,15 +29,6 @@ from qpunet.engine.simd import (
     prefetch,
     store,
 )
-from qpunet.engine.streams import (
-    FRAME_STREAMS,
-    TILE_BITS,
-    TILE_SHOTS,
-    TILE_WORDS,
-    derive_key,
-    draw_vector,
-)
-from qpunet.jit import inline_kernel, kernel, leaf_kernel
 
 _PREFETCH_DISTANCE = 12
 _FLIP_CAPACITY = 512

@@ -11,15 +11,6 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.engine.frame_format import MAX_BLOCK_SITES, OUTCOME_COUNT, THRESHOLD_SCALE
 from qpunet.engine.frame_kernels import copy_row
-from qpunet.engine.simd import (
-    SHORT_LANES,
-    broadcast_short,
-    convert,
-    get_short_lane_indices,
-    select,
-    store,
-    sum_lanes,
-)
 from qpunet.engine.streams import (
     NOISE_STREAMS,
     TILE_BITS,
@@ -29,7 +20,16 @@ from qpunet.engine.streams import (
     draw_vector,
     to_exponential,
 )
-from qpunet.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.simd import (
+    SHORT_LANES,
+    broadcast_short,
+    convert,
+    get_short_lane_indices,
+    select,
+    store,
+    sum_lanes,
+)
 
 _MAX_BLOCK_TRIALS = MAX_BLOCK_SITES * TILE_SHOTS
 _MAX_BLOCK_DRAWS = _MAX_BLOCK_TRIALS + SHORT_LANES

@@ -19,8 +19,8 @@ from qpunet.engine.frame_format import (
 )
 from qpunet.engine.frame_kernels import execute_instructions
 from qpunet.engine.frame_noise import read_link_tiles, sample_local_noise
-from qpunet.engine.simd import allocate_aligned
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.kernels.simd import allocate_aligned
 from qpunet.spec.batches import QpuRecord
 
 _SPARE_EVENT_COUNT = 256

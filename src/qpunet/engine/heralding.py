@@ -17,10 +17,10 @@ from qpunet.engine.link_totals import (
     raise_row,
 )
 from qpunet.engine.pools import Claims, find_interruption, wait_for_idle_slots, wait_for_own_slots
-from qpunet.engine.simd import Vector, convert, floor, load, multiply_add, pack_mask, select, store
 from qpunet.engine.streams import compute_decay, draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import HERALD, READY
-from qpunet.jit import inline_kernel
+from qpunet.kernels.jit import inline_kernel
+from qpunet.kernels.simd import Vector, convert, floor, load, multiply_add, pack_mask, select, store
 
 
 @inline_kernel

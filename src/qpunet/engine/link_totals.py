@@ -4,8 +4,10 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import (
+from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
+from qpunet.kernels.simd import (
     Vector,
     convert,
     get_lane_indices,
@@ -15,8 +17,6 @@ from qpunet.engine.simd import (
     store,
     sum_lanes,
 )
-from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.jit import inline_int64_kernel, leaf_kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 # Rows of the float32 sums and maxima of direct pairs. Each link has three rows from `_LINK_ROWS`.

@@ -16,17 +16,17 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import can_use_window
 from qpunet.engine.decoherence import ErrorSampler, create_error_sampler, finish_tile
 from qpunet.engine.requests import Workspace, create_workspace
-from qpunet.engine.simd import load, store
 from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
 from qpunet.engine.timeline import simulate_shots
 from qpunet.engine.timeline_format import (
     LANE_COUNT,
     Timeline,
-    Totals,
+    TimelineTotals,
     create_totals,
 )
 from qpunet.errors import QpunetError
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
+from qpunet.kernels.simd import load, store
 from qpunet.spec.batches import LinkStatistics
 
 GROUPS_PER_TILE = TILE_SHOTS // LANE_COUNT
@@ -40,14 +40,6 @@ class LinkOutput(NamedTuple):
 
     events: list[Array]
     statistics: LinkStatistics
-
-
-class TileErrors(NamedTuple):
-    """The three parts of one tile in a QPU's buffer."""
-
-    masks: Array
-    offsets: Array
-    events: Array
 
 
 @kernel
@@ -103,7 +95,7 @@ class Constants(NamedTuple):
 
 
 def summarize_totals(
-    timeline: Timeline, totals: Totals, constants: Constants, shot_count: int
+    timeline: Timeline, totals: TimelineTotals, constants: Constants, shot_count: int
 ) -> LinkStatistics:
     """Reduce the totals of `shot_count` shots."""
     scalars, links = totals.scalars.tolist(), totals.links.T
@@ -173,7 +165,7 @@ class LinkRun:
         self.first_shot, self.shot_count = first_shot, shot_count
         self._program, self._batch_key = program, batch_key
         self._uses_window = program.window_credit > 0
-        self._restart()
+        self._restart_sampler()
 
     @property
     def is_finished(self) -> bool:
@@ -194,12 +186,12 @@ class LinkRun:
         if self._totals.scalars[columns.OUT_OF_WINDOW]:
             self._uses_window = False
             program.window_credit -= _WINDOW_FAILURE_COST
-            self._restart()
+            self._restart_sampler()
         elif self._totals.scalars[columns.ABANDONED]:
             raise QpunetError("a swapped or purified pair took longer than the clock's range")
         elif (event_count := int(sampler.state["event_count"][0])) >= len(sampler.events):
             program.event_capacity = 2 * event_count
-            self._restart()
+            self._restart_sampler()
         elif self.is_finished:
             program.window_credit += self._uses_window
             if self._next_shot % TILE_SHOTS:
@@ -216,7 +208,7 @@ class LinkRun:
         program = self._program
         return summarize_totals(program.timeline, self._totals, program.constants, self.shot_count)
 
-    def _restart(self) -> None:
+    def _restart_sampler(self) -> None:
         program = self._program
         self._totals = create_totals(program.timeline)
         site_counts = (program.packed_offsets[-1], program.sparse_offsets[-1])

@@ -6,9 +6,9 @@ errors as drawing it at the start.
 """
 
 from qpunet.arrays import Row
-from qpunet.engine.simd import Vector
 from qpunet.engine.streams import compute_decay
-from qpunet.jit import inline_kernel
+from qpunet.kernels.jit import inline_kernel
+from qpunet.kernels.simd import Vector
 
 Eigenvalues = tuple[Vector, Vector, Vector]
 """The float32 factors by which a pair's error shrinks its correlations XX, ZZ and YY."""

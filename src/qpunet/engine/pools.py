@@ -13,9 +13,9 @@ from typing import Any
 
 from qpunet.arrays import Array, Row
 from qpunet.engine.clock_window import get_never
-from qpunet.engine.simd import Vector, load, select, store
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.jit import inline_int64_kernel, inline_kernel
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel
+from qpunet.kernels.simd import Vector, load, select, store
 
 Claims = Any
 """An array or a tuple of rows with the fields of `CLAIM`."""

@@ -16,21 +16,8 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine.heralding import count_attempts, to_ticks
-from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.link_totals import mask_lanes
 from qpunet.engine.pair_states import Eigenvalues, age_pair, purify_pairs, swap_pairs
-from qpunet.engine.simd import (
-    Vector,
-    allocate_aligned,
-    broadcast,
-    convert,
-    load,
-    pack_mask,
-    reinterpret,
-    select,
-    store,
-    sum_lanes,
-)
 from qpunet.engine.streams import draw_words, to_coarse_exponential, to_uniform
 from qpunet.engine.timeline_format import (
     ATTEMPTS,
@@ -43,7 +30,20 @@ from qpunet.engine.timeline_format import (
     SLOT_TIME,
     Timeline,
 )
-from qpunet.jit import inline_int64_kernel, inline_kernel, int64_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel
+from qpunet.kernels.simd import (
+    Vector,
+    allocate_aligned,
+    broadcast,
+    convert,
+    load,
+    pack_mask,
+    reinterpret,
+    select,
+    store,
+    sum_lanes,
+)
 
 # A slot is rows of float32 or int32 lanes: a hop's counters, then a stored pair and when it was
 # made (-1 if the slot is empty). Hop h's pair is a segment of the hops from h to below `_STOP`.
@@ -122,7 +122,7 @@ def _store_field(route: Route, slot: int, field: int, mask: Vector, value: Vecto
 
 
 @inline_int64_kernel
-def _repeat(value: int) -> Vector:
+def _broadcast_integer(value: int) -> Vector:
     return broadcast(np.int32(value))
 
 
@@ -210,7 +210,7 @@ def _purify_fresh_pair(
         success, pair = purify_pairs(kept, pair, link)
         pair = age_pair(pair, float(state.protocol_time), state)
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
-        _store_field(route, slot, _TIME, mask, _repeat(-1))
+        _store_field(route, slot, _TIME, mask, _broadcast_integer(-1))
         time = select(mask, time + state.protocol_time, time)
         mask &= to_uniform(_draw_bits(route)) < success
     return mask, time, pair
@@ -223,9 +223,9 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
     link, first_level = route.hops[hop], len(route.hops)
     values = link.eigenvalues
     fresh = (broadcast(values[0]), broadcast(values[1]), broadcast(values[2]))
-    _store_field(route, hop, _STOP, mask, _repeat(hop + 1))
+    _store_field(route, hop, _STOP, mask, _broadcast_integer(hop + 1))
     for level in range(link.purification_rounds):
-        _store_field(route, first_level + level, _TIME, mask, _repeat(-1))
+        _store_field(route, first_level + level, _TIME, mask, _broadcast_integer(-1))
     while pack_mask(mask):
         start, time = time, _herald_pair(route, hop, mask, time)
         if link.parallel_attempts > 1:
@@ -243,8 +243,8 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
 def _find_next_events(route: Route) -> tuple[tuple[Vector, Vector, Vector], tuple[Vector, Vector]]:
     """Return the earliest swap as (time, left hop, right hop), and the oldest (time, hop)."""
     previous_time, following = _load_integer(route, 0, _TIME), _load_integer(route, 0, _STOP)
-    previous = left = right = oldest = _repeat(0)
-    swap_time, oldest_time = _repeat(2 * MAX_TICKS - 1), previous_time
+    previous = left = right = oldest = _broadcast_integer(0)
+    swap_time, oldest_time = _broadcast_integer(2 * MAX_TICKS - 1), previous_time
     for hop in range(1, len(route.hops)):
         starts_segment, time = following == hop, _load_integer(route, hop, _TIME)
         is_earlier = starts_segment & (max(previous_time, time) < swap_time)
@@ -261,7 +261,7 @@ def _find_next_events(route: Route) -> tuple[tuple[Vector, Vector, Vector], tupl
 @inline_kernel
 def _replace_segment(route: Route, mask: Vector, first_hop: Vector, time: Vector) -> None:
     """Count the expiry of the segment at `first_hop`, and generate its hops again from `time`."""
-    stop = _repeat(0)
+    stop = _broadcast_integer(0)
     for hop in range(len(route.hops)):
         is_first = mask & (first_hop == hop)
         _add_count(route, hop, EXPIRED, is_first, 1.0)
@@ -342,8 +342,8 @@ def _is_usable(route: Route, pair: Eigenvalues, age: Vector) -> Vector:
 def _find_usable_age(route: Route, mask: Vector, pair: Eigenvalues, unusable_age: Vector) -> Vector:
     """Return the highest age at which `pair` is usable, or 0, by bisection."""
     if route.state[0].min_pair_fidelity == 0:
-        return _repeat(route.hops[0].cutoff)
-    usable_age, unusable_age = _repeat(0), select(mask, unusable_age, 0)
+        return _broadcast_integer(route.hops[0].cutoff)
+    usable_age, unusable_age = _broadcast_integer(0), select(mask, unusable_age, 0)
     while pack_mask(unusable_age - usable_age > 1):
         middle = usable_age + (unusable_age - usable_age >> 1)
         is_usable = _is_usable(route, pair, middle)

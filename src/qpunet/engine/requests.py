@@ -12,7 +12,6 @@ from qpunet.engine.decoherence import (
     ErrorSampler,
 )
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
-from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.link_totals import (
     ATTEMPT_SUM,
     add_to_row,
@@ -20,7 +19,12 @@ from qpunet.engine.link_totals import (
 )
 from qpunet.engine.pools import record_claims, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
-from qpunet.engine.simd import (
+from qpunet.engine.stored_pairs import START, PairScratch
+from qpunet.engine.streams import derive_key, fill_exponentials
+from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, TimelineTotals
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import (
     Vector,
     allocate_aligned,
     convert,
@@ -29,10 +33,6 @@ from qpunet.engine.simd import (
     pack_mask,
     store,
 )
-from qpunet.engine.stored_pairs import START, PairScratch
-from qpunet.engine.streams import derive_key, fill_exponentials
-from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, Totals
-from qpunet.jit import inline_kernel, leaf_kernel
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
@@ -134,7 +134,7 @@ def _unroll_claim(claim: Row) -> _Claim:
 def serve_plain_request(
     timeline: Timeline, workspace: Workspace, claims: Array, index: int, ready: Vector
 ) -> tuple[Vector, Vector, Vector]:
-    """Return the times of `Totals.trace`."""
+    """Return the times of `TimelineTotals.trace`."""
     hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
     duration, unrolled = (
         _load_duration(workspace, index),
@@ -187,7 +187,7 @@ def _herald_repeated_pair(
     workspace: Workspace,
     stream: tuple[Any, int],
     start: Vector,
-    totals: Totals,
+    totals: TimelineTotals,
     shot_count: int,
 ) -> Vector:
     """Return the heralding time, or `get_never` after a failure that `totals` names."""
@@ -224,10 +224,11 @@ def serve_request(
     workspace: Workspace,
     claims: Array,
     stream: tuple[Any, int],
-    totals: Totals,
+    totals: TimelineTotals,
     shot_count: int,
 ) -> tuple[Vector, Vector, Vector]:
-    """Serve the request of `stream` = (key, request), and return the times of `Totals.trace`."""
+    """Serve the request of `stream` = (key, request), and return the times of
+    `TimelineTotals.trace`."""
     registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
     trigger = load(registers, request.trigger_address) + request.trigger_offset
     if request.hop_start < timeline.parameters[0].link_count:

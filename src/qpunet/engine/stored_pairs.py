@@ -16,13 +16,20 @@ from qpunet.engine.decoherence import (
     sample_sparse_sites,
 )
 from qpunet.engine.heralding import age_pairs
-from qpunet.engine.hints import keep_code_compact
 from qpunet.engine.link_totals import count_sum_rows, mask_lanes, sum_ticks, update_maximum
 from qpunet.engine.pair_states import compute_pauli_probabilities
 from qpunet.engine.repeaters import Route, deliver_pair, flush_counts, is_abandoned
-from qpunet.engine.simd import allocate_aligned, load, pack_mask, store, sum_lanes
-from qpunet.engine.timeline_format import HERALD, LANE_COUNT, PAIR_CLASS, READY, Timeline, Totals
-from qpunet.jit import leaf_kernel
+from qpunet.engine.timeline_format import (
+    HERALD,
+    LANE_COUNT,
+    PAIR_CLASS,
+    READY,
+    Timeline,
+    TimelineTotals,
+)
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import leaf_kernel
+from qpunet.kernels.simd import allocate_aligned, load, pack_mask, store, sum_lanes
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 START = HERALD + LANE_COUNT
@@ -74,7 +81,12 @@ def store_direct_pair(
 
 @leaf_kernel
 def deliver_repeated_pair(
-    route: Route, times: Array, site: int, sampler: ErrorSampler, totals: Totals, shot_count: int
+    route: Route,
+    times: Array,
+    site: int,
+    sampler: ErrorSampler,
+    totals: TimelineTotals,
+    shot_count: int,
 ) -> bool:
     """Find `HERALD` of a swapped or purified pair, and draw its error. False if it is abandoned."""
     keep_code_compact()

@@ -11,8 +11,9 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import (
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import (
     SHORT_LANES,
     VECTOR_LANES,
     Vector,
@@ -27,7 +28,6 @@ from qpunet.engine.simd import (
     select,
     store,
 )
-from qpunet.jit import inline_kernel, leaf_kernel
 
 TILE_BITS = 12
 TILE_SHOTS = 1 << TILE_BITS

@@ -27,7 +27,10 @@ from qpunet.engine.requests import (
     serve_plain_request,
     serve_request,
 )
-from qpunet.engine.simd import (
+from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
+from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, TimelineTotals
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import (
     Vector,
     broadcast,
     convert,
@@ -37,9 +40,6 @@ from qpunet.engine.simd import (
     prefetch,
     store,
 )
-from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
-from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, Totals
-from qpunet.jit import inline_kernel, leaf_kernel
 
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
@@ -101,7 +101,7 @@ def _sample_segment(
 
 @inline_kernel
 def _run_steps(
-    timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: Totals
+    timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: TimelineTotals
 ) -> bool:
     """Run every step, or return False after a failure that `totals` names."""
     registers, parameters, scalars = workspace.registers, timeline.parameters[0], totals.scalars
@@ -171,7 +171,7 @@ def _run_steps(
 
 @inline_kernel
 def _add_durations(
-    timeline: Timeline, workspace: Workspace, shot_count: int, totals: Totals
+    timeline: Timeline, workspace: Workspace, shot_count: int, totals: TimelineTotals
 ) -> None:
     duration = broadcast(np.int32(0))
     for qpu, finish in enumerate(timeline.finish_times):
@@ -188,7 +188,7 @@ def _add_durations(
 
 @leaf_kernel
 def simulate_shots(
-    timeline: Timeline, workspace: Workspace, shots: tuple[int, int, int], totals: Totals
+    timeline: Timeline, workspace: Workspace, shots: tuple[int, int, int], totals: TimelineTotals
 ) -> None:
     """Simulate `shots` = (batch key, first shot, shot count), which start a lane group.
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.engine.simd import VECTOR_LANES
+from qpunet.kernels.simd import VECTOR_LANES
 
 LANE_COUNT = VECTOR_LANES
 """Shots simulated together. Draws are numbered within a lane group, so this affects the bits."""
@@ -27,7 +27,7 @@ READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 
 JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(5)
 """Kinds of steps. A repeated request swaps or purifies. A release has two inputs, the start and the
-end of a cat copy's or visiting qubit's stay, and takes the next `CLAIM` row as its pool.
+end of a cat copy's or temporarily moved qubit's stay, and takes the next `CLAIM` row as its pool.
 A plain request is a direct one whose loops are unrolled: it has no trigger of its own, and two
 claims of `PLAIN_SIZE` and `PLAIN_DEPTH` that it does not keep."""
 PLAIN_SIZE, PLAIN_DEPTH = 4, 2
@@ -148,16 +148,17 @@ class Timeline(NamedTuple):
     finish_times: Array
 
 
-# Columns of `Totals.links`. `SLOT_TIME` runs from the first attempt to consumption.
+# Columns of `TimelineTotals.links`. `SLOT_TIME` runs from the first attempt to consumption.
 EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
-# Entries of `Totals.scalars`. A request is abandoned when it exceeds the pilot's limit on draws.
+# Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
+# draws.
 DURATION, AGE, INFIDELITY, MAX_DURATION, MAX_AGE, MAX_INFIDELITY, MAX_HOLD = range(7)
 ABANDONED, OUT_OF_WINDOW, SCALAR_COUNT = range(7, 10)
-# Columns of `Totals.trace`.
+# Columns of `TimelineTotals.trace`.
 TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
 
 
-class Totals(NamedTuple):
+class TimelineTotals(NamedTuple):
     """Sums over shots, int64 unless stated, without the ebits and fresh errors of direct pairs.
 
     Attributes:
@@ -179,14 +180,14 @@ class Totals(NamedTuple):
     pair_errors: Array
 
 
-def create_totals(timeline: Timeline, traced_lane_count: int = 0) -> Totals:
+def create_totals(timeline: Timeline, traced_lane_count: int = 0) -> TimelineTotals:
     """Return zeroed totals for `timeline`. Without traced lanes, they keep no pair errors."""
     is_repeated = timeline.steps["kind"] == REPEATED_REQUEST if traced_lane_count else False
     # Whole vectors are stored in the trace, so it has spare rows.
     trace = np.zeros(
         (len(timeline.requests) + LANE_COUNT, TRACE_COLUMN_COUNT, traced_lane_count), np.int32
     )
-    return Totals(
+    return TimelineTotals(
         np.zeros(SCALAR_COUNT, np.int64),
         np.zeros((timeline.parameters[0]["link_count"], LINK_COLUMN_COUNT), np.int64),
         np.zeros(len(timeline.finish_times), np.int64),

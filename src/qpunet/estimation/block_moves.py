@@ -5,14 +5,16 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.estimation.random_numbers import Generator
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.shots import Noise, Shots, change_shots
+from qpunet.estimation.shots import FaultShots, Noise, change_shots
 
 _THINNING_COUNT = 4
 _MOVE_COUNT = 8
 _HOP_SHARE = 0.7
 
 
-def lower_scale(sampler: Sampler, noise: Noise, shots: Shots, low: float) -> tuple[Shots, Array]:
+def lower_scale(
+    sampler: Sampler, noise: Noise, shots: FaultShots, low: float
+) -> tuple[FaultShots, Array]:
     """Turn failing shots at `noise.scale` into weighted ones at scale `low`.
 
     The ratio of the failure rates is P(thinned shot fails) / P(shot with faults added again fails).
@@ -36,7 +38,9 @@ def lower_scale(sampler: Sampler, noise: Noise, shots: Shots, low: float) -> tup
     return survivors, weights
 
 
-def propose_moves(generator: Generator, noise: Noise, shots: Shots, fraction: float) -> Shots:
+def propose_moves(
+    generator: Generator, noise: Noise, shots: FaultShots, fraction: float
+) -> FaultShots:
     """Replace or move `fraction` of each shot's faults, reversibly for `noise`."""
     scales = (noise.scale, noise.scale * (1 - fraction * (1 - _HOP_SHARE)), noise.scale)
     return change_shots(generator, noise, shots, scales, fraction * _HOP_SHARE)

@@ -16,9 +16,11 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import CORRELATED, LINK_SAMPLED, NOISE1, Circuit, Parities
-from qpunet.decoding.error_model import propagate_deterministic
-from qpunet.decoding.fault_sites import FaultSites, list_fault_sites
-from qpunet.decoding.set_pool import (
+from qpunet.error_model.detector_model import propagate_deterministic
+from qpunet.error_model.fault_sites import FaultSites, list_fault_sites
+from qpunet.estimation.random_numbers import compute_hazard
+from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.set_pool import (
     EMPTY_SET,
     SetPool,
     get_table,
@@ -26,9 +28,7 @@ from qpunet.decoding.set_pool import (
     run_with_pool,
     xor_sets,
 )
-from qpunet.decoding.set_table import SetTable
-from qpunet.estimation.random_numbers import compute_hazard
-from qpunet.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
 
 INDEPENDENT = -1
 _ROUNDING_TOLERANCE = 1e-13

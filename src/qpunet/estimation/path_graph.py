@@ -15,8 +15,8 @@ import scipy.sparse
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
 from qpunet.estimation.fault_model import FaultModel
+from qpunet.kernels.set_table import SetTable
 
 _MAX_SEARCHED_EDGE_COUNT = 1 << 23
 """Without a boundary, each source node of cycles takes a search. This limits all of them."""

@@ -14,20 +14,20 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import VECTOR_LANES, allocate_aligned, broadcast, load, select, store
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.random_numbers import Generator, draw_uniform, resample_indices
 from qpunet.estimation.shots import (
+    FaultShots,
     Noise,
-    Shots,
     accumulate_weights,
     draw_entry,
     draw_shots,
     get_intensity,
 )
-from qpunet.jit import kernel, leaf_kernel
+from qpunet.kernels.jit import kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import VECTOR_LANES, allocate_aligned, broadcast, load, select, store
 
 _LENGTH_FACTORS = (1.0, 0.6, 0.35, 0.18, 0.05)
 """Guesses of the factor, for each edge, between a path sum and the rate that it stands for."""
@@ -36,7 +36,7 @@ _ROW_SIZE = VECTOR_LANES + 8
 _MIN_PATH_SUM, _MAX_PATH_SUM = 1e-200, 1e250
 
 
-class _Edges(NamedTuple):
+class _PlantedEdges(NamedTuple):
     graph: PathGraph
     mean_intensities: Array  # by fault
     fault_edges: SetTable
@@ -62,7 +62,7 @@ class PathPlanter:
             np.bincount(edges.elements, minlength=len(model.intensities)),
             edges.list_rows()[np.argsort(edges.elements, kind="stable")],
         )
-        self._edges = _Edges(graph, model.intensities, fault_edges, fault_weights)
+        self._edges = _PlantedEdges(graph, model.intensities, fault_edges, fault_weights)
         intensities = np.minimum(fault_weights[edges.offsets[1:] - 1], 0.25)
         # A decoder fails on half of a path. Postselection may discard all but whole ones.
         proposals = [_build_proposal(graph, 0.5, np.sqrt(intensities))]
@@ -72,7 +72,7 @@ class PathPlanter:
         self._sums = _allocate_sums(graph)
         self.has_paths, self.arc_count = bool(self._proposals), len(graph.arc_edges)
 
-    def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> Shots:
+    def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> FaultShots:
         """Return a shot with a planted path for each of an even number of `timelines`."""
         parts, count = [], len(self._proposals)
         for index, proposal in enumerate(self._proposals):
@@ -80,9 +80,9 @@ class PathPlanter:
             columns = resample_indices(generator, proposal.column_probabilities, shots.shot_count)
             planted = _plant_paths(generator, self._edges, proposal, shots.faults, columns)
             parts.append(shots._replace(faults=planted))
-        return Shots.from_parts(parts)
+        return FaultShots.from_parts(parts)
 
-    def compute_weights(self, noise: Noise, shots: Shots) -> Array:
+    def compute_weights(self, noise: Noise, shots: FaultShots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
         ratios = np.zeros(shots.shot_count)
         for proposal in self._proposals:
@@ -142,7 +142,11 @@ def _sum_paths(graph: PathGraph, edge_weights: Array, sums: Array) -> None:
 
 @kernel
 def _plant_paths(
-    generator: Generator, edges: _Edges, proposal: _Proposal, background: SetTable, columns: Array
+    generator: Generator,
+    edges: _PlantedEdges,
+    proposal: _Proposal,
+    background: SetTable,
+    columns: Array,
 ) -> SetTable:
     graph, sums = edges.graph, proposal.path_sums
     offsets, size = np.zeros(len(background.offsets), np.int32), 0
@@ -171,7 +175,12 @@ def _plant_paths(
 
 @kernel
 def _add_likelihood_ratios(
-    edges: _Edges, proposal: _Proposal, noise: Noise, shots: Shots, sums: Array, ratios: Array
+    edges: _PlantedEdges,
+    proposal: _Proposal,
+    noise: Noise,
+    shots: FaultShots,
+    sums: Array,
+    ratios: Array,
 ) -> None:
     """Add each shot's probability under `proposal`, divided by its real one, to `ratios`."""
     graph, (edge_offsets, fault_edges), (offsets, faults) = (

@@ -7,11 +7,10 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import HERALD, NOISE1, NOISE2, Circuit
-from qpunet.decoding.decomposition import split_hyperedges
-from qpunet.decoding.error_model import ErrorModel, merge_fault_sites, propagate_deterministic
-from qpunet.decoding.fault_sites import list_fault_sites
-from qpunet.decoding.sensitivities import Sensitivities, propagate_sensitivities
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.decomposition import split_hyperedges
+from qpunet.error_model.detector_model import ErrorModel, merge_fault_sites, propagate_deterministic
+from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.error_model.sensitivities import Sensitivities, propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction_walks import (
     BOUNDARY,
@@ -21,6 +20,7 @@ from qpunet.estimation.prediction_walks import (
     compute_weight,
     raise_to_exponent,
 )
+from qpunet.kernels.set_table import SetTable
 
 MAX_HYPEREDGE_SHARE = 0.1
 """With a larger share of faults that flip over two detectors, walks miss the likely errors."""

@@ -13,7 +13,7 @@ import numpy as np
 from scipy.sparse import csgraph, csr_array
 
 from qpunet.arrays import Array
-from qpunet.jit import kernel, leaf_kernel
+from qpunet.kernels.jit import kernel, leaf_kernel
 
 BOUNDARY = 0
 """The node at which the edges of a single detector end."""

@@ -7,7 +7,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.engine.streams import draw_bits
-from qpunet.jit import inline_int64_kernel, inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, kernel, leaf_kernel
 
 Generator = Array
 """uint64, shape (2,): the key of a stream, and the index of its last draw."""

@@ -9,8 +9,8 @@ from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.planting import PathPlanter
 from qpunet.estimation.random_numbers import create_generator, draw_integers
 from qpunet.estimation.shots import (
+    FaultShots,
     Noise,
-    Shots,
     build_hop_table,
     build_noise,
     compute_rows,
@@ -63,17 +63,17 @@ class Sampler:
     def draw_timeline_indices(self, count: int) -> Array:
         return draw_integers(self.generator, count, len(self.timelines.intensities))
 
-    def draw_shots(self, noise: Noise, count: int) -> Shots:
+    def draw_shots(self, noise: Noise, count: int) -> FaultShots:
         return draw_shots(self.generator, noise, self.draw_timeline_indices(count))
 
-    def sample_planted_failures(self, count: int) -> tuple[Shots, Array]:
+    def sample_planted_failures(self, count: int) -> tuple[FaultShots, Array]:
         """Return the failing ones of `count` shots with a planted path, and their weights."""
         noise = self.build_noise(1.0)
         shots = self.planter.draw_shots(self.generator, noise, self.draw_timeline_indices(count))
         failures = shots.select(np.flatnonzero(self.find_failures(shots)))
         return failures, self.planter.compute_weights(noise, failures)
 
-    def classify_shots(self, shots: Shots) -> tuple[Array, Array]:
+    def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""
         rows = compute_rows(self.model, shots.faults)
         sections = [self._node_words, self.model.observable_start // 64]
@@ -87,6 +87,6 @@ class Sampler:
         self.has_discards |= not is_kept.all()
         return is_kept, is_kept & mistakes.any(axis=1)
 
-    def find_failures(self, shots: Shots) -> Array:
+    def find_failures(self, shots: FaultShots) -> Array:
         """Return whether each shot is kept and mispredicted."""
         return self.classify_shots(shots)[1]

@@ -14,7 +14,7 @@ from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
 from qpunet.estimation.random_numbers import compute_log
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.shots import Noise, Shots, change_shots
+from qpunet.estimation.shots import FaultShots, Noise, change_shots
 
 MAX_RUN_S = 60.0
 """A model whose decoder would take longer for the smallest run is refused."""
@@ -148,7 +148,7 @@ def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
         )
 
 
-def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, Shots, int]:
+def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, int]:
     """Return the result of `_raise_noise`, and the `shot_count` that it needed."""
     shot_count = min(int(0.02 / (decoder_s + 1e-9)) + 16, _PILOT_SHOT_COUNT)
     if can_move_single_faults(sampler):
@@ -165,7 +165,7 @@ def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, Shots, int]:
     return *start, shot_count
 
 
-def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, Shots] | None:
+def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] | None:
     """Sample at rising scales until enough shots have failed. Returns None if none ever do."""
     noise = sampler.build_noise(1.0)
     max_total = sampler.build_noise(1e30).total
@@ -173,7 +173,7 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, Shots] | Non
     while True:
         shots = sampler.draw_shots(noise, shot_count)
         is_kept, is_failing = sampler.classify_shots(shots)
-        failures = Shots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
+        failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
         if failures.shot_count >= _PILOT_FAILURE_COUNT:
             return noise, failures
         if noise.total >= 0.9 * max_total or not is_kept.any():
@@ -182,7 +182,7 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, Shots] | Non
         noise = sampler.build_noise(noise.scale * (2.0 if is_sparse else 1.025))
 
 
-def _measure_exponent(sampler: Sampler, noise: Noise, failures: Shots) -> float:
+def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> float:
     """Return roughly the power of the scale with which the failure rate grows."""
     parents = failures.select(np.arange(_PILOT_SHOT_COUNT) % failures.shot_count)
     scales = (noise.scale, 0.9 * noise.scale, 0.9 * noise.scale)

@@ -5,7 +5,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
 from qpunet.estimation.fault_model import INDEPENDENT, FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
@@ -14,24 +13,25 @@ from qpunet.estimation.random_numbers import (
     draw_index,
     draw_uniform,
 )
-from qpunet.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
+from qpunet.kernels.set_table import SetTable
 
 NO_FAULT = -1
 
 
-class Shots(NamedTuple):
+class FaultShots(NamedTuple):
     """Each shot's fault occurrences in any order, and its timeline (int64)."""
 
     faults: SetTable
     timelines: Array
 
     @classmethod
-    def from_timelines(cls, timelines: Array) -> "Shots":
+    def from_timelines(cls, timelines: Array) -> "FaultShots":
         """Return shots without faults."""
         return cls(SetTable.from_sizes(np.zeros_like(timelines), timelines[:0]), timelines)
 
     @classmethod
-    def from_parts(cls, parts: "list[Shots]") -> "Shots":
+    def from_parts(cls, parts: "list[FaultShots]") -> "FaultShots":
         columns = ((part.faults.sizes, part.faults.elements, part.timelines) for part in parts)
         sizes, elements, timelines = map(np.concatenate, zip(*columns, strict=True))
         return cls(SetTable.from_sizes(sizes, elements), timelines)
@@ -40,14 +40,14 @@ class Shots(NamedTuple):
     def shot_count(self) -> int:
         return len(self.timelines)
 
-    def select(self, indices: Array) -> "Shots":
-        return Shots(self.faults.select(indices), self.timelines[indices])
+    def select(self, indices: Array) -> "FaultShots":
+        return FaultShots(self.faults.select(indices), self.timelines[indices])
 
-    def replace_rows(self, indices: Array, others: "Shots") -> "Shots":
+    def replace_rows(self, indices: Array, others: "FaultShots") -> "FaultShots":
         """Return these shots, with those of `others` at `indices`."""
         choices = np.arange(self.shot_count)
         choices[indices] += self.shot_count
-        return Shots.from_parts([self, others]).select(choices)
+        return FaultShots.from_parts([self, others]).select(choices)
 
 
 class HopTable(NamedTuple):
@@ -210,7 +210,7 @@ def compute_rows(model: FaultModel, faults: SetTable) -> Array:
 def _change_faults(
     generator: Generator,
     noise: Noise,
-    shots: Shots,
+    shots: FaultShots,
     scales: tuple[float, float, float],
     hop_probability: float,
 ) -> SetTable:
@@ -246,19 +246,23 @@ def _change_faults(
 def change_shots(
     generator: Generator,
     noise: Noise,
-    shots: Shots,
+    shots: FaultShots,
     scales: tuple[float, float, float],
     hop_probability: float = 0.0,
-) -> Shots:
+) -> FaultShots:
     """Thin the faults, move some of the rest, and add new ones.
 
     Args:
         scales: that of `shots`, the lower one to thin to, and that of the result, which is at most
             `noise.scale`. Shots that follow the noise at the first follow it at the last.
     """
-    return Shots(_change_faults(generator, noise, shots, scales, hop_probability), shots.timelines)
+    return FaultShots(
+        _change_faults(generator, noise, shots, scales, hop_probability), shots.timelines
+    )
 
 
-def draw_shots(generator: Generator, noise: Noise, timelines: Array) -> Shots:
+def draw_shots(generator: Generator, noise: Noise, timelines: Array) -> FaultShots:
     """Return an independent shot at `noise.scale` for each of `timelines`."""
-    return change_shots(generator, noise, Shots.from_timelines(timelines), (0.0, 0.0, noise.scale))
+    return change_shots(
+        generator, noise, FaultShots.from_timelines(timelines), (0.0, 0.0, noise.scale)
+    )

@@ -24,10 +24,7 @@ from qpunet.decoding.matching.incremental import (
     toggle_defect,
     update_matching,
 )
-from qpunet.decoding.matching.intrinsics import get_pointers
 from qpunet.decoding.matching.paths import LABEL_BITS
-from qpunet.decoding.set_table import SetTable
-from qpunet.engine.hints import keep_code_compact
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
@@ -38,15 +35,18 @@ from qpunet.estimation.random_numbers import (
 )
 from qpunet.estimation.shots import (
     NO_FAULT,
+    FaultShots,
     Noise,
-    Shots,
     change_count,
     draw_hop,
     get_intensity,
     get_max_growth,
     scale_intensity,
 )
-from qpunet.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.intrinsics import get_pointers
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.set_table import SetTable
 
 _HOP_RATE = 1.5
 _SWEEP_COUNT = 2.0
@@ -97,21 +97,23 @@ class PerturbedMatcher:
         )
         self._generator, self._noise = generator, noise
 
-    def find_failures(self, shots: Shots) -> Array:
+    def find_failures(self, shots: FaultShots) -> Array:
         """Return whether this decoder mispredicts each shot."""
         return self._run_chains(self._noise, shots, (1.0, 0.0, 0.0))[1] > 0
 
-    def lower_scale(self, noise: Noise, shots: Shots, low_scale: float) -> tuple[Shots, Array]:
+    def lower_scale(
+        self, noise: Noise, shots: FaultShots, low_scale: float
+    ) -> tuple[FaultShots, Array]:
         """Move failing shots from `noise.scale` to `low_scale`. Returns them and their weights."""
         return self._run_chains(noise, shots, (low_scale, _SWEEP_COUNT, _HOP_RATE))
 
     def _run_chains(
-        self, noise: Noise, shots: Shots, schedule: tuple[float, float, float]
-    ) -> tuple[Shots, Array]:
+        self, noise: Noise, shots: FaultShots, schedule: tuple[float, float, float]
+    ) -> tuple[FaultShots, Array]:
         faults, weights = _move_shots(self._generator, self._chain, noise, shots, schedule)
         if self._chain.matching.is_abandoned:
             raise MatchingRangeError
-        return Shots(faults, shots.timelines), weights
+        return FaultShots(faults, shots.timelines), weights
 
 
 @inline_int64_kernel
@@ -199,7 +201,7 @@ def _move_shots(
     generator: Generator,
     chain_arrays: _Chain,
     noise_arrays: Noise,
-    shots: Shots,
+    shots: FaultShots,
     schedule: tuple[float, float, float],
 ) -> tuple[SetTable, Array]:
     """`schedule` is the low scale and the sweeps. With no sweeps, a weight says if a shot fails."""

@@ -17,7 +17,7 @@ from qpunet.estimation import block_moves
 from qpunet.estimation.random_numbers import resample_indices
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import RunSettings, can_move_single_faults
-from qpunet.estimation.shots import Noise, Shots
+from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.single_moves import MatchingRangeError, PerturbedMatcher
 
 
@@ -25,7 +25,7 @@ class Population(NamedTuple):
     """Failing shots, the noise that their timeline indices refer to, and their weights."""
 
     noise: Noise
-    shots: Shots
+    shots: FaultShots
     weights: Array
 
 
@@ -48,7 +48,7 @@ def _run_levels(
     sampler: Sampler,
     settings: RunSettings,
     start: Population,
-    lower_scale: Callable[[Noise, Shots, float], tuple[Shots, Array]],
+    lower_scale: Callable[[Noise, FaultShots, float], tuple[FaultShots, Array]],
 ) -> Population:
     noise, shots, weights = start
     timelines, scale, count = sampler.timelines, noise.scale, settings.particle_count
@@ -67,7 +67,10 @@ def _run_levels(
 
 
 def _sample_start(
-    sampler: Sampler, settings: RunSettings, noise: Noise, find_failures: Callable[[Shots], Array]
+    sampler: Sampler,
+    settings: RunSettings,
+    noise: Noise,
+    find_failures: Callable[[FaultShots], Array],
 ) -> Population:
     """Sample up to, and without, one failure more than needed. That keeps the rate unbiased."""
     parts, missing_count, shot_count = [], settings.start_failure_count, 0
@@ -78,7 +81,7 @@ def _sample_start(
         is_last = len(failures) > missing_count
         shot_count += int(failures[missing_count]) if is_last else shots.shot_count
         missing_count -= len(failures)
-    shots = Shots.from_parts(parts)
+    shots = FaultShots.from_parts(parts)
     return Population(noise, shots, np.full(shots.shot_count, 1 / shot_count))
 
 

@@ -11,7 +11,6 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.simd import broadcast, convert, load, store
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
 from qpunet.estimation.random_numbers import (
@@ -23,8 +22,9 @@ from qpunet.estimation.random_numbers import (
     draw_uniform,
     draw_uniforms,
 )
-from qpunet.estimation.shots import Shots, scale_intensity
-from qpunet.jit import kernel, leaf_kernel
+from qpunet.estimation.shots import FaultShots, scale_intensity
+from qpunet.kernels.jit import kernel, leaf_kernel
+from qpunet.kernels.simd import broadcast, convert, load, store
 
 WAIT_TERM = np.dtype(
     [(name, "i4") for name in ("fault", "start", "stop", "offset")] + [("rate", "f4")]
@@ -96,10 +96,10 @@ class TimelineSampler:
         self,
         generator: Generator,
         timelines: Timelines,
-        shots: Shots,
+        shots: FaultShots,
         scale: float,
         move_count: float,
-    ) -> tuple[Timelines, Shots]:
+    ) -> tuple[Timelines, FaultShots]:
         """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
         if not self.size:
             return timelines, shots
@@ -169,7 +169,7 @@ def _add_link_noise(
 
 
 @kernel
-def _compute_log_likelihoods(intensities: Array, shots: Shots, scale: float) -> Array:
+def _compute_log_likelihoods(intensities: Array, shots: FaultShots, scale: float) -> Array:
     """Return the logarithm of the probability density of each shot in the row with its index."""
     likelihoods = np.empty(len(intensities))
     for shot, row in enumerate(intensities):
@@ -208,5 +208,5 @@ def load_kernels() -> None:
     noise = LinkNoise(np.zeros(0), np.zeros(0, WAIT_TERM), np.zeros((0, 3), np.int32))
     rows = np.zeros((0, 0), np.float32)
     _add_link_noise(noise, rows.view(np.int32), rows[None], rows)
-    _compute_log_likelihoods(rows, Shots.from_timelines(np.zeros(0, np.int64)), 1.0)
+    _compute_log_likelihoods(rows, FaultShots.from_timelines(np.zeros(0, np.int64)), 1.0)
     _move_draws(create_generator(0), rows)

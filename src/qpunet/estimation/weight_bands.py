@@ -19,7 +19,7 @@ from qpunet.estimation.block_moves import propose_moves
 from qpunet.estimation.random_numbers import draw_uniforms, resample_indices
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import BAND_RATIO, RunSettings
-from qpunet.estimation.shots import Noise, Shots
+from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.timelines import Timelines
 
 BAND_RANGE = BAND_RATIO**3
@@ -30,7 +30,7 @@ class PlantedFailures(NamedTuple):
     """Failing shots, the timelines that they refer to, and their weights."""
 
     timelines: Timelines
-    shots: Shots
+    shots: FaultShots
     weights: Array
 
 
@@ -68,7 +68,7 @@ def _move_population(
     """Apply moves that keep the real distribution times the band's fraction."""
     generator, (timelines, shots, weights) = sampler.generator, population
 
-    def accept_moves(noise: Noise, current: Shots, moved: Shots) -> Shots:
+    def accept_moves(noise: Noise, current: FaultShots, moved: FaultShots) -> FaultShots:
         proposed = sampler.planter.compute_weights(noise, moved)
         thresholds = draw_uniforms(generator, len(weights)) * compute_band_fractions(weights, *band)
         accepted = np.flatnonzero(thresholds < compute_band_fractions(proposed, *band))
@@ -84,7 +84,7 @@ def _move_population(
     )
     noise, indices = sampler.build_noise(1.0, timelines), np.arange(len(weights))
     shots = accept_moves(
-        noise, Shots(shots.faults, indices), Shots(shots.faults, indices + len(indices))
+        noise, FaultShots(shots.faults, indices), FaultShots(shots.faults, indices + len(indices))
     )
     for _ in range(_MOVE_COUNT):
         shots = accept_moves(

@@ -13,7 +13,7 @@ import numpy as np
 import xxhash
 import zstandard
 
-from qpunet.ledger.files import create_private_directory, sync_path, write_durably
+from qpunet.durable_files import create_private_directory, sync_path, write_durably
 
 BLOB_DIRECTORY_NAME = "blobs"
 _SCRUB_INTERVAL_S = 3600.0
@@ -32,19 +32,19 @@ def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-def _transpose(data: bytes, shape: tuple[int, int]) -> bytes:
+def _transpose_bytes(data: bytes, shape: tuple[int, int]) -> bytes:
     """Transpose the whole words of `data` as a byte matrix of `shape`, and keep the remainder."""
     size = len(data) - len(data) % _WORD_BYTES
     return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
 
 
-def _compress(data: bytes) -> bytes:
+def _compress_blob(data: bytes) -> bytes:
     """Group the words' bytes by significance if a sample gains: a decoder model shrinks 5 times."""
     sample = data[:_SAMPLE_BYTES]
     plain_size = len(zstandard.compress(sample, 1))
-    if len(zstandard.compress(_transpose(sample, (-1, _WORD_BYTES)), 1)) >= plain_size:
+    if len(zstandard.compress(_transpose_bytes(sample, (-1, _WORD_BYTES)), 1)) >= plain_size:
         return zstandard.compress(data, _COMPRESSION_LEVEL)
-    shuffled = _transpose(data, (-1, _WORD_BYTES))
+    shuffled = _transpose_bytes(data, (-1, _WORD_BYTES))
     return _SHUFFLE_MARKER + zstandard.compress(shuffled, _COMPRESSION_LEVEL)
 
 
@@ -56,7 +56,7 @@ def _decompress_verified(digest: str, compressed: bytes) -> bytes | None:
     except zstandard.ZstdError:
         return None
     if compressed.startswith(_SHUFFLE_MARKER):
-        data = _transpose(data, (_WORD_BYTES, -1))
+        data = _transpose_bytes(data, (_WORD_BYTES, -1))
     return data if compute_digest(data) == digest else None
 
 
@@ -92,7 +92,7 @@ class BlobStore:
         """Store `data` durably, and return its digest."""
         digest = await asyncio.to_thread(compute_digest, data)
         if not self.retain(digest):
-            await self._write(digest, await asyncio.to_thread(_compress, data))
+            await self._write(digest, await asyncio.to_thread(_compress_blob, data))
         return digest
 
     async def put_compressed(
@@ -139,7 +139,7 @@ class BlobStore:
             data = None
         if data is None and digest in self:
             _logger.error("blob %s is corrupt or missing", digest)
-            self._delete(digest)
+            self._delete_blob(digest)
         return data
 
     def forget_deleted_files(self) -> None:
@@ -163,8 +163,8 @@ class BlobStore:
             if digest in referenced_digests:
                 self._use_times[digest] = now
             elif now - use_time > retention_s:
-                self._delete(digest)
+                self._delete_blob(digest)
 
-    def _delete(self, digest: str) -> None:
+    def _delete_blob(self, digest: str) -> None:
         del self._use_times[digest]
         self.get_path(digest).unlink(missing_ok=True)

@@ -14,9 +14,9 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from qpunet.errors import QpunetError
-from qpunet.ledger.errors import CorruptReplicaError, StorageFullError, UnavailableError
-from qpunet.ledger.files import sync_path
+from qpunet.durable_files import sync_path
+from qpunet.errors import QpunetError, StorageFullError, UnavailableError
+from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
@@ -86,7 +86,7 @@ def list_database_files(path: Path) -> list[Path]:
     return [path, *(path.with_name(path.name + suffix) for suffix in ("-wal", "-shm"))]
 
 
-def _connect(path: Path) -> sqlite3.Connection:
+def _connect_database(path: Path) -> sqlite3.Connection:
     """Open an existing file. SQLite would create a missing one, and delete its write-ahead log."""
     return sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False)
 
@@ -118,12 +118,12 @@ class Database:
         _read_ahead(path)
         self._inode = path.stat().st_ino
         with ExitStack() as cleanup, self._translate_errors():
-            self._writer = cleanup.enter_context(closing(_connect(path)))
-            self._reader = cleanup.enter_context(closing(_connect(path)))
-            self._prepare()
+            self._writer = cleanup.enter_context(closing(_connect_database(path)))
+            self._reader = cleanup.enter_context(closing(_connect_database(path)))
+            self._prepare_schema()
             stored = self.read_row(_METADATA_TABLE, "")
             self.metadata = msgspec.json.decode(stored or b"{}", type=Metadata)
-            self._verify()
+            self._verify_checksums()
             cleanup.pop_all()
 
     def close(self) -> None:
@@ -136,7 +136,7 @@ class Database:
         """Whether something has deleted or replaced the open file."""
         return not self.path.exists() or self.path.stat().st_ino != self._inode
 
-    def _prepare(self) -> None:
+    def _prepare_schema(self) -> None:
         (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
             self._writer.executescript(_SCHEMA)
@@ -170,16 +170,16 @@ class Database:
             self._report_corruption()
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
 
-    def _query(self, statement: str, *parameters: object) -> sqlite3.Cursor:
+    def _run_query(self, statement: str, *parameters: object) -> sqlite3.Cursor:
         return self._reader.execute(statement, parameters)
 
-    def _verify(self) -> None:
+    def _verify_checksums(self) -> None:
         """Check every page, row and record, because SQLite has no checksums of its own."""
-        (verdict,) = self._query("PRAGMA integrity_check(1)").fetchone()
+        (verdict,) = self._run_query("PRAGMA integrity_check(1)").fetchone()
         if verdict != "ok":
             raise CorruptReplicaError(verdict)
         row_checksum = 0
-        for row in self._query("SELECT table_name, key, checksum, value FROM rows"):
+        for row in self._run_query("SELECT table_name, key, checksum, value FROM rows"):
             self._verify_row(*row)
             row_checksum ^= row[2] if row[0] != _METADATA_TABLE else 0
         if row_checksum != self.metadata.row_checksum:
@@ -201,31 +201,31 @@ class Database:
         """Return one row of the checkpoint."""
         statement = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
         with self._translate_errors():
-            row = self._query(statement, table_name, key).fetchone()
+            row = self._run_query(statement, table_name, key).fetchone()
             return self._verify_row(table_name, key, *row) if row else None
 
     def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
         """Return one table of the checkpoint."""
         statement = "SELECT key, checksum, value FROM rows WHERE table_name = ?"
         with self._translate_errors():
-            rows = self._query(statement, table_name)
+            rows = self._run_query(statement, table_name)
             return [(row[0], self._verify_row(table_name, *row)) for row in rows]
 
     def read_record(self, index: int) -> Record | None:
         """Return the record at `index`, or None if the log does not hold it."""
         with self._translate_errors():
-            row = self._query("SELECT data FROM log WHERE record_index = ?", index).fetchone()
+            row = self._run_query("SELECT data FROM log WHERE record_index = ?", index).fetchone()
             return Record.decode(row[0]) if row else None
 
     def iterate_records(self, first_index: int) -> Iterator[Record]:
         """Yield the log's records from `first_index` on."""
         statement = "SELECT data FROM log WHERE record_index >= ? ORDER BY record_index"
         with self._translate_errors():
-            for (data,) in self._query(statement, first_index):
+            for (data,) in self._run_query(statement, first_index):
                 yield Record.decode(data)
 
     @contextmanager
-    def _transact(self) -> Iterator[None]:
+    def _run_transaction(self) -> Iterator[None]:
         with self._translate_errors():
             with self._writer:
                 yield
@@ -235,7 +235,7 @@ class Database:
 
     def write_records(self, first_index: int, records: Sequence[Record]) -> None:
         """Replace the log from `first_index` on with `records`, durably."""
-        with self._transact():
+        with self._run_transaction():
             self._writer.execute("DELETE FROM log WHERE record_index >= ?", (first_index,))
             rows = [(record.position.index, record.encode()) for record in records]
             self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
@@ -263,18 +263,20 @@ class Database:
 
     def update_metadata(self, **values: object) -> None:
         """Change fields of `metadata` durably."""
-        self._commit([], replace(self.metadata, **values), 0)
+        self._commit_checkpoint([], replace(self.metadata, **values), 0)
 
     def write_checkpoint(
         self, groups: Iterable[RowGroup], position: Position, trim_index: int
     ) -> None:
         """Store the state's changes up to `position`, and trim the log below `trim_index`."""
         trim_index = min(trim_index, position.index)
-        self._commit(groups, replace(self.metadata, position=position), trim_index)
+        self._commit_checkpoint(groups, replace(self.metadata, position=position), trim_index)
 
-    def _commit(self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int) -> None:
+    def _commit_checkpoint(
+        self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int
+    ) -> None:
         row_checksum = metadata.row_checksum
-        with self._transact():
+        with self._run_transaction():
             for table_name, rows in groups:
                 row_checksum ^= self._write_rows(table_name, rows)
             metadata = replace(metadata, row_checksum=row_checksum)
@@ -292,5 +294,5 @@ class Database:
     def write_snapshot(self, target: Path) -> None:
         """Write a consistent copy to `target`. Reads and writes may continue meanwhile."""
         target.touch(mode=0o600)
-        with self._translate_errors(), closing(_connect(self.path)) as connection:
+        with self._translate_errors(), closing(_connect_database(self.path)) as connection:
             connection.execute("VACUUM INTO ?", (str(target),))

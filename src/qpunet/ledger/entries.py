@@ -7,7 +7,8 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger.counters import PackedCounters, pack_counters
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Member, Plan
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
 

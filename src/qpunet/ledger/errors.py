@@ -1,14 +1,6 @@
 """Failures of the ledger."""
 
-from qpunet.errors import QpunetError
-
-
-class UnavailableError(QpunetError):
-    """A request got no answer. A write may still have taken effect, and is safe to repeat."""
-
-
-class StorageFullError(UnavailableError):
-    """Too few hosts have free disk space."""
+from qpunet.errors import UnavailableError
 
 
 class RejectionError(Exception):

@@ -43,16 +43,6 @@ class ConfigurationKey(NamedTuple):
     configuration_index: int
 
 
-class Member(msgspec.Struct, frozen=True):
-    """A host of the cluster. Only voters count towards a majority."""
-
-    name: str
-    address: str
-    port: int
-    is_voter: bool = True
-    is_draining: bool = False
-
-
 class Certificate(msgspec.Struct, frozen=True):
     """A host's certificate. It is revoked for good once the host is removed."""
 
@@ -91,7 +81,7 @@ class ConfigurationSpec(msgspec.Struct, frozen=True):
     plan_file_digest: str | msgspec.UnsetType = msgspec.UNSET
 
 
-class Sweep(msgspec.Struct, frozen=True):
+class StoredSweep(msgspec.Struct, frozen=True):
     """A submitted sweep.
 
     Attributes:
@@ -142,7 +132,7 @@ class Plan(msgspec.Struct, frozen=True):
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
     """
 
-    recipe: bytes
+    serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
     summary_json: str
     program_digest: str
     engine_version: int

@@ -10,15 +10,17 @@ from typing import ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
+from qpunet.durable_files import create_private_directory, replace_durably
+from qpunet.errors import UnavailableError
 from qpunet.ledger.database import Database, Metadata, list_database_files
 from qpunet.ledger.entries import Outcome, SetMembers
-from qpunet.ledger.errors import CorruptReplicaError, UnavailableError
-from qpunet.ledger.files import create_private_directory, replace_durably
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.errors import CorruptReplicaError
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
 from qpunet.ledger.tables import Checkpoint
 from qpunet.ledger.transitions import apply_record
+from qpunet.network.members import Member
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")

@@ -10,19 +10,19 @@ from qpunet.ledger.model import (
     ConfigurationSpec,
     ConfigurationStatus,
     EstimateStatus,
-    Member,
     Phase,
     Plan,
     Position,
     ReuseSources,
     SharedBatch,
-    Sweep,
+    StoredSweep,
     Totals,
     User,
     hash_token,
 )
 from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
+from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult, combine_digests
 from qpunet.spec.estimates import RunResult
 
@@ -94,7 +94,8 @@ class LedgerState:
         return self.hosts.rows
 
     def includes(self, position: Position) -> bool:
-        """Return whether `position` is in this state's history, as opposed to later or a fork's."""
+        """Return whether `position` is in this state's history, as opposed to later or a
+        split-brain host's."""
         if position.epoch >= self.position.epoch:
             return position <= self.position
         if (last_index := self.epoch_ends.get(str(position.epoch))) is not None:
@@ -102,11 +103,11 @@ class LedgerState:
         # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
         return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
 
-    def get_sweep(self, sweep_id: str) -> Sweep | None:
+    def get_sweep(self, sweep_id: str) -> StoredSweep | None:
         """Return a sweep, or None if `sweep_id` is unknown."""
         return self.sweeps.get(sweep_id)
 
-    def list_sweeps(self) -> list[Sweep]:
+    def list_sweeps(self) -> list[StoredSweep]:
         """Return every sweep, oldest first."""
         return list(self.sweeps.iterate_newest())[::-1]
 

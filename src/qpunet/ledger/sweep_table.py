@@ -5,13 +5,13 @@ from collections.abc import Iterator
 
 from sortedcontainers import SortedList
 
-from qpunet.ledger.model import Sweep
+from qpunet.ledger.model import StoredSweep
 from qpunet.ledger.tables import RowCache, RowSource, Table
 
 _ID_LENGTH = 16
 
 
-class SweepTable(Table[Sweep]):
+class SweepTable(Table[StoredSweep]):
     """Sweeps by ID, with an index in order of submission. A sweep is never deleted.
 
     Attributes:
@@ -21,8 +21,8 @@ class SweepTable(Table[Sweep]):
     """
 
     def __init__(self, source: RowSource, cache: RowCache) -> None:
-        super().__init__("sweeps", Sweep, source, cache, expansion=2)
-        self.active: dict[str, Sweep] = {}
+        super().__init__("sweeps", StoredSweep, source, cache, expansion=2)
+        self.active: dict[str, StoredSweep] = {}
         self.state_counts: Counter[str] = Counter()
         self.committed_shots = 0
         self.queued_counts: Counter[str] = Counter()
@@ -34,21 +34,23 @@ class SweepTable(Table[Sweep]):
         for sweep in sorted(sweeps, key=_get_order_key):
             self._update_indices(sweep, None)
 
-    def get(self, key: str) -> Sweep | None:
+    def get(self, key: str) -> StoredSweep | None:
         return self.active.get(key) or super().get(key)
 
-    def __setitem__(self, key: str, value: Sweep | None) -> None:
+    def __setitem__(self, key: str, value: StoredSweep | None) -> None:
         assert value is not None
         self._update_indices(value, self.get(key))
         super().__setitem__(key, value)
 
-    def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[Sweep]:
+    def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[StoredSweep]:
         """Yield the sweeps of `owner`, or of everyone, newest first, after the first `offset`."""
         ids = self._packed_ids.get(owner, b"")
         for stop in range(len(ids) - offset * _ID_LENGTH, 0, -_ID_LENGTH):
             yield self[ids[stop - _ID_LENGTH : stop].decode()]
 
-    def iterate_newest_active(self, owner: str | None = None, offset: int = 0) -> Iterator[Sweep]:
+    def iterate_newest_active(
+        self, owner: str | None = None, offset: int = 0
+    ) -> Iterator[StoredSweep]:
         """Like `iterate_newest` for the active sweeps. The table may change between two values."""
         keys = self._active_keys.get(owner) or SortedList()
         stop = len(keys) - offset
@@ -57,13 +59,13 @@ class SweepTable(Table[Sweep]):
             yield self.active[key[1]]
             stop = keys.bisect_left(key)
 
-    def get_active_rank(self, sweep: Sweep) -> tuple[int, int]:
+    def get_active_rank(self, sweep: StoredSweep) -> tuple[int, int]:
         """Return how many active sweeps of the owner precede and follow the active `sweep`."""
         keys = self._active_keys[sweep.owner]
         older_count = keys.bisect_left(_get_order_key(sweep))
         return older_count, len(keys) - older_count - 1
 
-    def _update_indices(self, sweep: Sweep, previous: Sweep | None) -> None:
+    def _update_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
         if previous is None:
             assert len(sweep.sweep_id) == _ID_LENGTH
             for owner in (None, sweep.owner):
@@ -82,7 +84,7 @@ class SweepTable(Table[Sweep]):
         else:
             self.active.pop(sweep.sweep_id, None)
 
-    def _update_active_indices(self, sweep: Sweep, previous: Sweep | None) -> None:
+    def _update_active_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
         previous_count = previous.state_counts.get("queued", 0) if previous else 0
         self.queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0) - previous_count
         if sweep.is_active != (sweep.sweep_id in self.active):
@@ -92,5 +94,5 @@ class SweepTable(Table[Sweep]):
             del self.queued_counts[sweep.owner]
 
 
-def _get_order_key(sweep: Sweep) -> tuple[int, str]:
+def _get_order_key(sweep: StoredSweep) -> tuple[int, str]:
     return sweep.submission_index, sweep.sweep_id

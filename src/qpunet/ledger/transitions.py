@@ -34,7 +34,7 @@ from qpunet.ledger.model import (
     ConfigurationKey,
     ConfigurationStatus,
     EstimateStatus,
-    Sweep,
+    StoredSweep,
     User,
 )
 from qpunet.ledger.records import Record
@@ -104,7 +104,7 @@ def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
     if min((spec.shots for spec in entry.configurations), default=0) < 1:
         raise RejectionError("a sweep needs at least 1 configuration, each with shots >= 1")
     revision = state.position.index
-    state.sweeps[sweep_id] = Sweep(
+    state.sweeps[sweep_id] = StoredSweep(
         sweep_id=sweep_id,
         name=entry.name,
         owner=entry.owner,

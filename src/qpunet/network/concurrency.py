@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 
 Result = TypeVar("Result")
 
@@ -61,7 +61,7 @@ class TaskSet:
         """Run `coroutine` in the background."""
         task = asyncio.create_task(coroutine, name=getattr(coroutine, "__qualname__", None))
         self._tasks.add(task)
-        task.add_done_callback(self._finish)
+        task.add_done_callback(self._finish_task)
         return task
 
     def start_once(
@@ -73,7 +73,7 @@ class TaskSet:
             task = self._keyed_tasks[key] = self.start(create_coroutine())
         return task
 
-    def _finish(self, task: asyncio.Task[Any]) -> None:
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
         if isinstance(error, UnavailableError):

@@ -15,9 +15,9 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
+from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.ledger.files import write_durably
-from qpunet.ledger.model import Member, Position
+from qpunet.network.members import Member
 from qpunet.network.tls import (
     Credentials,
     KeyPair,
@@ -95,9 +95,9 @@ class HostIdentity:
         names = ("ca.pem", "certificate.pem", "key.pem", "revoked.txt", "revoked.crl")
         return Credentials(*(self.identity_directory / name for name in names))
 
-    def get_split_brain_directory(self, position: Position) -> Path:
+    def get_split_brain_directory(self, position_token: str) -> Path:
         """Return the directory for the backup of a split brain that ended at `position`."""
-        return self.data_directory / f"{self.name}.fork-{position}"
+        return self.data_directory / f"{self.name}.fork-{position_token}"
 
 
 def read_document(path: Path, document_type: type[Document]) -> Document:

@@ -5,7 +5,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.errors import StorageFullError, UnavailableError
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
@@ -30,7 +30,7 @@ class Method(Generic[Request, Response]):
     relay_interval_s: float = 0.0
 
 
-class Reply(msgspec.Struct, array_like=True):
+class RpcReply(msgspec.Struct, array_like=True):
     """An encoded response, or the encoded message of the error whose class is `error_name`."""
 
     error_name: str

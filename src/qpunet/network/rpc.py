@@ -15,13 +15,13 @@ from typing import Any, Protocol
 
 import msgspec
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.framing import FrameReader
 from qpunet.network.identity import HostIdentity
 from qpunet.network.listener import AcceptedConnection, Listener
-from qpunet.network.methods import Method, PeerStoppedError, Reply, Request, Response
+from qpunet.network.members import Member
+from qpunet.network.methods import Method, PeerStoppedError, Request, Response, RpcReply
 from qpunet.network.tls import get_server_name
 from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
@@ -194,17 +194,17 @@ class RpcEndpoint:
         if not reply.error_name:
             self.sent_bytes[frame.label] += byte_count
 
-    async def serve_call(self, method_name: str, body: msgspec.Raw, epoch: int = 0) -> Reply:
+    async def serve_call(self, method_name: str, body: msgspec.Raw, epoch: int = 0) -> RpcReply:
         """Run the handler of `method_name` on the encoded request `body` of a caller in `epoch`."""
         try:
             if self._fence:
                 await self._fence.observe_epoch(epoch)
-            error_name, response = "", await self._invoke(method_name, body)
+            error_name, response = "", await self._invoke_handler(method_name, body)
         except UnavailableError as error:
             error_name, response = type(error).__name__, str(error)
-        return Reply(error_name, msgspec.Raw(msgspec.msgpack.encode(response)))
+        return RpcReply(error_name, msgspec.Raw(msgspec.msgpack.encode(response)))
 
-    async def _invoke(self, method_name: str, request: object) -> Any:
+    async def _invoke_handler(self, method_name: str, request: object) -> Any:
         try:
             method, handler = self._handlers[method_name]
             if isinstance(request, msgspec.Raw):
@@ -216,7 +216,7 @@ class RpcEndpoint:
             _logger.exception("method %s failed", method_name)
             raise UnavailableError(f"method {method_name} failed: {error!r}") from error
 
-    async def _connect(self, peer: Member) -> _Connection | OSError:
+    async def _connect_peer(self, peer: Member) -> _Connection | OSError:
         """Return a new connection, or the reason why there is none."""
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S):
@@ -242,7 +242,7 @@ class RpcEndpoint:
             if isinstance(previous, _Connection) and not previous.writer.is_closing():
                 return previous
         if task is None or task.done():
-            task = self._connections[key] = self._tasks.start(self._connect(peer))
+            task = self._connections[key] = self._tasks.start(self._connect_peer(peer))
         connection = await asyncio.shield(task)
         if isinstance(connection, OSError):
             is_refused = isinstance(connection, ConnectionRefusedError)
@@ -257,7 +257,7 @@ class RpcEndpoint:
         try:
             async with asyncio.timeout(timeout):
                 if self._listener and peer.name == self._identity.name:
-                    response: Response = await self._invoke(method.name, request)
+                    response: Response = await self._invoke_handler(method.name, request)
                     return response
                 connection = await self._get_connection(peer)
                 frame = await connection.call(
@@ -269,7 +269,7 @@ class RpcEndpoint:
         if frame is None:
             raise UnavailableError(f"the connection to host {peer.name} closed")
         self.is_refused |= frame.label == _REVOKED_LABEL
-        return Reply(frame.label, frame.body).decode(method.response_type)
+        return RpcReply(frame.label, frame.body).decode(method.response_type)
 
     async def call_all(
         self,

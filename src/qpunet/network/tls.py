@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from qpunet.ledger.files import write_durably
+from qpunet.durable_files import write_durably
 
 # Validity is unbounded in practice, so that a wrong clock cannot disconnect a host.
 _VALID_FROM = datetime(1970, 1, 2, tzinfo=UTC)

@@ -77,7 +77,7 @@ class Connection:
         frames = self._frames
         while frames:
             try:
-                self._sent_size += self._send()
+                self._sent_size += self._send_buffers()
             except BlockingIOError:
                 return False
             while frames and self._sent_size >= (frame_size := _HEADER_SIZE + len(frames[0][2])):
@@ -103,7 +103,7 @@ class Connection:
             pass
 
     def _read_frames(self, buffer: memoryview, handle_frame: FrameHandler) -> bool:
-        size = self._receive(buffer)
+        size = self._receive_bytes(buffer)
         for header, payload in self._reader.split_frames(buffer[:size]):
             self.first_send_ns = self.first_send_ns or header[0]
             handle_frame(self, header[2], header[3:], payload)
@@ -112,7 +112,7 @@ class Connection:
         return size == len(buffer)
 
     def _read_payload(self, target: memoryview, handle_frame: FrameHandler) -> bool:
-        if frame := self._reader.advance_payload(self._receive(target)):
+        if frame := self._reader.advance_payload(self._receive_bytes(target)):
             header, payload = frame
             handle_frame(self, header[2], header[3:], payload)
         return frame is not None
@@ -121,7 +121,7 @@ class Connection:
         _, header, payload = self._frames[0]
         return [header[self._sent_size :], payload[max(self._sent_size - _HEADER_SIZE, 0) :]]
 
-    def _send(self) -> int:
+    def _send_buffers(self) -> int:
         buffers = self._get_unsent_part()
         for _, header, payload in islice(self._frames, 1, _MAX_FRAMES_PER_SEND):
             buffers += (header, payload)
@@ -130,7 +130,7 @@ class Connection:
             _SEND_TIME.pack_into(buffers[0], 0, time.monotonic_ns())
         return self.socket.sendmsg(buffers)
 
-    def _receive(self, target: memoryview) -> int:
+    def _receive_bytes(self, target: memoryview) -> int:
         if size := self.socket.recv_into(target):
             return size
         raise ConnectionResetError("the peer closed the connection")
@@ -149,7 +149,7 @@ class TlsConnection(Connection):
         self._is_revoked = is_revoked
         self.is_verified = False
 
-    def _send(self) -> int:
+    def _send_buffers(self) -> int:
         header, payload = self._get_unsent_part()
         data = header + payload[: _TLS_RECORD_SIZE - len(header)] if header else payload  # type: ignore[operator]
         try:
@@ -158,9 +158,9 @@ class TlsConnection(Connection):
             self.is_waiting_for_input = isinstance(error, ssl.SSLWantReadError)
             raise BlockingIOError from error
 
-    def _receive(self, target: memoryview) -> int:
+    def _receive_bytes(self, target: memoryview) -> int:
         try:
-            size = super()._receive(target)
+            size = super()._receive_bytes(target)
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
             raise BlockingIOError from error
         if not self.is_verified:

@@ -10,11 +10,11 @@ import numpy as np
 from qpunet.arrays import Array, map_arrays
 from qpunet.decoding.tally import ScannedChunk, Tallier
 from qpunet.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
-from qpunet.engine.simd import allocate_aligned
+from qpunet.kernels.simd import allocate_aligned
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import retain_payload
 from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
-from qpunet.nodes.task import AmortizingStepSizer, ProgramCache, StepSizer, Task
+from qpunet.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
 
@@ -67,7 +67,7 @@ class DecoderTask(Task):
     role = "decoder"
 
     def __init__(
-        self, request: RunDecoder, transport: Transport, programs: ProgramCache, clock: BusyClock
+        self, request: RunDecoder, transport: Transport, programs: LoadedPrograms, clock: BusyClock
     ) -> None:
         super().__init__(request.header, transport)
         self._request = request

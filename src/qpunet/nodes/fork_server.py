@@ -22,8 +22,8 @@ from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.paths import get_cache_directory
-from qpunet.processes import exit_with_parent
 from qpunet.processes.fork_server import fork_child, run_fork_server
+from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import ChildReaper, supervise_process
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)

@@ -8,7 +8,7 @@ from qpunet.arrays import map_arrays
 from qpunet.engine.links import GROUPS_PER_TILE, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.nodes.messages import EVENT_FRAME, LinkResult, RunLinks
-from qpunet.nodes.task import ProgramCache, StepSizer, Task
+from qpunet.nodes.task import LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import LinkStatistics
 
@@ -18,7 +18,7 @@ class LinkTask(Task):
 
     role = "link"
 
-    def __init__(self, request: RunLinks, transport: Transport, programs: ProgramCache) -> None:
+    def __init__(self, request: RunLinks, transport: Transport, programs: LoadedPrograms) -> None:
         super().__init__(request.header, transport)
         self._request = request
         self._programs = programs

@@ -21,10 +21,10 @@ from qpunet.nodes.process import measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
-from qpunet.nodes.task import FairQueue, ProgramCache, Task
+from qpunet.nodes.task import FairQueue, LoadedPrograms, Task
 from qpunet.nodes.task_marker import TaskMarker
 from qpunet.nodes.transport import TlsEndpoint, Transport
-from qpunet.processes import release_free_memory
+from qpunet.processes.linux import release_free_memory
 
 _FLUSH_INTERVAL_NS = 1_000_000
 """Short steps run back to back for this long, so that their frames share system calls."""
@@ -97,7 +97,7 @@ class Node:
         self._marker = marker
         self._reservations = reservations
         self._clock = BusyClock()
-        self._programs = ProgramCache()
+        self._programs = LoadedPrograms()
         self._queue = FairQueue()
         self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}
@@ -218,13 +218,13 @@ class Node:
                     int(foreign_backlog_ns),
                 )
                 task.costs.clear()
-                self._reply(coordinator, report)
+                self._send_reply(coordinator, report)
             del self._reporting_tasks[task]
             if task.is_finished:
                 self._end_attempt(attempt_id)
         self._transport.flush()
 
-    def _reply(self, coordinator: _Coordinator, reply: messages.Reply) -> None:
+    def _send_reply(self, coordinator: _Coordinator, reply: messages.Reply) -> None:
         payload = memoryview(messages.encode_message(reply))
         self._transport.reply(coordinator.connection, 0, messages.CONTROL_LABEL, payload)
 
@@ -261,12 +261,12 @@ class Node:
                 hello = messages.Hello(
                     self._address, self._marker.location, limit_bytes, self._crash
                 )
-                self._reply(coordinator, hello)
+                self._send_reply(coordinator, hello)
             case messages.Probe():
                 self._probes.append((coordinator, request))
             case messages.Reserve():
                 is_granted = self._reservations.reserve(request.token, request.size_bytes)
-                self._reply(coordinator, messages.Reservation(request, is_granted))
+                self._send_reply(coordinator, messages.Reservation(request, is_granted))
             case messages.OpenGang():
                 coordinator.gangs[request.gang_id] = GangMembership(request)
             case messages.CloseGang():
@@ -288,7 +288,7 @@ class Node:
                 active_attempts.append(attempt_id)
             task.has_progressed = False
         clocks = (self._clock.get_busy_ns(), time.process_time_ns(), get_queued_ns())
-        self._reply(coordinator, messages.Status(*clocks, active_attempts))
+        self._send_reply(coordinator, messages.Status(*clocks, active_attempts))
 
     def _start_task(self, coordinator: _Coordinator, request: messages.TaskRequest) -> None:
         task: Task

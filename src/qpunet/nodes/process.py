@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from qpunet.nodes.messages import Role, TlsFiles
-from qpunet.processes import SINGLE_THREAD_ENVIRONMENT
+from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
 
 NODE_ENVIRONMENT = {
     **SINGLE_THREAD_ENVIRONMENT,

@@ -14,7 +14,7 @@ from qpunet.nodes.messages import RESERVATION_TIMEOUT_S
 from qpunet.nodes.sockets import SocketDirectory
 
 
-class _Entry(NamedTuple):
+class _ReservedMemory(NamedTuple):
     token: int
     size_bytes: int
     monotonic_ns: int
@@ -29,7 +29,7 @@ class ReservationTable:
 
     def reserve(self, token: int, size_bytes: int) -> bool:
         """Set the reservation of `token`, and return whether it fits. A size of 0 releases it."""
-        new_entry = _Entry(token, size_bytes, time.monotonic_ns())
+        new_entry = _ReservedMemory(token, size_bytes, time.monotonic_ns())
         try:
             self._directory.mkdir(exist_ok=True)
             self._get_path(new_entry).touch()
@@ -45,15 +45,17 @@ class ReservationTable:
             return False
         return True
 
-    def _get_path(self, entry: _Entry) -> Path:
+    def _get_path(self, entry: _ReservedMemory) -> Path:
         return self._directory / "_".join(map(str, entry))
 
-    def _remove_entry(self, entry: _Entry) -> None:
+    def _remove_entry(self, entry: _ReservedMemory) -> None:
         self._get_path(entry).unlink(missing_ok=True)
 
-    def _list_live_entries(self) -> list[_Entry]:
+    def _list_live_entries(self) -> list[_ReservedMemory]:
         """Remove expired entries. One from before a reboot may lie in the future."""
-        entries = [_Entry(*map(int, path.name.split("_"))) for path in self._directory.iterdir()]
+        entries = [
+            _ReservedMemory(*map(int, path.name.split("_"))) for path in self._directory.iterdir()
+        ]
         now_ns, live_entries = time.monotonic_ns(), []
         for entry in entries:
             if 0 <= now_ns - entry.monotonic_ns < RESERVATION_TIMEOUT_S * 1e9:

@@ -176,7 +176,7 @@ class AmortizingStepSizer(StepSizer):
         self._fit_step(unit_count, duration_ns, target_ns)
 
 
-class ProgramCache:
+class LoadedPrograms:
     """What a node has loaded for its most recent programs, by the key of their content."""
 
     _CAPACITY = 8

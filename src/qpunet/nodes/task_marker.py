@@ -11,7 +11,7 @@ import zlib
 from typing import NamedTuple
 
 from qpunet.nodes.messages import TaskHeader
-from qpunet.processes import create_memory_file
+from qpunet.processes.linux import create_memory_file
 
 _MARKER = struct.Struct("QQ")
 _MARKER_STRIDE = 64  # A cache line, so that nodes do not contend.

@@ -89,7 +89,7 @@ class Transport:
         connection = self._outgoing.get(node.socket_name)
         if connection is None:
             try:
-                connection = self._outgoing[node.socket_name] = self._connect(node)
+                connection = self._outgoing[node.socket_name] = self._connect_peer(node)
             except OSError as error:
                 _logger.debug("cannot connect to node %s: %s", node.id, error)
                 return
@@ -130,12 +130,12 @@ class Transport:
         for descriptor, mask in events:
             if connection := self._connections.get(descriptor):
                 if mask != select.EPOLLOUT:
-                    self._read(connection)
+                    self._read_connection(connection)
                     earliest_ns = min(earliest_ns, connection.first_send_ns or earliest_ns)
                 if connection in self._blocked:
                     self._write(connection)
             elif descriptor in self._listeners:
-                self._accept(self._listeners[descriptor])
+                self._accept_connections(self._listeners[descriptor])
         return earliest_ns
 
     def close(self, connection: Connection) -> None:
@@ -167,7 +167,7 @@ class Transport:
         self._epoll.register(connection.socket, select.EPOLLIN)
         return connection
 
-    def _accept(self, listener: socket.socket) -> None:
+    def _accept_connections(self, listener: socket.socket) -> None:
         try:
             while True:
                 stream, _ = listener.accept()
@@ -188,7 +188,7 @@ class Transport:
             if not oldest.is_verified:
                 self.close(oldest)
 
-    def _connect(self, node: NodeAddress) -> Connection:
+    def _connect_peer(self, node: NodeAddress) -> Connection:
         if node.machine == self.machine:
             stream = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_SIZE)
@@ -205,7 +205,7 @@ class Transport:
         stream.connect_ex(address)
         return self._add_connection(TlsConnection(stream, self._tls.is_revoked))
 
-    def _read(self, connection: Connection) -> None:
+    def _read_connection(self, connection: Connection) -> None:
         try:
             connection.read(self._read_buffer, self._handle_frame)
         except (OSError, MemoryError, msgspec.DecodeError) as error:

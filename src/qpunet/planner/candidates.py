@@ -16,13 +16,13 @@ from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.planner.generators import MODES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
-from qpunet.planner.network import Network, build_network
+from qpunet.planner.network import PlanningNetwork, build_network
 from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
 from qpunet.planner.placement.partitions import enforce_load_limits
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
 from qpunet.planner.refinement.levels import Solution
-from qpunet.planner.refinement.nets import SHARED, Usage
+from qpunet.planner.refinement.nets import SHARED, NetUsage
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.planner.routing.assignment import Assignment
@@ -76,7 +76,7 @@ class _Links(NamedTuple):
     """The network under one choice of purification."""
 
     hardware: Hardware
-    network: Network
+    network: PlanningNetwork
     routes: Array
 
 
@@ -267,7 +267,7 @@ class CandidateBuilder:
             faults, hardware, routes, self._options.objective, self._timing, qubit_count, weight
         )
 
-    def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, Usage]:
+    def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:
         """Return the cost model of a candidate, and the resources that it uses."""
         problem = self.problem.sort_products(candidate.solution.placement)
         costs, (nets, entries, _) = (

@@ -15,10 +15,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.decomposition import HyperedgeError, split_hyperedges
-from qpunet.decoding.error_model import ErrorModel
-from qpunet.decoding.sensitivities import propagate_sensitivities
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
+from qpunet.error_model.detector_model import ErrorModel
+from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import (
     MAX_HYPEREDGE_SHARE,
@@ -28,7 +27,8 @@ from qpunet.estimation.prediction import (
     list_edge_ends,
 )
 from qpunet.estimation.prediction_walks import BOUNDARY
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import SAME_SEGMENT, UNRELATED, Interactions
 from qpunet.planner.layers import Layers, describe_gates, mix_bits, number_distinct
 from qpunet.planner.logical_classes import mark_window, propagate_window
@@ -84,7 +84,7 @@ class EdgeModel:
 
 
 @dataclass(frozen=True)
-class FaultModel:
+class PairFaultModel:
     """The faults directly after each pin's gate.
 
     Attributes:
@@ -256,7 +256,7 @@ def build_fault_model(
     interactions: Interactions,
     layers: Layers,
     max_share: float = MAX_HYPEREDGE_SHARE,
-) -> FaultModel:
+) -> PairFaultModel:
     """Return the model. A gate outside the window has the faults of an equal gate inside.
 
     Args:
@@ -266,7 +266,7 @@ def build_fault_model(
     depths = np.repeat(layers.depths / (layers.depths.max() + 1), 2)
     waits = (depths[interactions.next_pins] - depths) * (interactions.relations != UNRELATED)
     signatures = np.zeros((pin_count, 4), np.int64)
-    alike = FaultModel(signatures, np.full(signatures.shape, OTHER_FAULT, np.int32), waits)
+    alike = PairFaultModel(signatures, np.full(signatures.shape, OTHER_FAULT, np.int32), waits)
     if not len(circuit.detectors) + len(circuit.observables):
         return alike
     try:
@@ -334,4 +334,4 @@ def build_fault_model(
         elif max_share < _MAX_SPLIT_SHARE:
             return build_fault_model(planning, interactions, layers, _MAX_SPLIT_SHARE)
     classes = table["fault_class"][find_rows(table, signatures)]
-    return FaultModel(signatures, classes, waits, table, edge_model)
+    return PairFaultModel(signatures, classes, waits, table, edge_model)

@@ -10,7 +10,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.cache import StageCache
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
-from qpunet.planner.network import Network, QubitLimits, compute_load_limits
+from qpunet.planner.network import PlanningNetwork, QubitLimits, compute_load_limits
 from qpunet.planner.placement import partitions
 from qpunet.planner.placement.mapping import map_onto_network
 from qpunet.planner.placement.phases import Phases, find_phases
@@ -92,7 +92,11 @@ class Placer:
     """
 
     def __init__(
-        self, problem: Problem, configuration: Configuration, network: Network, cache: StageCache
+        self,
+        problem: Problem,
+        configuration: Configuration,
+        network: PlanningNetwork,
+        cache: StageCache,
     ) -> None:
         self._problem, self._configuration = problem, configuration
         self._network, self._cache = network, cache

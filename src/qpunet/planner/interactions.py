@@ -21,7 +21,7 @@ from qpunet.circuit.model import (
     RESET,
     Circuit,
 )
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
 
 NO_PIN = -1
 

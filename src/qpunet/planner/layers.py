@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
 from qpunet.planner.interactions import Interactions
 
 _MAX_PERIOD_CANDIDATE_COUNT = 64

@@ -24,8 +24,8 @@ from qpunet.circuit.model import (
     Circuit,
     Parities,
 )
-from qpunet.decoding.sensitivities import Sensitivities, propagate_sensitivities
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.sensitivities import Sensitivities, propagate_sensitivities
+from qpunet.kernels.set_table import SetTable
 
 Window = tuple[int, int]
 """Two records: the operations after the measurement of the first, up to that of the second."""

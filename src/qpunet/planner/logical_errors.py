@@ -8,12 +8,12 @@ import numpy as np
 from scipy.sparse import csgraph, csr_array
 
 from qpunet.arrays import Array
-from qpunet.decoding.error_model import ErrorModel
-from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import count_trailing_zeros
+from qpunet.error_model.detector_model import ErrorModel
 from qpunet.estimation.prediction import convert_walk_sum
 from qpunet.estimation.prediction_walks import EXPONENT
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import count_trailing_zeros
 from qpunet.planner.layers import mix_bits, number_distinct
 
 _MAX_DETECTOR_COUNT = 256

@@ -16,7 +16,7 @@ UNREACHABLE_COST = 1 << 20
 """The cost of a pair that has no route, or none within `budget.min_pair_fidelity`."""
 
 
-class Network(NamedTuple):
+class PlanningNetwork(NamedTuple):
     """Slot limits and pair costs. Every array is int32.
 
     Attributes:
@@ -86,13 +86,13 @@ def _find_previous_qpus(hardware: Hardware) -> Array:
     return previous_qpus
 
 
-def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Network:
+def build_network(hardware: Hardware, objective: str, qubit_count: int) -> PlanningNetwork:
     """Return the limits of `hardware`, and its pair costs under `objective`."""
     is_reachable = np.isfinite(hardware.pair_time)
     demand = hardware.hop_end_slots
     spare_slots = (hardware.comm_qubits - demand)[:, None]
     is_repeater = (hardware.comm_qubits >= 2 * demand) & (hardware.hop_count.max() > 1)
-    return Network(
+    return PlanningNetwork(
         data_slots=hardware.data_qubits.astype(np.int32),
         spare_slots=np.where(is_reachable, spare_slots, -1).astype(np.int32),
         hold_limits=(hardware.comm_qubits - demand * (1 + is_repeater)).clip(0).astype(np.int32),

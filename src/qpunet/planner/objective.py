@@ -5,11 +5,11 @@ import math
 import numpy as np
 
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.decoding.sensitivities import propagate_sensitivities
+from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import build_prediction_model, count_logical_errors
 from qpunet.estimation.prediction_walks import compute_weight
-from qpunet.planner.faults import FaultModel, describe_faults, find_rows
+from qpunet.planner.faults import PairFaultModel, describe_faults, find_rows
 from qpunet.planner.logical_errors import LogicalErrors
 
 COMPOUND_FAULT_WEIGHT = 4
@@ -17,7 +17,7 @@ COMPOUND_FAULT_WEIGHT = 4
 _MAX_SOURCE_WORK = 200_000
 
 
-def compute_objective(objective: str, evaluation: Evaluation, faults: FaultModel) -> float:
+def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultModel) -> float:
     """Return the value of `plan.objective` for the evaluation of a planning circuit.
 
     For `accuracy` and `measured` it is the predicted number of logical errors. Without

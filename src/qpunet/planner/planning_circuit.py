@@ -13,9 +13,9 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit, Parities
 from qpunet.compiler.cache import StageCache
-from qpunet.decoding.sensitivities import propagate_sensitivities
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
+from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions, extract_interactions
 from qpunet.planner.layers import find_period
 from qpunet.planner.logical_classes import (
@@ -67,10 +67,11 @@ class PlanningCircuit:
         middle = gate_count // period // 2 * period
         repeated = middle + np.arange(self.skipped_gate_count) % period
         gates = np.insert(np.arange(gate_count), middle, repeated)
-        roots, keeps = (
-            pins.reshape(-1, 2)[gates].ravel() for pins in (assignment.roots, assignment.keeps)
+        primary_qubits, keeps = (
+            pins.reshape(-1, 2)[gates].ravel()
+            for pins in (assignment.primary_qubits, assignment.keeps)
         )
-        return Assignment(assignment.placement, roots, assignment.sites[gates], keeps)
+        return Assignment(assignment.placement, primary_qubits, assignment.sites[gates], keeps)
 
 
 def _remove_operations(circuit: Circuit, is_removed: Array) -> Circuit:

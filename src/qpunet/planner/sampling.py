@@ -9,10 +9,10 @@ from qpunet.arrays import Array
 from qpunet.circuit.model import NOISE1, OPERATION, PAULI_X, PROBE, Circuit, Parities
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.error_model import build_error_model
 from qpunet.decoding.models import build_decoder_model
-from qpunet.decoding.sensitivities import propagate_sensitivities
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.detector_model import build_error_model
+from qpunet.error_model.sensitivities import propagate_sensitivities
+from qpunet.kernels.set_table import SetTable
 
 MAX_OPERATION_COUNT = 20_000
 """In a larger planning circuit, building the decoders would take longer than sampling may."""

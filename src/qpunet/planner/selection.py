@@ -34,11 +34,11 @@ _MIN_SAMPLED_ERRORS = 8
 _PLANNED_SECTIONS = {"network", "link", "qpu", "plan", "budget"}
 
 _Ranking = tuple[list[Candidate], list[Document]]
-"""Candidates from the best, and rows of `Plan.alternatives`. The last rows are refusals."""
+"""Candidates from the best, and rows of `SelectedPlan.alternatives`. The last rows are refusals."""
 
 
 @dataclass(frozen=True)
-class Plan:
+class SelectedPlan:
     """The selected routing, and a JSON-able row for each finalist and each refused generator."""
 
     routing: Routing
@@ -138,7 +138,7 @@ def _rank_finalists(problem: Problem, configuration: Configuration, cache: Stage
 
 def _list_plans(
     circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
-) -> Iterator[Plan]:
+) -> Iterator[SelectedPlan]:
     """Yield the finalists as plans of the input circuit, from the best.
 
     Raises:
@@ -149,7 +149,9 @@ def _list_plans(
             Problem(PlanningCircuit(circuit, 0, 0)), configuration, cache
         ).placer
         routing = Routing(placer.get_placement(placer.first_partition), np.zeros(0, ACTION))
-        yield Plan(routing, ScheduleOptions(), evaluate_routing(circuit, routing, hardware), [])
+        yield SelectedPlan(
+            routing, ScheduleOptions(), evaluate_routing(circuit, routing, hardware), []
+        )
         return
     problem = Problem(build_planning_circuit(circuit, configuration.plan.objective, cache))
     cache = cache.select_circuit(problem.planning.compute_digest())
@@ -168,12 +170,12 @@ def _list_plans(
         options = ScheduleOptions(prefetch=row["prefetch"])
         evaluation = evaluate_routing(sorted_circuit, routing, hardware, options)
         selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
-        yield Plan(routing, options, evaluation, selected)
+        yield SelectedPlan(routing, options, evaluation, selected)
 
 
 def choose_plan(
     circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
-) -> Plan:
+) -> SelectedPlan:
     """Return the best plan found for `plan.objective` within the budget.
 
     If that search finds none, the planner searches for the quantities that the budget limits.

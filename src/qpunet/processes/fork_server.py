@@ -11,7 +11,7 @@ import os
 import signal
 from collections.abc import Callable, Coroutine
 
-from qpunet.processes import exit_with_parent, release_free_memory
+from qpunet.processes.linux import exit_with_parent, release_free_memory
 from qpunet.processes.supervisor import ChildReaper
 
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGTERM)

@@ -11,13 +11,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from qpunet.errors import QpunetError
+from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, Member
+from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.network.identity import HostIdentity, read_known_membership
+from qpunet.network.members import Member
 from qpunet.network.methods import Method, Request, Response
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.etcd.client import EtcdClient
@@ -284,7 +284,7 @@ class Driver:
                 _logger.exception("subscriber %r failed", subscriber)
 
     async def _save_split_brain(self) -> None:
-        target = self._identity.get_split_brain_directory(self.replica.head.position)
+        target = self._identity.get_split_brain_directory(str(self.replica.head.position))
         if not target.exists():
             try:
                 await save_replica(self.replica, self.blobs, target)

@@ -5,8 +5,7 @@ import logging
 import random
 from contextlib import suppress
 
-from qpunet.errors import QpunetError
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import QpunetError, UnavailableError
 from qpunet.network.identity import (
     HostIdentity,
     KnownMembership,

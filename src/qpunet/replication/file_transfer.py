@@ -13,14 +13,14 @@ from pathlib import Path
 from types import MappingProxyType
 from typing import BinaryIO, Literal
 
+from qpunet.durable_files import create_private_directory
+from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.blobs import BlobStore
 from qpunet.ledger.database import Database, list_database_files
-from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.ledger.files import create_private_directory
-from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import TaskSet
+from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_file, read_chunk
 from qpunet.replication.protocol import messages

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import msgspec
 
+from qpunet.durable_files import create_private_directory
+from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import CommitBatch, Entry, Outcome, SetMembers, SubmitSweep
-from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.ledger.files import create_private_directory
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first

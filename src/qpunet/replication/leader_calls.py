@@ -13,11 +13,11 @@ from functools import partial
 
 import msgspec
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import Notifier, TaskSet
-from qpunet.network.methods import Method, Reply, Request, Response
+from qpunet.network.members import Member
+from qpunet.network.methods import Method, Request, Response, RpcReply
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import CombinedCalls, ForwardRequest
@@ -37,7 +37,7 @@ _DIRECT_PERIOD_S = 5.0
 class _Bundle:
     """The requests that a relay sends together, and the task that returns their replies."""
 
-    replies: "asyncio.Task[list[Reply]]"
+    replies: "asyncio.Task[list[RpcReply]]"
     bodies: list[msgspec.Raw] = field(default_factory=list)
 
 
@@ -93,7 +93,7 @@ class LeaderCalls:
                 return (await self._call_relay(relay, forward)).decode(method.response_type)
         return await self._rpc.call(leader, method, request, timeout)
 
-    async def _call_relay(self, relay: Member, request: ForwardRequest) -> Reply:
+    async def _call_relay(self, relay: Member, request: ForwardRequest) -> RpcReply:
         try:
             async with asyncio.timeout(None) as timeout:
                 self._open_timeouts.add(timeout)
@@ -109,14 +109,14 @@ class LeaderCalls:
         finally:
             self._open_timeouts.discard(timeout)
 
-    async def _send_bundle(self, first: ForwardRequest) -> list[Reply]:
+    async def _send_bundle(self, first: ForwardRequest) -> list[RpcReply]:
         name = first.method_name
         await asyncio.sleep(self._send_times[name] + first.interval_s - time.monotonic())
         self._send_times[name] = time.monotonic()
         calls = CombinedCalls(name, self._bundles.pop((first.leader, name)).bodies)
         return await self._rpc.call(first.leader, messages.COMBINED_CALLS, calls, first.timeout_s)
 
-    async def _serve_forward_call(self, request: ForwardRequest) -> Reply:
+    async def _serve_forward_call(self, request: ForwardRequest) -> RpcReply:
         key = request.leader, request.method_name
         if key not in self._bundles:
             self._bundles[key] = _Bundle(self._tasks.start(self._send_bundle(request)))
@@ -125,6 +125,6 @@ class LeaderCalls:
         bundle.bodies.append(request.body)
         return (await asyncio.shield(bundle.replies))[index]
 
-    async def _serve_combined_calls(self, calls: CombinedCalls) -> list[Reply]:
+    async def _serve_combined_calls(self, calls: CombinedCalls) -> list[RpcReply]:
         serve_call = partial(self._rpc.serve_call, calls.method_name)
         return await asyncio.gather(*map(serve_call, calls.bodies))

@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
-from qpunet.ledger.files import (
+from qpunet.durable_files import (
     create_private_directory,
     replace_durably,
     sync_path,
 )
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 
 

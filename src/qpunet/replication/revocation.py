@@ -10,8 +10,8 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Entry, RegisterCertificate
-from qpunet.ledger.errors import UnavailableError
 from qpunet.network.identity import HostIdentity
 from qpunet.replication.driver import Driver
 from qpunet.replication.protocol.messages import LEADER_TIMEOUT_S

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.replication.driver import Driver
 from qpunet.replication.protocol import events
 from qpunet.replication.storage import StorageSettings

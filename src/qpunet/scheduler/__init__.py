@@ -1,1 +1,1 @@
-"""The scheduling policy: fair share, queues and leases."""
+"""Fair share, queues and leases, and the leader's loop that runs them."""

@@ -17,7 +17,7 @@ from fastapi.security.utils import get_authorization_scheme_param
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from qpunet.cluster.client_file import HEARTBEAT_HEADER
+from qpunet.deployment.client_file import HEARTBEAT_HEADER
 from qpunet.replication.host import LedgerHost
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.http_connection import HttpConnection

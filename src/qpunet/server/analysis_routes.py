@@ -8,9 +8,9 @@ from typing import Annotated, Literal
 import msgspec
 from fastapi import APIRouter, Depends, Query, Response
 
-from qpunet.cluster.worker_tasks import Analysis, AnalysisTask
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.ledger.model import Sweep
+from qpunet.gangs.worker_tasks import Analysis, AnalysisTask
+from qpunet.ledger.model import StoredSweep
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user
 from qpunet.server.sweep_routes import SweepDependency, get_sweep
 from qpunet.spec.aliases import Document
@@ -27,7 +27,7 @@ _FILE_RESPONSE: Document = {"content": {media_type: {} for media_type in _MEDIA_
 
 async def _get_sweeps(
     agent: AgentDependency, sweep_ids: Annotated[list[str], Query(alias="sweep", min_length=1)]
-) -> list[Sweep]:
+) -> list[StoredSweep]:
     sweeps = [await get_sweep(agent, sweep_id) for sweep_id in dict.fromkeys(sweep_ids)]
     if (count := sum(sweep.configuration_count for sweep in sweeps)) > MAX_CONFIGURATION_COUNT:
         raise InvalidInputError(
@@ -37,7 +37,7 @@ async def _get_sweeps(
     return sweeps
 
 
-_Sweeps = Annotated[list[Sweep], Depends(_get_sweeps)]
+_Sweeps = Annotated[list[StoredSweep], Depends(_get_sweeps)]
 
 
 @dataclass
@@ -49,7 +49,7 @@ class _Analyzer:
 
     async def build_response(
         self,
-        sweeps: Sequence[Sweep],
+        sweeps: Sequence[StoredSweep],
         output: str,
         *,
         is_merged: bool = False,

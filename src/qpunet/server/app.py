@@ -10,10 +10,9 @@ from fastapi.exceptions import RequestValidationError
 from pydantic.json_schema import models_json_schema
 from starlette.requests import ClientDisconnect
 
-from qpunet.cluster.agent import Agent
-from qpunet.cluster.workers import WorkerUnavailableError
-from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.ledger.errors import StorageFullError, UnavailableError
+from qpunet.deployment.agent import Agent
+from qpunet.errors import InvalidInputError, QpunetError, StorageFullError, UnavailableError
+from qpunet.gangs.workers import WorkerUnavailableError
 from qpunet.server import (
     analysis_routes,
     cluster_routes,

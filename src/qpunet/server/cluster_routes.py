@@ -6,9 +6,9 @@ import msgspec
 import prometheus_client
 from fastapi import APIRouter, Request, Response, status
 
-from qpunet.cluster.agent import Agent, AgentStatus
-from qpunet.cluster.machine import DataDirectory
-from qpunet.cluster.process_history import MAX_EVENT_COUNT
+from qpunet.deployment.agent import Agent, AgentStatus
+from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.process_history import MAX_EVENT_COUNT
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server import models

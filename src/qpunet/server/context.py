@@ -7,9 +7,9 @@ from typing import Annotated
 from fastapi import Depends, Header, HTTPException, Request, status
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
-from qpunet.cluster.agent import Agent
-from qpunet.cluster.client_file import POSITION_HEADER
-from qpunet.ledger.errors import UnavailableError
+from qpunet.deployment.agent import Agent
+from qpunet.deployment.client_file import POSITION_HEADER
+from qpunet.errors import UnavailableError
 from qpunet.ledger.model import Position, User
 from qpunet.server.views import SweepViews
 
@@ -53,7 +53,7 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
     return user
 
 
-async def _authenticate(
+async def _authenticate_user(
     request: Request, agent: AgentDependency, token: _Token, position: _PositionHeader = "0.0"
 ) -> AsyncIterator[User]:
     """Catch up with the ledger first, so that neither the token nor the reply is stale.
@@ -82,7 +82,7 @@ async def _authenticate_without_quorum(
     return _identify_user(request, agent, token)
 
 
-require_user = Depends(_authenticate, scope="function")
+require_user = Depends(_authenticate_user, scope="function")
 CurrentUser = Annotated[User, require_user]
 require_user_without_quorum = Depends(_authenticate_without_quorum)
 

@@ -8,8 +8,8 @@ from contextlib import suppress
 import msgspec
 import zstandard
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.caches import BoundedCache
-from qpunet.ledger.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost

@@ -11,8 +11,8 @@ import uvicorn
 from starlette.datastructures import MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from qpunet.cluster.agent import Agent
-from qpunet.cluster.client_file import POSITION_HEADER
+from qpunet.deployment.agent import Agent
+from qpunet.deployment.client_file import POSITION_HEADER
 from qpunet.network.listener import Listener
 from qpunet.resource_limits import CLIENT_FILE_FRACTION
 from qpunet.server.admission import Admission

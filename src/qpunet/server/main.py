@@ -10,11 +10,11 @@ from pathlib import Path
 
 import uvloop
 
-from qpunet.cluster.agent import Agent
-from qpunet.cluster.machine import DataDirectory
+from qpunet.deployment.agent import Agent
+from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
 from qpunet.logs import configure_logging
-from qpunet.processes import exit_with_parent
+from qpunet.processes.linux import exit_with_parent
 from qpunet.server.http_server import serve_http
 
 _logger = logging.getLogger("qpunet.server.main")

@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from qpunet.cluster.agent import Agent
+from qpunet.deployment.agent import Agent
 
 
 class Metrics(Collector):

@@ -5,11 +5,11 @@ from collections.abc import Container, Sequence
 
 import numpy as np
 
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep
 from qpunet.ledger.sweep_table import SweepTable
 
 
-def _interleave(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
+def _interleave_queues(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
     """Return how many entries precede each of `ranks`, if all queues advance at the same rate."""
     ahead_counts = ranks.copy()
     for length, queue_count in Counter(queue_lengths).items():
@@ -18,7 +18,7 @@ def _interleave(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
 
 
 def explain_queue(
-    sweep: Sweep,
+    sweep: StoredSweep,
     statuses: Sequence[ConfigurationStatus],
     sweeps: SweepTable,
     compiling: Container[ConfigurationKey],
@@ -33,8 +33,8 @@ def explain_queue(
     own_count = other_lengths.pop(sweep.owner) - len(keys)
     older_count, newer_count = sweeps.get_active_rank(sweep)
     first_rank = own_count * older_count // (older_count + newer_count) if newer_count else 0
-    ranks = first_rank + _interleave(np.arange(len(keys)), [own_count - first_rank])
-    ahead_counts = _interleave(ranks, list(other_lengths.values())).tolist()
+    ranks = first_rank + _interleave_queues(np.arange(len(keys)), [own_count - first_rank])
+    ahead_counts = _interleave_queues(ranks, list(other_lengths.values())).tolist()
     return {
         key.configuration_index: (
             ahead_count + 1,

@@ -6,7 +6,7 @@ from collections.abc import MutableMapping
 
 import cachetools
 
-from qpunet.ledger.model import ConfigurationKey, Sweep
+from qpunet.ledger.model import ConfigurationKey, StoredSweep
 from qpunet.replication.host import LedgerHost
 
 _WINDOW_S = 60.0
@@ -15,7 +15,7 @@ _MIN_DURATION_S = 1.0
 _MAX_SWEEP_COUNT = 1024
 
 
-def _count_new_shots(sweep: Sweep) -> int:
+def _count_new_shots(sweep: StoredSweep) -> int:
     return sweep.committed_shots - sweep.reused_shots
 
 
@@ -29,7 +29,7 @@ class ShotRates:
         )
         host.subscribe(self._handle_ledger_change)
 
-    def get_rate(self, sweep: Sweep) -> float | None:
+    def get_rate(self, sweep: StoredSweep) -> float | None:
         """Return the shots a second that were sampled rather than reused, or None if unknown."""
         if not sweep.is_sampling or (samples := self._samples.get(sweep.sweep_id)) is None:
             return None

@@ -5,18 +5,18 @@ from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 
-from qpunet.cluster.agent import Agent
-from qpunet.cluster.submissions import parse_submission
-from qpunet.cluster.worker_tasks import ParsedSubmission, ParseTask
+from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.gangs.worker_tasks import ParsedSubmission, ParseTask
 from qpunet.ledger.entries import CancelSweep, RequestEstimates
 from qpunet.ledger.estimates import can_estimate
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Sweep, User
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
+from qpunet.server.submissions import parse_submission
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.estimates import needs_estimate
@@ -38,13 +38,13 @@ _APPEND_TIMEOUT_S = 10
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
 
 
-async def get_sweep(agent: AgentDependency, sweep_id: str) -> Sweep:
+async def get_sweep(agent: AgentDependency, sweep_id: str) -> StoredSweep:
     if (sweep := agent.host.state.get_sweep(sweep_id)) is None:
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no sweep has ID {format_value(sweep_id)}")
     return sweep
 
 
-SweepDependency = Annotated[Sweep, Depends(get_sweep)]
+SweepDependency = Annotated[StoredSweep, Depends(get_sweep)]
 
 
 async def _get_configuration(
@@ -62,7 +62,7 @@ async def _get_configuration(
 _Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
 
 
-def _require_owner(user: User, sweep: Sweep, action: str) -> None:
+def _require_owner(user: User, sweep: StoredSweep, action: str) -> None:
     if sweep.owner != user.name and not user.is_administrator:
         raise HTTPException(
             status.HTTP_403_FORBIDDEN,

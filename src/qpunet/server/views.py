@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 import msgspec
 
-from qpunet.cluster.dispatcher import GET_SCHEDULER_STATUS, Empty
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, EstimateStatus, Sweep
+from qpunet.errors import UnavailableError
+from qpunet.ledger.model import ConfigurationKey, EstimateStatus, StoredSweep
 from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.dispatcher import GET_SCHEDULER_STATUS, Empty
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
@@ -31,7 +31,7 @@ _MIN_POLL_S = 0.05
 _MIN_POLL_S_PER_CONFIGURATION = 1e-4
 
 
-def _get_state(sweep: Sweep) -> str:
+def _get_state(sweep: StoredSweep) -> str:
     """A sweep runs until its estimates have ended too."""
     is_estimating = sweep.is_active and not sweep.is_sampling
     return "running" if is_estimating else get_sweep_state(sweep.state_counts)
@@ -55,7 +55,7 @@ class SweepViews:
         self._status_task: asyncio.Task[SchedulerStatus] | None = None
         host.subscribe(self._notify_watchers)
 
-    def summarize_sweep(self, sweep: Sweep) -> Document:
+    def summarize_sweep(self, sweep: StoredSweep) -> Document:
         """Return the fields of a `SweepSummary`."""
         remaining_shots = sweep.requested_shots - sweep.committed_shots - sweep.skipped_shots
         return {
@@ -109,7 +109,7 @@ class SweepViews:
 
     async def _read_sweep(
         self, sweep_id: str
-    ) -> tuple[Sweep, list[ConfigurationRow], list[Document]]:
+    ) -> tuple[StoredSweep, list[ConfigurationRow], list[Document]]:
         """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
         if "queued" in self._host.state.sweeps[sweep_id].state_counts:
             await self._refresh_scheduler_status()

@@ -44,7 +44,7 @@ class CommittedTotals:
     reused_shots: int = 0
 
 
-def _divide(numerator: float, denominator: float) -> float | None:
+def _compute_ratio(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
 
 
@@ -111,9 +111,9 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Do
     return {
         "ebits_per_shot": ebit_count / shot_count if shot_count else plan.get("ebits_per_shot"),
         **{key: plan.get(key) for key in _PLAN_KEYS},
-        "mean_duration_s": _divide(statistics.duration * tick_s, shot_count),
-        "attempts_per_shot": _divide(sum(statistics.link_attempt_count), shot_count),
-        "expired_pairs_per_shot": _divide(sum(statistics.link_expired_count), shot_count),
+        "mean_duration_s": _compute_ratio(statistics.duration * tick_s, shot_count),
+        "attempts_per_shot": _compute_ratio(sum(statistics.link_attempt_count), shot_count),
+        "expired_pairs_per_shot": _compute_ratio(sum(statistics.link_expired_count), shot_count),
         **(pair_figures if pair_count else dict.fromkeys(pair_figures)),
     }
 
@@ -127,7 +127,9 @@ def _build_outcomes(tally: Tally, measurement_count: int) -> Document:
     return {
         "outcome_counts": dict(sorted(outcome_counts.items())) or None,
         "measurement_counts": tally.measurement_counts or None,
-        "impossible_fraction": _divide(tally.impossible_shots, tally.shot_count - tally.discards),
+        "impossible_fraction": _compute_ratio(
+            tally.impossible_shots, tally.shot_count - tally.discards
+        ),
     }
 
 
@@ -144,9 +146,9 @@ def _build_qpus(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Docume
         {
             "qpu": index,
             **qpu,
-            "comm_qubit_occupancy": occupied and _divide(occupied, qpu["comm_qubits"]),
+            "comm_qubit_occupancy": occupied and _compute_ratio(occupied, qpu["comm_qubits"]),
             "stall_time_s": stall_time_s,
-            "detection_fraction": events and _divide(events, qpu["detector_count"]),
+            "detection_fraction": events and _compute_ratio(events, qpu["detector_count"]),
         }
         for index, (qpu, occupied, stall_time_s, events) in enumerate(columns)
     ]

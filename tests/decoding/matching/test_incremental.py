@@ -10,8 +10,8 @@ from qpunet.decoding.matching.incremental import (
     toggle_defect,
     update_matching,
 )
-from qpunet.decoding.matching.intrinsics import get_pointers
-from qpunet.jit import kernel
+from qpunet.kernels.intrinsics import get_pointers
+from qpunet.kernels.jit import kernel
 
 
 @kernel

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.matching_problems import (
+from benchmarks.decoding.matching_problems import (
     MatchingGraph,
     compare_with_pymatching,
     create_circuit_problem,

@@ -117,7 +117,7 @@ def _is_wait_or_annotation(operation: Any) -> bool:
     return is_annotation or _find_delay_seconds(operation) is not None
 
 
-class _Converter:
+class _CirqConverter:
     def __init__(self, qubits: list[Any]) -> None:
         self.builder = TextBuilder()
         self.is_line = all(isinstance(qubit, cirq.LineQubit) and qubit.x >= 0 for qubit in qubits)
@@ -278,7 +278,7 @@ def convert_cirq_circuit(circuit: Any) -> str:
     for qubit in qubits:
         if qubit.dimension != 2:
             raise InvalidInputError(f"{qubit} has dimension {qubit.dimension}, expected 2")
-    converter = _Converter(qubits)
+    converter = _CirqConverter(qubits)
     for qubit, index in converter.qubit_indices.items():
         if isinstance(qubit, cirq.GridQubit):
             converter.builder.add_line(f"QUBIT_COORDS({qubit.row}, {qubit.col}) {index}")

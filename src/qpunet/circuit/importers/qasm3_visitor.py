@@ -39,7 +39,7 @@ def _has_identifier(node: Any, name: str) -> bool:
     return isinstance(children, list) and any(_has_identifier(child, name) for child in children)
 
 
-def _cast(node: Any, target_type: Any) -> Any:
+def _cast_expression(node: Any, target_type: Any) -> Any:
     return node if node.type == target_type else expr.cast(node, target_type)
 
 
@@ -91,13 +91,15 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         """Return the Qiskit expression of `node`, with OpenQASM's implicit casts made explicit."""
         if isinstance(node, ast.UnaryExpression) and node.op.name in "!~":
             operand = self._build_expression(node.expression, context)
-            return expr.bit_not(_cast(operand, Bool()) if node.op.name == "!" else operand)
+            return expr.bit_not(
+                _cast_expression(operand, Bool()) if node.op.name == "!" else operand
+            )
         if isinstance(node, ast.Cast) and isinstance(node.type, ast.BoolType):
             return self._resolve_condition(node.argument, context)
         if isinstance(node, ast.Cast) and isinstance(node.type, ast.IntType | ast.UintType):
             operand = self._build_expression(node.argument, context)
             width = self._resolve_constant_int(node.type.size, context) if node.type.size else 64
-            return _cast(operand, Uint(width))
+            return _cast_expression(operand, Uint(width))
         symbol = node.op.name if isinstance(node, ast.BinaryExpression) else ""
         if symbol in _LOGICAL_OPERATORS:
             sides = [self._resolve_condition(side, context) for side in (node.lhs, node.rhs)]
@@ -108,7 +110,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if symbol in _OPERATORS:
             sides = [self._build_expression(side, context) for side in (node.lhs, node.rhs)]
             common_type = Uint(max(getattr(side.type, "width", 1) for side in sides))
-            return _OPERATORS[symbol](*(_cast(side, common_type) for side in sides))
+            return _OPERATORS[symbol](*(_cast_expression(side, common_type) for side in sides))
         value, value_type = self._resolve_generic(node, context, True)
         if isinstance(value_type, types.BitArray) and not isinstance(value, ClassicalRegister):
             value = ClassicalRegister(name=context.unique_name("slice"), bits=value)
@@ -120,7 +122,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return expr.lift(value)
 
     def _resolve_condition(self, node: Any, context: Any) -> Any:
-        return _cast(self._build_expression(node, context), Bool())
+        return _cast_expression(self._build_expression(node, context), Bool())
 
     def visit_ConstantDeclaration(self, node: Any, context: Any) -> Any:
         value, value_type = self._resolve_generic(node.init_expression, context, True)
@@ -141,7 +143,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         location = self._build_expression(target, context)
         if isinstance(location, expr.Value):
             raise_from_node(target, "only bits can be assigned to")
-        context.circuit.store(location, _cast(self._build_expression(node, context), location.type))
+        context.circuit.store(
+            location, _cast_expression(self._build_expression(node, context), location.type)
+        )
 
     def visit_ClassicalDeclaration(self, node: Any, context: Any) -> Any:
         """A `bool` is a bit. A number with an initial value is a constant."""
@@ -167,7 +171,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return context
 
     def visit_SwitchStatement(self, node: Any, context: Any) -> Any:
-        target = _cast(self._build_expression(node.target, context), Uint(64))
+        target = _cast_expression(self._build_expression(node.target, context), Uint(64))
         with context.circuit.switch(target) as case:
             for labels, body in [*node.cases, *([(None, node.default)] if node.default else [])]:
                 values = [self._resolve_constant_int(label, context) for label in labels or ()]

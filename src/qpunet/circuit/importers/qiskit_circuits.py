@@ -63,7 +63,7 @@ def _get_width(node: Any) -> int:
 
 
 def _list_addresses(target: Any, scope: _Scope) -> list[Hashable]:
-    """Return the keys of `_Converter.memory` for a bit, a register or a variable."""
+    """Return the keys of `_QiskitConverter.memory` for a bit, a register or a variable."""
     if isinstance(target, qiskit_circuit.Clbit):
         return [scope[target]]
     if isinstance(target, qiskit_circuit.ClassicalRegister):
@@ -77,7 +77,7 @@ def _list_addresses(target: Any, scope: _Scope) -> list[Hashable]:
     return _list_addresses(target.var, scope)
 
 
-class _Converter:
+class _QiskitConverter:
     """Writes operations to `builder`. `qubits` and `bits` index the outermost circuit's."""
 
     def __init__(self, are_names_unique: bool) -> None:
@@ -85,33 +85,38 @@ class _Converter:
         self.gates = GateConverter(are_names_unique)
         self.memory: dict[Hashable, Bit] = {}
 
-    def _evaluate(self, node: Any, scope: _Scope) -> Value:
+    def _evaluate_expression(self, node: Any, scope: _Scope) -> Value:
         """Return the value of a condition, an expression, a register, a bit or an integer."""
         if isinstance(node, int):
             return conditions.build_constant(node)
         if isinstance(node, tuple):
-            return conditions.OPERATORS["=="](*(self._evaluate(side, scope) for side in node))
+            return conditions.OPERATORS["=="](
+                *(self._evaluate_expression(side, scope) for side in node)
+            )
         if isinstance(node, expr.Value):
             return conditions.build_constant(node.value, _get_width(node))
         if isinstance(node, expr.Cast):
-            value, width = self._evaluate(node.operand, scope), _get_width(node)
+            value, width = self._evaluate_expression(node.operand, scope), _get_width(node)
             is_bool = node.type.kind is types.Bool
             return [conditions.cast_to_bit(value)] if is_bool else (value + [FALSE] * width)[:width]
         if isinstance(node, expr.Unary) and node.op.name in ("BIT_NOT", "LOGIC_NOT"):
-            return [bit ^ TRUE for bit in self._evaluate(node.operand, scope)]
+            return [bit ^ TRUE for bit in self._evaluate_expression(node.operand, scope)]
         if isinstance(node, expr.Binary) and node.op.name in OPERATOR_SYMBOLS:
             operator = conditions.OPERATORS[OPERATOR_SYMBOLS[node.op.name]]
-            return operator(self._evaluate(node.left, scope), self._evaluate(node.right, scope))
+            return operator(
+                self._evaluate_expression(node.left, scope),
+                self._evaluate_expression(node.right, scope),
+            )
         is_shift = isinstance(node, expr.Binary) and node.op.name.startswith("SHIFT")
         if is_shift and isinstance(node.right, expr.Value):
-            bits = dict(enumerate(self._evaluate(node.left, scope)))
+            bits = dict(enumerate(self._evaluate_expression(node.left, scope)))
             offset = node.right.value if node.op.name == "SHIFT_RIGHT" else -node.right.value
             return [bits.get(index + offset, FALSE) for index in bits]
         return [self.memory.get(address, FALSE) for address in _list_addresses(node, scope)]
 
     def _store_value(self, target: Any, source: Any, scope: _Scope) -> None:
         addresses = _list_addresses(target, scope)
-        value = self._evaluate(source, scope) + [FALSE] * len(addresses)
+        value = self._evaluate_expression(source, scope) + [FALSE] * len(addresses)
         for address, bit in zip(addresses, value, strict=False):
             old_bit = self.memory.get(address, FALSE)
             change = conditions.multiply_bits(self.builder.condition, old_bit ^ bit)
@@ -120,7 +125,7 @@ class _Converter:
     def _list_branches(self, operation: Any, scope: _Scope) -> Iterator[tuple[Bit, Any]]:
         """Yield the condition and the body of each branch of an `if` or a `switch`."""
         if isinstance(operation, qiskit_circuit.IfElseOp):
-            (condition,) = self._evaluate(operation.condition, scope)
+            (condition,) = self._evaluate_expression(operation.condition, scope)
             yield from zip((condition, condition ^ TRUE), operation.blocks, strict=False)
             return
         is_unmatched = TRUE
@@ -130,7 +135,7 @@ class _Converter:
                 if label is qiskit_circuit.CASE_DEFAULT:
                     is_unmatched = FALSE
                     break
-                is_unmatched ^= self._evaluate((operation.target, label), scope)[0]
+                is_unmatched ^= self._evaluate_expression((operation.target, label), scope)[0]
             yield was_unmatched ^ is_unmatched, body
 
     def _add_loop(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
@@ -205,7 +210,7 @@ def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
         InvalidInputError: an instruction is not Clifford or not supported.
     """
     check_operation_count(len(circuit.data))
-    converter = _Converter(are_names_unique)
+    converter = _QiskitConverter(are_names_unique)
     locate_errors = converter.builder.locate_errors
     with locate_errors(Location(0, "the circuit", circuit.name)):
         for variable in circuit.iter_input_vars():

@@ -14,7 +14,7 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.engine.frame_format import DENSITY_BITS, OUTCOME_COUNT, THRESHOLD_SCALE
 from qpunet.engine.streams import TILE_SHOTS, compute_geometric_scales
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 
 HERALD_BIT = 4
 
@@ -103,7 +103,8 @@ def collect_channels(circuit: Circuit) -> OperationChannels:
     supports[is_link_sampled] = _compute_supports(circuit.channels1)[arguments[is_link_sampled]]
     is_flipped = ((kinds == model.MEASURE) | (kinds == model.PAD)) & (operations["b"] >= 0)
     is_local = (kinds == model.NOISE1) & ~is_link_sampled
-    # A cat copy repeats the outcome of its root's channel, which must therefore be one draw.
+    # A cat copy repeats the outcome of its primary qubit's channel, which must therefore be one
+    # draw.
     is_split = is_local & (np.roll(kinds, -1) != model.NOISE_COPY)
     channel_densities, remainders = split_depolarization(circuit.channels1)
     densities = np.zeros(len(kinds), np.uint16)

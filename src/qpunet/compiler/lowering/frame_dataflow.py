@@ -17,7 +17,7 @@ from qpunet.circuit.model import PAULI_X, PAULI_Z
 from qpunet.compiler.lowering.frame_channels import HERALD_BIT, OperationChannels
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
 
 NODE = np.dtype(
     [("opcode", "u2"), ("table", "u2")]

@@ -9,8 +9,8 @@ from qpunet.arrays import Array
 from qpunet.compiler.lowering.frame_dataflow import UNUSED
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import FLIP, INSTRUCTION
-from qpunet.engine.sorting import sort_by_key
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.sorting import sort_by_key
 
 _WINDOW_NODES = 256
 """Nodes are reordered within windows of this size. Larger ones keep more rows alive."""

@@ -13,7 +13,7 @@ from qpunet.compiler.lowering.link_sites import LinkSites
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import MESSAGE, SIZES
-from qpunet.engine.sorting import sort_by_key
+from qpunet.kernels.sorting import sort_by_key
 
 
 class _Transfers(NamedTuple):

@@ -3,7 +3,6 @@
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.engine.sorting import sort_by_key
 from qpunet.engine.timeline_format import (
     HERALD,
     LANE_COUNT,
@@ -11,7 +10,8 @@ from qpunet.engine.timeline_format import (
     SEGMENT_STEPS,
     Timeline,
 )
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
+from qpunet.kernels.sorting import sort_by_key
 
 
 @kernel

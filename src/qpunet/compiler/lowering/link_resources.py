@@ -8,7 +8,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT, MAX_TICKS
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 
 
 @kernel

@@ -8,9 +8,9 @@ from qpunet.arrays import Array
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.lowering.link_registers import reuse_registers
 from qpunet.compiler.pilot import Pilot
-from qpunet.engine.sorting import sort_by_key
 from qpunet.engine.timeline_format import IDLE_SITE, LANE_COUNT, PAIR_CLASS, SEGMENT_STEPS, Timeline
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
+from qpunet.kernels.sorting import sort_by_key
 
 _MIN_PACKED_CANDIDATES = 0.25
 """From this many candidates per site and shot on, a draw for each site and shot costs less."""

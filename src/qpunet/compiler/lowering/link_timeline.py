@@ -16,7 +16,7 @@ from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats
 from qpunet.engine.links import Constants
 from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, PLAIN_DEPTH, PLAIN_SIZE, Timeline
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 _MAX_EXPONENTIAL = 23

@@ -101,7 +101,7 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         )
         if failed_index >= 0:
             action = actions[failed_index]
-            source = get_qpu(writer.slots, int(writer.roots[action["qubit"]]))
+            source = get_qpu(writer.slots, int(writer.primary_qubits[action["qubit"]]))
             message = _describe_missing_route(hardware, source, action["qpu"])
             raise MissingRouteError(message, failed_index)
         state = writer.state[0]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
 
 _DATA_SLOT_ROTATION = 8
 """Reusing a data slot makes its next occupant wait for the last one, so up to this many vacated

@@ -17,7 +17,7 @@ from qpunet.compiler.hardware import (
     search_routes,
 )
 from qpunet.compiler.protocols.slots import Slots, allocate_slot, create_slots, free_slot, get_qpu
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
 """Values of `code` in a `PAIR`, whose `a` is at the source and `b` at the destination."""
@@ -56,7 +56,7 @@ class Writer(NamedTuple):
     """Output buffers, whose overflow is counted and dropped, and where each qubit is.
 
     Attributes:
-        roots: the physical qubit that holds each input qubit.
+        primary_qubits: the physical qubit that holds each input qubit.
         first_copies: the head of each input qubit's list of cat copies, or -1.
         loads: the pairs so far that hold a communication qubit of each QPU.
         channels: shape (qpu_count, 2): the rows of `channels1` and `channels2` that hold each QPU's
@@ -70,7 +70,7 @@ class Writer(NamedTuple):
     route_offsets: Array
     route_qpus: Array
     slots: Slots
-    roots: Array
+    primary_qubits: Array
     first_copies: Array
     loads: Array
     channels: Array
@@ -88,7 +88,7 @@ class Router(NamedTuple):
 
 
 @int64_kernel
-def _emit(writer: Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
+def _emit_fields(writer: Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
     state = writer.state[0]
     row = writer.operations[min(state.operation_count, len(writer.operations) - 1)]
     row.kind, row.code, row.duration, row.flags, row.a, row.b, row.argument = fields
@@ -98,10 +98,10 @@ def _emit(writer: Writer, fields: tuple[int, int, int, int, int, int, int]) -> N
 @int64_kernel
 def _emit_protocol(writer: Writer, fields: tuple[int, int, int, int, int, int]) -> None:
     kind, code, duration, a, b, argument = fields
-    _emit(writer, (kind, code, duration, model.PROTOCOL, a, b, argument))
+    _emit_fields(writer, (kind, code, duration, model.PROTOCOL, a, b, argument))
     channel = writer.channels[get_qpu(writer.slots, a), 1]
     if duration == model.TWO_QUBIT_GATE_TIME and channel >= 0:
-        _emit(writer, (model.NOISE2, 0, model.INSTANT, model.PROTOCOL, a, b, channel))
+        _emit_fields(writer, (model.NOISE2, 0, model.INSTANT, model.PROTOCOL, a, b, channel))
 
 
 @int64_kernel
@@ -166,20 +166,20 @@ def _route_pair(writer: Writer, router: Router, source: int, target: int) -> boo
 def _write_pair_protocol(writer: Writer, action: Row) -> None:
     """Cat-entangle or teleport over the pair that was routed last."""
     slots, qubit = writer.slots, action.qubit
-    root = int(writer.roots[qubit])
-    near = allocate_slot(slots, 2 * get_qpu(slots, root) + 1)
+    primary_qubit = int(writer.primary_qubits[qubit])
+    near = allocate_slot(slots, 2 * get_qpu(slots, primary_qubit) + 1)
     far = allocate_slot(slots, 2 * action.qpu + 1)
     is_teleport = action.kind == routing_actions.TELEPORT
     style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action.basis)
     pair = writer.state[0].pair_count - 1
     _emit_protocol(writer, (model.PAIR, style, model.INSTANT, near, far, pair))
     code = basis | PAULI_X << 2
-    _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, root, near, -1))
+    _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, primary_qubit, near, -1))
     _measure_and_correct(writer, (near, PAULI_Z, model.MEASUREMENT_TIME, far, PAULI_X))
     if is_teleport:
         # Both halves of the Bell measurement run at once.
-        _measure_and_correct(writer, (root, PAULI_X, model.INSTANT, far, PAULI_Z))
-        writer.roots[qubit] = far
+        _measure_and_correct(writer, (primary_qubit, PAULI_X, model.INSTANT, far, PAULI_Z))
+        writer.primary_qubits[qubit] = far
     else:
         slots.qubits[far].basis, slots.qubits[far].next = basis, writer.first_copies[qubit]
         writer.first_copies[qubit], slots.qubits[far].gate_count = far, 0
@@ -209,32 +209,34 @@ def _unlink_copy(writer: Writer, qubit: int, copy: int) -> None:
 @int64_kernel
 def _write_local_action(writer: Writer, action: Row) -> None:
     slots, kind, qubit, qpu = writer.slots, action.kind, action.qubit, action.qpu
-    root = int(writer.roots[qubit])
+    primary_qubit = int(writer.primary_qubits[qubit])
     if kind == routing_actions.RELEASE:
-        free_slot(slots, root)
+        free_slot(slots, primary_qubit)
     elif kind == routing_actions.PLACE:
-        writer.roots[qubit] = allocate_slot(slots, 2 * qpu)
+        writer.primary_qubits[qubit] = allocate_slot(slots, 2 * qpu)
         if writer.has_waited[qubit]:
-            _emit_wait(writer, root, 0.0, False)
-            _emit_wait(writer, writer.roots[qubit], 0.0, True)
+            _emit_wait(writer, primary_qubit, 0.0, False)
+            _emit_wait(writer, writer.primary_qubits[qubit], 0.0, True)
     elif kind == routing_actions.CLOSE_COPY:
         copy = _find_copy(writer, qubit, qpu)
         _unlink_copy(writer, qubit, copy)
         basis = int(slots.qubits[copy].basis)
-        _measure_and_correct(writer, (copy, PAULI_X, model.MEASUREMENT_TIME, root, basis))
+        _measure_and_correct(writer, (copy, PAULI_X, model.MEASUREMENT_TIME, primary_qubit, basis))
     elif kind == routing_actions.PROMOTE_COPY:
-        copy = writer.roots[qubit] = _find_copy(writer, qubit, qpu)
+        copy = writer.primary_qubits[qubit] = _find_copy(writer, qubit, qpu)
         _unlink_copy(writer, qubit, copy)
         basis = int(slots.qubits[copy].basis)
         measured = _PARTNER_PAULIS[basis]
-        _measure_and_correct(writer, (root, measured, model.MEASUREMENT_TIME, copy, PAULI_Z))
+        _measure_and_correct(
+            writer, (primary_qubit, measured, model.MEASUREMENT_TIME, copy, PAULI_Z)
+        )
         if basis != PAULI_Z:
             gate = _BASIS_CHANGES[basis]
             _emit_protocol(writer, (model.GATE1, gate, model.ONE_QUBIT_GATE_TIME, copy, -1, -1))
     else:
         source, target = _find_copy(writer, qubit, qpu), allocate_slot(slots, 2 * qpu)
-        if source < 0 and get_qpu(slots, root) == qpu:
-            source, writer.roots[qubit] = root, target
+        if source < 0 and get_qpu(slots, primary_qubit) == qpu:
+            source, writer.primary_qubits[qubit] = primary_qubit, target
         else:
             _unlink_copy(writer, qubit, source)
             slots.qubits[target].basis = slots.qubits[source].basis
@@ -257,16 +259,19 @@ def _locate_gate(writer: Writer, operation: Row) -> tuple[int, int, int]:
     """Return the code and the physical operands of a two-qubit gate. A copy controls with Z."""
     slots, code = writer.slots, operation.code
     qubit_a, qubit_b = operation.a, operation.b
-    root_a, root_b = int(writer.roots[qubit_a]), int(writer.roots[qubit_b])
-    if get_qpu(slots, root_a) == get_qpu(slots, root_b):
-        return code, root_a, root_b
+    primary_qubit_a, primary_qubit_b = (
+        int(writer.primary_qubits[qubit_a]),
+        int(writer.primary_qubits[qubit_b]),
+    )
+    if get_qpu(slots, primary_qubit_a) == get_qpu(slots, primary_qubit_b):
+        return code, primary_qubit_a, primary_qubit_b
     writer.state[0].remote_gate_count += 1
-    copy_a = _find_copy(writer, qubit_a, get_qpu(slots, root_b))
+    copy_a = _find_copy(writer, qubit_a, get_qpu(slots, primary_qubit_b))
     if copy_a >= 0:
-        return code & 12 | PAULI_Z, _use_copy(writer, copy_a), root_b
-    copy_b = _find_copy(writer, qubit_b, get_qpu(slots, root_a))
+        return code & 12 | PAULI_Z, _use_copy(writer, copy_a), primary_qubit_b
+    copy_b = _find_copy(writer, qubit_b, get_qpu(slots, primary_qubit_a))
     if copy_b >= 0:
-        return code & 3 | PAULI_Z << 2, root_a, _use_copy(writer, copy_b)
+        return code & 3 | PAULI_Z << 2, primary_qubit_a, _use_copy(writer, copy_b)
     copy_a = writer.first_copies[qubit_a]
     while copy_a >= 0:
         copy_b = _find_copy(writer, qubit_b, get_qpu(slots, copy_a))
@@ -278,8 +283,9 @@ def _locate_gate(writer: Writer, operation: Row) -> tuple[int, int, int]:
 
 @int64_kernel
 def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> None:
-    """Keep each copy of `qubit` equal to its root's basis Pauli through an input operation."""
-    kind, root = operation.kind, int(writer.roots[qubit])
+    """Keep each copy of `qubit` equal to its primary qubit's basis Pauli through an input
+    operation."""
+    kind, primary_qubit = operation.kind, int(writer.primary_qubits[qubit])
     copy = int(writer.first_copies[qubit])
     while copy >= 0:
         row = writer.slots.qubits[copy]
@@ -289,10 +295,12 @@ def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> No
             if CONJUGATED_SIGN[operation.code, basis]:
                 _emit_protocol(writer, (model.GATE1, _X_GATE, model.INSTANT, copy, -1, -1))
         elif kind in (model.NOISE1, model.NOISE2, model.HERALD):
-            _emit(writer, (model.NOISE_COPY, basis, model.INSTANT, 0, copy, root, -1))
+            _emit_fields(
+                writer, (model.NOISE_COPY, basis, model.INSTANT, 0, copy, primary_qubit, -1)
+            )
         elif kind in (model.FEEDBACK, model.CORRELATED_TARGET):
             if anticommute(pauli, basis):
-                _emit(writer, (kind, PAULI_X, 0, 0, copy, -1, operation.argument))
+                _emit_fields(writer, (kind, PAULI_X, 0, 0, copy, -1, operation.argument))
         elif kind == model.RESET or pauli != basis:
             raise ValueError("the routing keeps a cat copy open across an operation that ends it")
         copy = row.next
@@ -302,13 +310,13 @@ def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> No
 def _write_operation(writer: Writer, operation: Row) -> None:
     kind, code = operation.kind, operation.code
     qubit_a, qubit_b = operation.a, operation.b
-    physical_code, a, b = code, int(writer.roots[qubit_a]) if qubit_a >= 0 else -1, qubit_b
+    physical_code, a, b = code, int(writer.primary_qubits[qubit_a]) if qubit_a >= 0 else -1, qubit_b
     if kind == model.GATE2:
         physical_code, a, b = _locate_gate(writer, operation)
     elif kind == model.NOISE2:
-        b = writer.roots[qubit_b]
+        b = writer.primary_qubits[qubit_b]
     duration, flags = operation.duration, operation.flags
-    _emit(writer, (kind, physical_code, duration, flags, a, b, operation.argument))
+    _emit_fields(writer, (kind, physical_code, duration, flags, a, b, operation.argument))
     if qubit_a >= 0 and writer.first_copies[qubit_a] >= 0:
         _update_copies(writer, operation, qubit_a, code & 3)
     if kind in (model.GATE2, model.NOISE2) and writer.first_copies[qubit_b] >= 0:
@@ -325,7 +333,7 @@ def _write_waits(writer: Writer, operations: Array, waits: Array, index: int, po
         elif wait.kind == model.DELAY or wait.stop == position:
             start = max(wait.start, position - 1) if wait.kind == model.DELAY else wait.start
             for rank, operation in enumerate(operations[start:position]):
-                _emit_wait(writer, writer.roots[operation.a], wait.duration_s, rank > 0)
+                _emit_wait(writer, writer.primary_qubits[operation.a], wait.duration_s, rank > 0)
                 writer.has_waited[operation.a] = True
                 copy = writer.first_copies[operation.a]
                 while copy >= 0:
@@ -347,7 +355,7 @@ def write_operations(
     """Return the index of the first action that has no route, or -1."""
     (operations, waits), (placement, actions) = source_arrays, routing
     for qubit, qpu in enumerate(placement):
-        writer.roots[qubit] = allocate_slot(writer.slots, 2 * qpu)
+        writer.primary_qubits[qubit] = allocate_slot(writer.slots, 2 * qpu)
     index = wait_index = 0
     for position in range(len(operations) + 1):
         if wait_index < len(waits) and waits[wait_index].start <= position:
@@ -355,7 +363,7 @@ def write_operations(
         while index < len(actions) and actions[index].position == position:
             action = actions[index]
             if action.kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
-                source = get_qpu(writer.slots, int(writer.roots[action.qubit]))
+                source = get_qpu(writer.slots, int(writer.primary_qubits[action.qubit]))
                 if not _route_pair(writer, router, source, action.qpu):
                     return index
                 _write_pair_protocol(writer, action)

@@ -16,9 +16,9 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.schedule.order import RequestOrder
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.sorting import sort_by_key
-from qpunet.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
+from qpunet.kernels.sorting import sort_by_key
 
 CLOCK = np.dtype([("input_stop", "i4"), ("request", "i4"), ("released_task", "i4")])
 """A clock's inputs start at the previous clock's stop. `request` is the one that it consumes, and
@@ -69,7 +69,7 @@ class Schedule(NamedTuple):
     resolution: int
 
 
-class _Builder(NamedTuple):
+class _ClockBuilder(NamedTuple):
     """The schedule so far, and scratch space.
 
     Attributes:
@@ -89,7 +89,7 @@ class _Builder(NamedTuple):
 
 
 @inline_int64_kernel
-def _add_input(builder: _Builder, clock: int, offset: int, has_state: bool) -> None:
+def _add_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bool) -> None:
     """Make the next clock wait for a time."""
     state, inputs = builder.state[0], builder.schedule.inputs
     first_input = builder.schedule.clocks[state.clock_count - 1].input_stop
@@ -104,7 +104,7 @@ def _add_input(builder: _Builder, clock: int, offset: int, has_state: bool) -> N
 
 
 @inline_int64_kernel
-def _add_clock(builder: _Builder, request: int, released_task: int) -> int:
+def _add_clock(builder: _ClockBuilder, request: int, released_task: int) -> int:
     state = builder.state[0]
     row = builder.schedule.clocks[state.clock_count]
     row.input_stop, row.request, row.released_task = state.input_count, request, released_task
@@ -113,7 +113,7 @@ def _add_clock(builder: _Builder, request: int, released_task: int) -> int:
 
 
 @inline_int64_kernel
-def _find_input(builder: _Builder, earlier: int, later: int) -> int:
+def _find_input(builder: _ClockBuilder, earlier: int, later: int) -> int:
     """Return the input through which clock `later` waits for `earlier`, or -1."""
     clocks, index = builder.schedule.clocks, int(builder.last_reads[earlier])
     while index >= clocks[later].input_stop:
@@ -122,7 +122,7 @@ def _find_input(builder: _Builder, earlier: int, later: int) -> int:
 
 
 @inline_int64_kernel
-def _collect_block(builder: _Builder, root: int) -> int:
+def _collect_block(builder: _ClockBuilder, root: int) -> int:
     """Put `root` and its pending ancestors in `block` in dependency order. Returns their count."""
     graph, stack, progress = builder.graph, builder.stack, builder.progress
     stack[0], stack_size, count = root, 1, 0
@@ -148,7 +148,7 @@ def _get_rows(graph: TaskGraph, task: int) -> slice:
 
 
 @inline_int64_kernel
-def _find_covering_clock(builder: _Builder, block: Array) -> int:
+def _find_covering_clock(builder: _ClockBuilder, block: Array) -> int:
     """Return the clock of a predecessor of `block` that never ends before the others, or -1."""
     graph, times, latest, latest_end = builder.graph, builder.schedule.task_times, 0, 0
     for task in block:
@@ -167,7 +167,7 @@ def _find_covering_clock(builder: _Builder, block: Array) -> int:
 
 
 @inline_int64_kernel
-def _add_block_inputs(builder: _Builder, block: Array) -> None:
+def _add_block_inputs(builder: _ClockBuilder, block: Array) -> None:
     """Make the next clock wait for the predecessors of `block`, as far as its tasks need them."""
     times, protocol_time = builder.schedule.task_times, builder.state[0].protocol_time
     for task in block:
@@ -185,7 +185,7 @@ def _add_block_inputs(builder: _Builder, block: Array) -> None:
 
 
 @inline_int64_kernel
-def _start_block(builder: _Builder, block: Array, clock: int) -> None:
+def _start_block(builder: _ClockBuilder, block: Array, clock: int) -> None:
     """Start each task of `block` as soon after `clock` as its predecessors allow."""
     graph, times = builder.graph, builder.schedule.task_times
     for task in block:
@@ -204,7 +204,7 @@ def _start_block(builder: _Builder, block: Array, clock: int) -> None:
 
 
 @int64_kernel
-def _place_task(builder: _Builder, task: int) -> None:
+def _place_task(builder: _ClockBuilder, task: int) -> None:
     """Give a time to the pending `task` and to its pending ancestors."""
     keep_code_compact()
     block = builder.block[: _collect_block(builder, task)]
@@ -216,7 +216,7 @@ def _place_task(builder: _Builder, task: int) -> None:
 
 
 @inline_int64_kernel
-def _visit_local_task(builder: _Builder, task: int, rough_time: float) -> None:
+def _schedule_local_task(builder: _ClockBuilder, task: int, rough_time: float) -> None:
     row, own, times = builder.graph.tasks[task], builder.progress[task], builder.schedule.task_times
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
         if times[dependency.before].clock != _PENDING:
@@ -236,7 +236,7 @@ def _visit_local_task(builder: _Builder, task: int, rough_time: float) -> None:
 
 
 @inline_int64_kernel
-def _visit_remote_task(builder: _Builder, task: int, request: int) -> None:
+def _schedule_remote_task(builder: _ClockBuilder, task: int, request: int) -> None:
     has_input = False
     for dependency in builder.graph.dependencies[_get_rows(builder.graph, task)]:
         if builder.schedule.task_times[dependency.before].clock == _PENDING:
@@ -264,14 +264,14 @@ def _postpone_tasks(graph: TaskGraph, times: Array, shifts: Array, latest_starts
 
 
 @leaf_kernel
-def _assign_clocks(builder: _Builder, order: Array, rough_times: Array) -> None:
+def _assign_clocks(builder: _ClockBuilder, order: Array, rough_times: Array) -> None:
     tasks, times, progress = builder.graph.tasks, builder.schedule.task_times, builder.progress
     request = 0
     for task in order:
         if tasks[task].pair < 0:
-            _visit_local_task(builder, task, rough_times[task])
+            _schedule_local_task(builder, task, rough_times[task])
         else:
-            _visit_remote_task(builder, task, request)
+            _schedule_remote_task(builder, task, request)
             request += 1
             if tasks[task].release_task >= 0:
                 releaser = progress[tasks[task].release_task]
@@ -346,7 +346,7 @@ def assign_clocks(
         times[2],
     )
     schedule.task_times["clock"], schedule.clocks[0] = _PENDING, (0, -1, -1)
-    builder = _Builder(
+    builder = _ClockBuilder(
         np.array([(1, 0, *times[:2])], _STATE),
         graph,
         schedule,

@@ -12,7 +12,7 @@ from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import Schedule
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 
 _REGION_SIZE = 64
 _REGION_STEPS_PER_QPU, _SHAPE_STEPS = 64, 1024

@@ -14,11 +14,11 @@ from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest
-from qpunet.engine.simd import Vector, broadcast, convert, load, sum_lanes
-from qpunet.engine.sorting import sort_by_key
 from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.jit import inline_int64_kernel, kernel
+from qpunet.kernels.jit import inline_int64_kernel, kernel
+from qpunet.kernels.simd import Vector, broadcast, convert, load, sum_lanes
+from qpunet.kernels.sorting import sort_by_key
 
 _URGENCY_WEIGHT = 1 / 3
 """How much a request's depth in the circuit counts against its start time; see

@@ -1,8 +1,8 @@
 """How many communication qubits each QPU uses, and the dependencies that keep it within them.
 
 Each communication qubit is a lock that remote tasks share if they return it themselves, and own if
-they keep a cat copy or a visiting qubit in it. Any order of requests that respects the locks leaves
-enough slots for each of them, so deadlock is impossible.
+they keep a cat copy or a temporarily moved qubit in it. Any order of requests that respects the
+locks leaves enough slots for each of them, so deadlock is impossible.
 """
 
 from typing import NamedTuple
@@ -15,7 +15,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.tasks import DEPENDENCY, ORDER_ONLY, add_dependency
-from qpunet.jit import kernel
+from qpunet.kernels.jit import kernel
 
 _SPARE_SLOT_FACTOR = 4
 """A pool's cost grows with its size, so it has at most this many times the slots that its QPU's

@@ -18,8 +18,8 @@ from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.protocols.writer import CAT_PAIR
-from qpunet.engine.sorting import sort_by_key
-from qpunet.jit import inline_int64_kernel, inline_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.sorting import sort_by_key
 
 PICOSECONDS = 10**12
 """The compiler's times are integer picoseconds; this is one second."""
@@ -80,7 +80,7 @@ class TaskGraph(NamedTuple):
     dependency_offsets: Array
 
 
-class _Builder(NamedTuple):
+class _TaskBuilder(NamedTuple):
     """The graph so far.
 
     Attributes:
@@ -150,13 +150,13 @@ def add_dependency(dependencies: Array, count: int, before: int, after: int, off
 
 
 @inline_int64_kernel
-def _wait_for(builder: _Builder, before: int, after: int, offset: int) -> None:
+def _wait_for(builder: _TaskBuilder, before: int, after: int, offset: int) -> None:
     counts, dependencies = builder.counts[0], builder.graph.dependencies
     counts.dependencies = add_dependency(dependencies, counts.dependencies, before, after, offset)
 
 
 @inline_int64_kernel
-def _wait_for_qubit(builder: _Builder, qubit: Row, task: int) -> None:
+def _wait_for_qubit(builder: _TaskBuilder, qubit: Row, task: int) -> None:
     _wait_for(builder, qubit.last_task, task, qubit.last_offset)
     if qubit.barrier < task:
         _wait_for(builder, qubit.barrier, task, 0)
@@ -164,12 +164,12 @@ def _wait_for_qubit(builder: _Builder, qubit: Row, task: int) -> None:
 
 
 @inline_int64_kernel
-def _get_tick_barrier(builder: _Builder, qpu: int) -> int:
+def _get_tick_barrier(builder: _TaskBuilder, qpu: int) -> int:
     return int(builder.tick_barriers[builder.tick_groups[qpu]])
 
 
 @inline_int64_kernel
-def _add_task(builder: _Builder, source: int, destination: int, pair: int) -> int:
+def _add_task(builder: _TaskBuilder, source: int, destination: int, pair: int) -> int:
     task = int(builder.counts[0].tasks)
     builder.counts[0].tasks += 1
     row = builder.graph.tasks[task]
@@ -181,7 +181,7 @@ def _add_task(builder: _Builder, source: int, destination: int, pair: int) -> in
 
 
 @int64_kernel
-def _add_barrier(builder: _Builder, qpu: int) -> int:
+def _add_barrier(builder: _TaskBuilder, qpu: int) -> int:
     task = _add_task(builder, qpu, -1, -1)
     builder.graph.tasks[task].is_exact = True
     return task
@@ -194,7 +194,7 @@ def _make_last_task_urgent(tasks: Array, qubit: Row) -> None:
 
 
 @leaf_kernel
-def _add_tick(builder: _Builder) -> None:
+def _add_tick(builder: _TaskBuilder) -> None:
     """End each group's tasks since the previous `TICK` with a barrier."""
     counts = builder.counts[0]
     stop = counts.tasks
@@ -209,7 +209,7 @@ def _add_tick(builder: _Builder) -> None:
 
 
 @int64_kernel
-def _add_waits(builder: _Builder, waits: Array, start: int, position: int) -> int:
+def _add_waits(builder: _TaskBuilder, waits: Array, start: int, position: int) -> int:
     """Add the barriers of the rows from `start` that have `position`. Returns the next row."""
     while start < len(waits) and waits[start].position == position:
         stop = start + 1
@@ -259,7 +259,9 @@ def _find_joined_task(
 
 
 @leaf_kernel
-def _group_operations(builder: _Builder, operations: Array, durations: Array, waits: Array) -> None:
+def _group_operations(
+    builder: _TaskBuilder, operations: Array, durations: Array, waits: Array
+) -> None:
     """Fill the graph with the tasks and the dependencies through qubits and barriers."""
     graph, qubits, qubit_qpus = builder.graph, builder.qubits, builder.qubit_qpus
     tasks, group_task, wait_index = graph.tasks, -1, 0
@@ -353,7 +355,7 @@ def find_tasks(distributed: DistributedCircuit, hardware: Hardware) -> TaskGraph
         np.empty(dependency_capacity, DEPENDENCY),
         np.zeros(0, np.int32),
     )
-    builder = _Builder(
+    builder = _TaskBuilder(
         np.zeros(1, _COUNTS),
         graph,
         qubits,

@@ -13,7 +13,7 @@ from qpunet.decoding.ensemble.merging import merge_lane, toggle_faults
 from qpunet.decoding.ensemble.propagation import load_shots, run_iteration
 from qpunet.decoding.ensemble.state import LANES, Lanes, Sector, allocate_lanes, load_sector
 from qpunet.decoding.packed_rows import list_defects
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
 
 _CHUNK_SHOTS = 512
 _SOLUTIONS_PER_MERGED_LEG = 2

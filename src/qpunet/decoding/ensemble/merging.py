@@ -8,8 +8,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.ensemble.state import LANES, Lanes, Sector
-from qpunet.engine.simd import count_trailing_zeros
-from qpunet.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.simd import count_trailing_zeros
 
 _VIOLATION_COST = 1 << 20
 

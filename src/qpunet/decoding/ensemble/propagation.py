@@ -15,7 +15,8 @@ from qpunet.decoding.ensemble.state import (
     Lanes,
     Sector,
 )
-from qpunet.engine.simd import (
+from qpunet.kernels.jit import inline_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.simd import (
     Vector,
     broadcast_short,
     convert,
@@ -26,7 +27,6 @@ from qpunet.engine.simd import (
     select,
     store,
 )
-from qpunet.jit import inline_kernel, int64_kernel, leaf_kernel
 
 _SEED_MULTIPLIER = 0x4F1B
 

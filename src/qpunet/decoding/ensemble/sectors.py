@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.error_model import ErrorModel
 from qpunet.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
-from qpunet.decoding.set_table import SetTable
+from qpunet.error_model.detector_model import ErrorModel
+from qpunet.kernels.set_table import SetTable
 
 _MIN_WEIGHT = WEIGHT_SCALE // 4
 """Min-sum passes no message through two columns of weight 0."""

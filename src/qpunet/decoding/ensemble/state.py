@@ -5,8 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.decoding.set_table import SetTable
-from qpunet.engine.simd import SHORT_LANES, allocate_aligned
+from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import SHORT_LANES, allocate_aligned
 
 LANES = SHORT_LANES
 STRENGTH_BITS = 14

@@ -8,7 +8,6 @@ from qpunet.decoding.matching.events import (
     set_event,
     set_rate,
 )
-from qpunet.decoding.matching.intrinsics import select_value
 from qpunet.decoding.matching.state import (
     INNER,
     LOW_HALF,
@@ -24,8 +23,9 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
-from qpunet.engine.hints import keep_code_compact
-from qpunet.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.intrinsics import select_value
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 
 NO_REGION = -1
 

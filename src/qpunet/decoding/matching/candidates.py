@@ -6,7 +6,6 @@ next level of far rows, and after the last level the results of ever larger grap
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import prefetch_item
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, LABEL_BITS, NO_NODE, find_nearest
 from qpunet.decoding.matching.state import (
     BASE_CANDIDATE_BUDGET,
@@ -19,9 +18,9 @@ from qpunet.decoding.matching.state import (
     prefetch_vertex,
 )
 from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
-from qpunet.engine.hints import keep_code_compact
-from qpunet.engine.simd import count_trailing_zeros
-from qpunet.jit import inline_int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
+from qpunet.kernels.simd import count_trailing_zeros, prefetch
 
 _PREFETCH_DISTANCE = 24
 _COLUMN_BITS = 4
@@ -93,7 +92,7 @@ def collect_candidates(state: State, syndrome: Syndrome) -> None:
     for first in range(0, vertex_count, _MASKS_PER_WORD):
         hits = 0
         for vertex in range(first, min(first + _MASKS_PER_WORD, vertex_count)):
-            prefetch_item(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
+            prefetch(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
             if vertex + LOOKAHEAD < vertex_count:
                 prefetch_vertex(state, syndrome, vertex + LOOKAHEAD)
             row = rows[nodes[vertex]]
@@ -117,9 +116,7 @@ def _get_first_far_row(state: State, syndrome: Syndrome, vertex: int) -> int:
 def prefetch_far_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Start to load what `extend_reach` will read."""
     for number in range(ROWS_PER_LEVEL):
-        prefetch_item(
-            syndrome.tables.far_rows, _get_first_far_row(state, syndrome, vertex) + number
-        )
+        prefetch(syndrome.tables.far_rows, _get_first_far_row(state, syndrome, vertex) + number)
 
 
 @inline_int64_kernel

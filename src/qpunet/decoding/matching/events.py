@@ -11,7 +11,6 @@ when its time comes, but every edge that will become tight has an outer end whos
 
 from typing import Any
 
-from qpunet.decoding.matching.intrinsics import hide_value, select_value
 from qpunet.decoding.matching.state import (
     INITIAL_SLOT_COUNT,
     INNER,
@@ -23,8 +22,9 @@ from qpunet.decoding.matching.state import (
     get_length,
     get_max_radius,
 )
-from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
-from qpunet.jit import inline_int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
+from qpunet.kernels.intrinsics import hide_value, select_value
+from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
 
 MAX_RADIUS_EVENT = -1
 RESCHEDULE_EVENT = -2

@@ -1,8 +1,6 @@
 """Matches most vertices without a tree. Radii only grow here, so a tight edge stays tight."""
 
-
 from qpunet.arrays import Array
-from qpunet.decoding.matching.intrinsics import hide_value, prefetch_item, select_value
 from qpunet.decoding.matching.paths import LABEL_BITS
 from qpunet.decoding.matching.state import (
     BOUNDARY,
@@ -18,8 +16,10 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
-from qpunet.engine.hints import keep_code_compact
-from qpunet.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.intrinsics import hide_value, select_value
+from qpunet.kernels.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.simd import prefetch
 
 _TOUCHED = -1
 """The `mark` of a matched vertex whose `parent` is a tight edge to a root."""
@@ -35,8 +35,8 @@ def match_mutual_neighbors(state: State, roots: Array) -> int:
     keep_code_compact()
     root_count = 0
     for vertex in range(state.counters.vertex_count):
-        prefetch_item(state.regions, vertex + LOOKAHEAD)
-        prefetch_item(state.lists, vertex + LOOKAHEAD)
+        prefetch(state.regions, vertex + LOOKAHEAD)
+        prefetch(state.lists, vertex + LOOKAHEAD)
         nearest = state.lists[vertex].nearest
         target, path = nearest & LOW_HALF, nearest >> 32
         region, distance = state.regions[vertex], path >> LABEL_BITS

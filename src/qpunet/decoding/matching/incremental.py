@@ -52,8 +52,8 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
-from qpunet.engine.hints import keep_code_compact
-from qpunet.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 
 _NO_VERTEX = -1
 _CONTINUE, _AUGMENT, _SUSPEND = range(3)

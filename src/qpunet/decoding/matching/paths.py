@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.intrinsics import prefetch_item
-from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
-from qpunet.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.simd import prefetch
 
 LABEL_BITS = 4
 OTHER_OBSERVABLES = 1 << (LABEL_BITS - 1)
@@ -37,7 +37,7 @@ class Graph(NamedTuple):
     boundary_paths: Array  # int32[nodes]: INFINITE_PATH if the boundary is unreachable
 
 
-class Search(NamedTuple):
+class PathSearch(NamedTuple):
     """The memory of `find_nearest`. Between calls, all paths are infinite and all buckets empty."""
 
     paths: Array  # int32[nodes]
@@ -48,10 +48,10 @@ class Search(NamedTuple):
     results: Array  # ARC[nodes]
 
 
-def allocate_search(graph: Graph) -> Search:
+def allocate_search(graph: Graph) -> PathSearch:
     """Return the memory for any search of `graph`."""
     node_count = len(graph.boundary_paths)
-    return Search(
+    return PathSearch(
         paths=np.full(node_count, INFINITE_PATH, np.int32),
         parent_arcs=np.empty(node_count, np.int32),
         buckets=np.zeros(_BUCKET_MASK + 1, np.int32),
@@ -68,7 +68,7 @@ def _join_paths(first: int, second: int) -> int:
 
 
 @inline_int64_kernel
-def _push_node(search: Search, index: int, node: int, path: int) -> None:
+def _push_node(search: PathSearch, index: int, node: int, path: int) -> None:
     entry = search.entries[index]
     search.paths[node] = path
     entry.node = node
@@ -78,7 +78,7 @@ def _push_node(search: Search, index: int, node: int, path: int) -> None:
 
 
 @inline_int64_kernel
-def _relax_arcs(graph: Graph, search: Search, node: int, path: int, pushed_count: int) -> int:
+def _relax_arcs(graph: Graph, search: PathSearch, node: int, path: int, pushed_count: int) -> int:
     """Queue the neighbours that `path` brings closer, and return the new `pushed_count`."""
     keep_loops_rolled()
     # Filtering first replaces an unpredictable branch per arc with one per node.
@@ -94,13 +94,15 @@ def _relax_arcs(graph: Graph, search: Search, node: int, path: int, pushed_count
         pushed_count += 1
         _push_node(search, pushed_count, target, _join_paths(path, graph.arcs[index].path))
         search.parent_arcs[target] = index
-        prefetch_item(graph.arcs, graph.arc_offsets[target])
-        prefetch_item(graph.arcs, graph.arc_offsets[target + 1] - 1)
+        prefetch(graph.arcs, graph.arc_offsets[target])
+        prefetch(graph.arcs, graph.arc_offsets[target + 1] - 1)
     return pushed_count
 
 
 @int64_kernel
-def find_nearest(graph: Graph, search: Search, source: int, max_count: int, last_node: int) -> int:
+def find_nearest(
+    graph: Graph, search: PathSearch, source: int, max_count: int, last_node: int
+) -> int:
     """Write the nodes nearest to `source` to `search.results` in order, and return their number.
 
     This is Dijkstra's algorithm on a bucket queue. It stops after `max_count` results or at

@@ -7,12 +7,12 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.decoding.matching.blossoms import dissolve_blossoms
 from qpunet.decoding.matching.candidates import collect_candidates
-from qpunet.decoding.matching.intrinsics import get_pointers, select_value
 from qpunet.decoding.matching.paths import LABEL_BITS, OTHER_OBSERVABLES, PARITY_MASK, find_nearest
 from qpunet.decoding.matching.state import BOUNDARY, State, Syndrome
 from qpunet.decoding.matching.trees import match_vertices
-from qpunet.engine.hints import keep_code_compact, keep_loops_rolled
-from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
+from qpunet.kernels.intrinsics import get_pointers, select_value
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
 UNSOLVED = -1
 """The weight of a shot that is invalid, has no matching, or exceeds a budget."""

@@ -29,11 +29,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.intrinsics import prefetch_item
-from qpunet.decoding.matching.paths import LABEL_BITS, Graph, Search
+from qpunet.decoding.matching.paths import LABEL_BITS, Graph, PathSearch
 from qpunet.decoding.matching.tables import Tables
-from qpunet.engine.simd import allocate_aligned
-from qpunet.jit import inline_int64_kernel
+from qpunet.kernels.jit import inline_int64_kernel
+from qpunet.kernels.simd import allocate_aligned, prefetch
 
 UNMATCHED = -1
 BOUNDARY = -2
@@ -123,7 +122,7 @@ class Syndrome(NamedTuple):
     vertices: Array  # int32, by node; valid for defects
     is_defect: Array  # uint8, by node; zero between shots
     graph: Graph
-    search: Search
+    search: PathSearch
     tables: Tables
 
 
@@ -155,7 +154,7 @@ def allocate_state(max_vertex_count: int, node_count: int) -> State:
     )
 
 
-def allocate_syndrome(graph: Graph, search: Search, tables: Tables) -> Syndrome:
+def allocate_syndrome(graph: Graph, search: PathSearch, tables: Tables) -> Syndrome:
     """Return the memory for any shot of a graph."""
     node_count = len(tables.near_rows)
     return Syndrome(
@@ -205,7 +204,7 @@ def get_top(state: State, vertex: int) -> int:
 @inline_int64_kernel
 def prefetch_vertex(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Start to load what adding an edge to `vertex` touches."""
-    prefetch_item(state.regions, vertex)
-    prefetch_item(state.lists, vertex)
-    prefetch_item(state.candidates, vertex * LIST_CAPACITY)
-    prefetch_item(syndrome.vertices, syndrome.nodes[vertex])
+    prefetch(state.regions, vertex)
+    prefetch(state.lists, vertex)
+    prefetch(state.candidates, vertex * LIST_CAPACITY)
+    prefetch(syndrome.vertices, syndrome.nodes[vertex])

@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.decoding.matching.intrinsics import get_pointers
 from qpunet.decoding.matching.paths import (
     ARC,
     INFINITE_PATH,
@@ -22,13 +21,14 @@ from qpunet.decoding.matching.paths import (
     OTHER_OBSERVABLES,
     PARITY_MASK,
     Graph,
-    Search,
+    PathSearch,
     allocate_search,
     find_nearest,
 )
-from qpunet.engine.hints import keep_code_compact
 from qpunet.errors import QpunetError
-from qpunet.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.intrinsics import get_pointers
+from qpunet.kernels.jit import int64_kernel, leaf_kernel
 
 FORMAT_VERSION = 1
 ROW_SIZE = 14
@@ -66,7 +66,7 @@ class Tables(NamedTuple):
 
 class _Arrays(NamedTuple):
     graph: Graph
-    search: Search
+    search: PathSearch
     tables: Tables
 
 

@@ -17,7 +17,6 @@ from qpunet.decoding.matching.events import (
     start_tree,
 )
 from qpunet.decoding.matching.greedy import match_mutual_neighbors, match_short_paths
-from qpunet.decoding.matching.intrinsics import prefetch_item
 from qpunet.decoding.matching.state import (
     BOUNDARY,
     INNER,
@@ -36,8 +35,9 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
-from qpunet.engine.hints import keep_code_compact
-from qpunet.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.simd import prefetch
 
 _PASS_LIMITS = np.array(
     [(0, 8), (1, 32), (3, 128), (8, 512), (9, 2048), (10, 8192), (NEVER, NEVER)]
@@ -123,8 +123,8 @@ def _prefetch_beyond(state: State, syndrome: Syndrome, root: int) -> None:
     counters = state.counters
     for vertex in range(counters.prefetched_count, min(root + LOOKAHEAD, counters.vertex_count)):
         prefetch_vertex(state, syndrome, vertex)
-        prefetch_item(state.nesting, vertex)
-        prefetch_item(syndrome.is_defect, syndrome.nodes[vertex])
+        prefetch(state.nesting, vertex)
+        prefetch(syndrome.is_defect, syndrome.nodes[vertex])
         counters.prefetched_count = vertex + 1
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
 from qpunet.engine.streams import draw_bits
-from qpunet.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
 from qpunet.planner.network import PAIR_COST
 from qpunet.planner.refinement.annealing import THRESHOLD_COUNT, list_thresholds
 

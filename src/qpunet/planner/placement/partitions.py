@@ -10,8 +10,8 @@ import mtkahypar
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.set_table import SetTable
 from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import SAME_SEGMENT, Interactions, label_runs
 from qpunet.planner.layers import mix_bits, sort_distinct
 from qpunet.planner.routing.assignment import select_sides

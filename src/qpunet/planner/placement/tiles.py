@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.jit import leaf_kernel
+from qpunet.kernels.jit import leaf_kernel
 from qpunet.planner.layers import sort_distinct
 from qpunet.planner.placement.partitions import Hyperedges
 

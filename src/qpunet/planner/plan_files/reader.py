@@ -17,7 +17,7 @@ from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.plan_files.expansion import expand_entries
 from qpunet.planner.plan_files.schema import PlanFile, locate_plan_errors, parse_plan_file
-from qpunet.planner.selection import Plan
+from qpunet.planner.selection import SelectedPlan
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.validation import format_value
 
@@ -65,20 +65,22 @@ def _read_options(plan_file: PlanFile) -> ScheduleOptions:
         raise InvalidInputError(f"schedule = {format_value(plan_file.schedule)}: {error}") from None
 
 
-def _evaluate_plan_file(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> Plan:
+def _evaluate_plan_file(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> SelectedPlan:
     placement, options = _read_placement(plan_file, circuit, hardware), _read_options(plan_file)
     circuit = sort_products(circuit, placement)
     actions, sources = expand_entries(plan_file, circuit, placement, hardware)
     routing = Routing(placement, actions, _read_purification(plan_file, hardware))
     try:
-        return Plan(routing, options, evaluate_routing(circuit, routing, hardware, options), [])
+        return SelectedPlan(
+            routing, options, evaluate_routing(circuit, routing, hardware, options), []
+        )
     except MissingRouteError as error:
         raise RefusalError(f"{sources[error.action_index]}: {error}") from None
 
 
 def read_plan_file(
     text: bytes, circuit: Circuit, configuration: Configuration, hardware: Hardware
-) -> Plan:
+) -> SelectedPlan:
     """Return the plan in `text`, which is the content of `configuration.plan.file`.
 
     Raises:

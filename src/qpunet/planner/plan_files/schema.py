@@ -35,11 +35,11 @@ _CHOICES = {
 }
 
 
-class _Entry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+class _PlanFileEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     pass
 
 
-class Action(_Entry):
+class Action(_PlanFileEntry):
     """`action` is a key of `ACTION_KINDS`."""
 
     action: str
@@ -47,7 +47,7 @@ class Action(_Entry):
     qpu: _Index
 
 
-class GateEntry(_Entry):
+class GateEntry(_PlanFileEntry):
     gate: _Index
     qubits: tuple[_Index, _Index] | None = None
     protocol: _Protocol = "gate"
@@ -60,7 +60,7 @@ class GateEntry(_Entry):
     after: list[Action] = msgspec.field(default_factory=list)
 
 
-class ResetEntry(_Entry):
+class ResetEntry(_PlanFileEntry):
     """At its last reset before its gate `next_gate`, `qubit` takes a data slot of `qpu`."""
 
     qubit: _Index
@@ -69,12 +69,12 @@ class ResetEntry(_Entry):
     before: list[Action] = msgspec.field(default_factory=list)
 
 
-class PurificationEntry(_Entry):
+class PurificationEntry(_PlanFileEntry):
     qpus: tuple[_Index, _Index]
     rounds: Annotated[int, msgspec.Meta(ge=0, le=16)]
 
 
-class PlanFile(_Entry, kw_only=True):
+class PlanFile(_PlanFileEntry, kw_only=True):
     version: int
     comment: str = ""
     gate_count: _Index | None = None

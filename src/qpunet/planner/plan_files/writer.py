@@ -44,7 +44,7 @@ class _Row(NamedTuple):
     qpu: int
 
 
-class _Writer:
+class _PlanFileWriter:
     """`last_entries` has the latest entry that each open copy served, by its qubit and QPU."""
 
     def __init__(self, circuit: Circuit, routing: Routing) -> None:
@@ -159,7 +159,7 @@ class _Writer:
 def write_plan_file(circuit: Circuit, routing: Routing, options: ScheduleOptions) -> str:
     """Return the plan file of `routing`, whose actions must adjoin a gate or precede a reset."""
     interactions = extract_interactions(sort_products(circuit, routing.placement))
-    writer, pin_qubits = _Writer(circuit, routing), interactions.qubits.tolist()
+    writer, pin_qubits = _PlanFileWriter(circuit, routing), interactions.qubits.tolist()
     events = list(iterate_events(interactions))
     positions = {position for position, _, _ in events}
     for position, gate, pin in events:

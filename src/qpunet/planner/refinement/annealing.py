@@ -11,11 +11,11 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.decoding.set_table import SetTable
 from qpunet.engine.streams import draw_bits
 from qpunet.estimation.prediction_walks import compute_weight
-from qpunet.jit import inline_kernel, leaf_kernel
-from qpunet.planner.refinement.nets import Usage, charge_net
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
+from qpunet.planner.refinement.nets import NetUsage, charge_net
 
 THRESHOLD_COUNT = 256
 
@@ -73,7 +73,7 @@ def list_thresholds() -> Array:
 
 
 @inline_kernel
-def _draw(annealer: Annealer) -> int:
+def _draw_bits(annealer: Annealer) -> int:
     """Return 62 random bits."""
     search = annealer.search[0]
     search.draw_count += 1
@@ -105,7 +105,7 @@ def _exchange_values(annealer: Annealer, values: Array) -> None:
 
 
 @inline_kernel
-def _propose_choice(annealer: Annealer, usage: Usage, pin: Row, bits: int) -> None:
+def _propose_choice(annealer: Annealer, usage: NetUsage, pin: Row, bits: int) -> None:
     """Send the pin's qubit in a random mode: for its gate, or for all of its net's on that QPU."""
     values, entry, net = usage.values, usage.entries[pin.entry], annealer.nets[pin.net]
     target, mode = values[entry.partner], annealer.modes[(bits >> 1) % len(annealer.modes)]
@@ -119,13 +119,13 @@ def _propose_choice(annealer: Annealer, usage: Usage, pin: Row, bits: int) -> No
 
 
 @inline_kernel
-def _propose(annealer: Annealer, usage: Usage) -> None:
+def _propose_change(annealer: Annealer, usage: NetUsage) -> None:
     """Change `usage.values` near a random pin, or leave them if nothing there is worth trying.
 
     The change is another choice, or a move of the qubit during a range of bins, to its partner's
     QPU or to its own in an adjacent bin. A full QPU may give a qubit in return.
     """
-    bits, values = _draw(annealer), usage.values
+    bits, values = _draw_bits(annealer), usage.values
     pin = annealer.proposals[_scale_bits(bits, len(annealer.proposals))]
     source, target = values[usage.entries[pin.entry].own], values[usage.entries[pin.entry].partner]
     bin_count, qubit_count = annealer.bin_variables.shape
@@ -138,7 +138,7 @@ def _propose(annealer: Annealer, usage: Usage) -> None:
     if source == target:
         return
     # Each extent is the rest of the lifetime, 0, or roughly log-uniform.
-    extents = _draw(annealer)
+    extents = _draw_bits(annealer)
     start = pin.bin - (bits >> 35 & 1) * (1 + (extents >> 6 & (1 << (extents & 7)) - 1))
     stop = pin.bin + 1 + (bits >> 36 & 1) * (1 + (extents >> 14 & (1 << (extents >> 3 & 7)) - 1))
     start = min(pin.first_bin, pin.bin) if extents >> 22 & 3 == 0 else start
@@ -147,7 +147,7 @@ def _propose(annealer: Annealer, usage: Usage) -> None:
     other_qubit = -1
     if occupancy.count + pin.size > occupancy.maximum and bits >> 37 & 1:
         for _ in range(4 * pin.size):
-            qubit = _scale_bits(_draw(annealer), qubit_count)
+            qubit = _scale_bits(_draw_bits(annealer), qubit_count)
             if values[annealer.bin_variables[pin.bin, qubit]] == target:
                 other_qubit = qubit
     for bin_index in range(max(start, 0), min(stop, bin_count)):
@@ -189,7 +189,7 @@ def _compute_cost(row: Row) -> float:
 
 
 @inline_kernel
-def _evaluate_change(annealer: Annealer, usage: Usage) -> float:
+def _evaluate_change(annealer: Annealer, usage: NetUsage) -> float:
     """Charge the difference that the proposal makes, and return the change in the cost."""
     search = annealer.search[0]
     offsets, net_indices = annealer.variable_nets
@@ -218,7 +218,7 @@ def _evaluate_change(annealer: Annealer, usage: Usage) -> float:
 
 
 @inline_kernel
-def _finish_proposal(annealer: Annealer, usage: Usage, is_accepted: bool) -> None:
+def _finish_proposal(annealer: Annealer, usage: NetUsage, is_accepted: bool) -> None:
     """Keep or undo the current proposal."""
     search = annealer.search[0]
     if is_accepted:
@@ -238,7 +238,7 @@ def _finish_proposal(annealer: Annealer, usage: Usage, is_accepted: bool) -> Non
 
 @leaf_kernel
 def anneal_stage(
-    annealer: Annealer, usage: Usage, thresholds: Array, violation_cost: float, work: int
+    annealer: Annealer, usage: NetUsage, thresholds: Array, violation_cost: float, work: int
 ) -> None:
     """Try proposals at one temperature until about `work` entries have been evaluated.
 
@@ -251,13 +251,13 @@ def anneal_stage(
     search.work = 0
     while search.work < work:
         search.work += 1
-        _propose(annealer, usage)
+        _propose_change(annealer, usage)
         count = search.change_count
-        if count > 2 and _scale_bits(_draw(annealer), count * count) >= 8:
+        if count > 2 and _scale_bits(_draw_bits(annealer), count * count) >= 8:
             # Long moves take long to evaluate and are rarely accepted, so most are dropped.
             _exchange_values(annealer, usage.values)
             search.work, search.change_count = search.work + count // 4, 0
         elif count:
-            margin = thresholds[_draw(annealer) % THRESHOLD_COUNT]
+            margin = thresholds[_draw_bits(annealer) % THRESHOLD_COUNT]
             margin -= violation_cost * _update_occupancies(annealer, usage.values)
             _finish_proposal(annealer, usage, _evaluate_change(annealer, usage) <= margin)

@@ -12,10 +12,10 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
 from qpunet.estimation.prediction_walks import compute_weight
-from qpunet.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, FaultModel
-from qpunet.planner.network import PAIR_COST, UNREACHABLE_COST, Network
+from qpunet.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, PairFaultModel
+from qpunet.planner.network import PAIR_COST, UNREACHABLE_COST, PlanningNetwork
 from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER, LINEAR
-from qpunet.planner.refinement.nets import QPU, RESOURCE, ROUTE, Usage, charge_nets
+from qpunet.planner.refinement.nets import QPU, RESOURCE, ROUTE, NetUsage, charge_nets
 
 _PROBABILITY_STEP = 1e-6
 _TIE_BREAK_SHARE = 1e-6
@@ -36,7 +36,7 @@ class Timing(NamedTuple):
     load_factor: float = 1.0
 
 
-def tabulate_routes(hardware: Hardware, network: Network) -> Array:
+def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
     """Return the `ROUTE` between each two QPUs."""
     routes = np.zeros(network.pair_costs.shape, ROUTE)
     routes["cost"], routes["previous"] = network.pair_costs / PAIR_COST, network.previous_qpus
@@ -66,7 +66,7 @@ class CostModel:
 
     def __init__(
         self,
-        faults: FaultModel,
+        faults: PairFaultModel,
         hardware: Hardware,
         routes: Array,
         objective: str,
@@ -95,13 +95,13 @@ class CostModel:
         scales[self._edges] = edges.shares if edges else 0
         scales[self._loads] = 1 / hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
 
-    def create_usage(self, entries: Array, nets: Array, values: Array) -> Usage:
+    def create_usage(self, entries: Array, nets: Array, values: Array) -> NetUsage:
         """Return the resources that `nets` use under `values`."""
         qpus, resources = self._qpus, self._resources.copy()
         changed = np.zeros(len(resources) + 2, np.int32)
         has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
         table = self._faults.table
-        usage = Usage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
+        usage = NetUsage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
         charge_nets(usage, nets)
         return usage
 

@@ -8,9 +8,9 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Z
-from qpunet.decoding.set_table import SetTable
-from qpunet.jit import inline_int64_kernel, leaf_kernel
-from qpunet.planner.faults import FaultModel
+from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
+from qpunet.kernels.set_table import SetTable
+from qpunet.planner.faults import PairFaultModel
 from qpunet.planner.interactions import (
     NO_PIN,
     SAME_GROUP,
@@ -88,7 +88,7 @@ def _write_entries(
 
 
 def list_nets(
-    interactions: Interactions, faults: FaultModel, variables: Solution, max_length: int
+    interactions: Interactions, faults: PairFaultModel, variables: Solution, max_length: int
 ) -> Nets:
     """Return a net of weight 1 for each segment, split after `max_length` pins.
 
@@ -150,7 +150,7 @@ class Level:
     """
 
     def __init__(
-        self, interactions: Interactions, faults: FaultModel, binning: Binning, is_fixed: bool
+        self, interactions: Interactions, faults: PairFaultModel, binning: Binning, is_fixed: bool
     ) -> None:
         self._interactions, self._faults, self.binning = interactions, faults, binning
         qubit_count = len(interactions.first_pins)

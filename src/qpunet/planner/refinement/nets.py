@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.jit import inline_int64_kernel, int64_kernel
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 from qpunet.planner.faults import COMPOUND_FAULT, find_row
 
 NO_VARIABLE = -1
@@ -58,7 +58,7 @@ QPU = np.dtype([(name, "f8") for name in ("scarcity", "hold_phase", "x_excess", 
 there for a whole shot, and how many more errors a qubit has in a shot than on the best QPU."""
 
 
-class Usage(NamedTuple):
+class NetUsage(NamedTuple):
     """What `charge_net` reads and writes.
 
     Attributes:
@@ -78,7 +78,7 @@ class Usage(NamedTuple):
 
 
 @inline_int64_kernel
-def _charge(usage: Usage, resource: int, amount: float) -> None:
+def _charge_resource(usage: NetUsage, resource: int, amount: float) -> None:
     row = usage.resources[np.uint32(resource)]
     row.change += amount
     usage.changed[np.uint32(usage.changed[0] + 1)] = resource
@@ -87,18 +87,18 @@ def _charge(usage: Usage, resource: int, amount: float) -> None:
 
 
 @inline_int64_kernel
-def _charge_load(usage: Usage, qpu: int, load: float) -> None:
-    _charge(usage, len(usage.resources) - 1 - len(usage.qpus) + qpu, load)
+def _charge_load(usage: NetUsage, qpu: int, load: float) -> None:
+    _charge_resource(usage, len(usage.resources) - 1 - len(usage.qpus) + qpu, load)
 
 
 @inline_int64_kernel
 def _charge_pair(
-    usage: Usage, source: int, target: int, flip_class: int, phase_class: int, weight: float
+    usage: NetUsage, source: int, target: int, flip_class: int, phase_class: int, weight: float
 ) -> None:
     route = usage.routes[np.uint32(source), np.uint32(target)]
-    _charge(usage, flip_class, route.flip * weight)
-    _charge(usage, phase_class, route.phase * weight)
-    _charge(usage, len(usage.resources) - 1, route.cost * weight)
+    _charge_resource(usage, flip_class, route.flip * weight)
+    _charge_resource(usage, phase_class, route.phase * weight)
+    _charge_resource(usage, len(usage.resources) - 1, route.cost * weight)
     _charge_load(usage, source, route.load * weight)
     _charge_load(usage, target, route.load * weight)
     repeater = route.previous
@@ -110,7 +110,7 @@ def _charge_pair(
 
 
 @inline_int64_kernel
-def _find_last_use(usage: Usage, first: int, stop: int) -> tuple[Any, Any]:
+def _find_last_use(usage: NetUsage, first: int, stop: int) -> tuple[Any, Any]:
     """Return the last entry that the copy for entry `first` serves, and the signature of its flip.
 
     That entry may be a move to the copy's QPU, which needs no pair. The copy's flip then spreads to
@@ -141,7 +141,7 @@ def _find_last_use(usage: Usage, first: int, stop: int) -> tuple[Any, Any]:
 
 
 @inline_int64_kernel
-def _charge_copy(usage: Usage, first: int, stop: int, weight: float) -> None:
+def _charge_copy(usage: NetUsage, first: int, stop: int, weight: float) -> None:
     """Charge the copy that entry `first` opens, and mark the entries that it serves."""
     opening = usage.entries[first]
     source, target, flip_class = opening.state_qpu, opening.gate_qpu, opening.flip_class
@@ -153,7 +153,7 @@ def _charge_copy(usage: Usage, first: int, stop: int, weight: float) -> None:
         for index in range(first, last + 1):
             entry = usage.entries[np.uint32(index)]
             if index < last:
-                _charge(usage, opening.phase_class, qpu.hold_phase * entry.wait * weight)
+                _charge_resource(usage, opening.phase_class, qpu.hold_phase * entry.wait * weight)
                 _charge_load(usage, target, qpu.scarcity * route.load * (entry.wait > 0) * weight)
             if entry.state_qpu == target:
                 entry.is_served |= 2
@@ -161,12 +161,12 @@ def _charge_copy(usage: Usage, first: int, stop: int, weight: float) -> None:
                 entry.keeps = index < last
                 entry.is_served |= 1
                 if flip_class == COMPOUND_FAULT:
-                    _charge(usage, entry.flip_class, route.flip * weight)
+                    _charge_resource(usage, entry.flip_class, route.flip * weight)
     _charge_pair(usage, source, target, flip_class, opening.phase_class, weight)
 
 
 @inline_int64_kernel
-def _locate_pins(usage: Usage, start: int, stop: int) -> bool:
+def _locate_pins(usage: NetUsage, start: int, stop: int) -> bool:
     """Set the QPUs of a net's entries, and return whether it spans several."""
     entries, values = usage.entries, usage.values
     first_qpu, is_remote = values[np.uint32(entries[np.uint32(start)].own)], False
@@ -185,7 +185,7 @@ def _locate_pins(usage: Usage, start: int, stop: int) -> bool:
 
 
 @inline_int64_kernel
-def charge_net(usage: Usage, start: int, stop: int, weight: float) -> bool:
+def charge_net(usage: NetUsage, start: int, stop: int, weight: float) -> bool:
     """Add `weight` occurrences of a net to the resources. Return False if it uses none.
 
     A teleported qubit counts as leaving its own QPU and returning within the net, even where the
@@ -205,8 +205,8 @@ def charge_net(usage: Usage, start: int, stop: int, weight: float) -> bool:
         if index + 1 == stop:
             break
         if usage.has_excess:
-            _charge(usage, entry.x_class, qpu.x_excess * entry.wait * weight)
-            _charge(usage, entry.z_class, qpu.z_excess * entry.wait * weight)
+            _charge_resource(usage, entry.x_class, qpu.x_excess * entry.wait * weight)
+            _charge_resource(usage, entry.z_class, qpu.z_excess * entry.wait * weight)
         if entry.gate_qpu != target and not entry.is_served & 1:
             _charge_copy(usage, index, stop, weight)
         previous, source = entry, target
@@ -214,7 +214,7 @@ def charge_net(usage: Usage, start: int, stop: int, weight: float) -> bool:
 
 
 @int64_kernel
-def charge_nets(usage: Usage, nets: Array) -> None:
+def charge_nets(usage: NetUsage, nets: Array) -> None:
     """Set each resource's `amount` to the sum over `nets`."""
     for net in nets:
         net.is_charged = charge_net(usage, net.start, net.stop, float(net.weight))

@@ -8,7 +8,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.products import sort_products
-from qpunet.planner.faults import FaultModel, build_fault_model
+from qpunet.planner.faults import PairFaultModel, build_fault_model
 from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.layers import (
     Binning,
@@ -52,7 +52,7 @@ class Problem:
         return Problem(replace(self.planning, circuit=circuit)) if self._has_products else self
 
     @cached_property
-    def faults(self) -> FaultModel:
+    def faults(self) -> PairFaultModel:
         return build_fault_model(self.planning, self.interactions, self.layers)
 
     @property

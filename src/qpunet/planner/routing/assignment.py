@@ -18,13 +18,14 @@ class Assignment(NamedTuple):
 
     Attributes:
         placement: int32 per qubit: its initial QPU.
-        roots: int32 per pin: the QPU of the qubit's root during that gate.
-        sites: int32 per gate: the QPU that runs it. An operand whose root is elsewhere is copied.
+        primary_qubits: int32 per pin: the QPU of the qubit's primary qubit during that gate.
+        sites: int32 per gate: the QPU that runs it. An operand whose primary qubit is elsewhere is
+            copied.
         keeps: bool per pin: whether the pin's copy stays open for a later gate.
     """
 
     placement: Array
-    roots: Array
+    primary_qubits: Array
     sites: Array
     keeps: Array
 

@@ -1,7 +1,7 @@
-"""Moves roots between QPUs whose data slots may all be occupied.
+"""Moves primary qubits between QPUs whose data slots may all be occupied.
 
-Between two gates, every root is in a data slot, and a QPU's copies occupy at most its hold limit of
-communication slots. A pair can therefore always be delivered between two connected QPUs.
+Between two gates, every primary qubit is in a data slot, and a QPU's copies occupy at most its hold
+limit of communication slots. A pair can therefore always be delivered between two connected QPUs.
 """
 
 from typing import NamedTuple
@@ -15,9 +15,9 @@ from qpunet.compiler.routing_actions import (
     STORE,
     TELEPORT,
 )
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
-from qpunet.planner.network import Network
+from qpunet.planner.network import PlanningNetwork
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.slots import (
     COPY,
@@ -25,13 +25,13 @@ from qpunet.planner.routing.slots import (
     NO_QPU,
     NO_QUBIT,
     POSITION,
-    ROOT,
-    Slots,
+    PRIMARY_QUBIT,
+    RouterSlots,
     apply_action,
 )
 
 MAX_CHAIN_LENGTH = 6
-"""The most roots that move to make room for one of them."""
+"""The most primary qubits that move to make room for one of them."""
 
 
 class Lookahead(NamedTuple):
@@ -39,7 +39,7 @@ class Lookahead(NamedTuple):
 
     Attributes:
         next_pins: per qubit: its next pin in the current lifetime, or `NO_PIN`.
-        next_qpus: per qubit: the root's QPU at that pin, or `NO_QPU`.
+        next_qpus: per qubit: the primary qubit's QPU at that pin, or `NO_QPU`.
         release_positions: per qubit: the position from which its slot may be released.
         chain: shape (MAX_CHAIN_LENGTH, 2): scratch rows of (qubit, destination).
     """
@@ -51,9 +51,9 @@ class Lookahead(NamedTuple):
 
 
 @int64_kernel
-def close_any_copy(slots: Slots, qpu: int, content: int) -> bool:
+def close_any_copy(slots: RouterSlots, qpu: int, content: int) -> bool:
     """Close one copy on `qpu` whose slot content is `content`. Return whether there was one."""
-    if slots.hosted_counts[qpu]:
+    if slots.qpu_copy_counts[qpu]:
         for qubit in range(len(slots.locations)):
             if slots.contents[qpu, qubit] == content:
                 apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
@@ -62,20 +62,25 @@ def close_any_copy(slots: Slots, qpu: int, content: int) -> bool:
 
 
 @int64_kernel
-def ensure_data_slot(slots: Slots, lookahead: Lookahead, qpu: int) -> bool:
+def ensure_data_slot(slots: RouterSlots, lookahead: Lookahead, qpu: int) -> bool:
     """Return whether `qpu` has a free data slot, after releasing an idle qubit if necessary."""
     if slots.free_counts[qpu]:
         return True
     position = slots.counters[POSITION]
     for qubit in range(len(slots.locations)):
-        if slots.contents[qpu, qubit] == ROOT and lookahead.release_positions[qubit] <= position:
+        if (
+            slots.contents[qpu, qubit] == PRIMARY_QUBIT
+            and lookahead.release_positions[qubit] <= position
+        ):
             apply_action(slots, RELEASE, qubit, qpu, 0)
             return True
     return False
 
 
 @int64_kernel
-def relocate_at_reset(slots: Slots, lookahead: Lookahead, network: Network, qubit: int) -> None:
+def relocate_at_reset(
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int
+) -> None:
     """Give `qubit`, which is about to be reset, the free data slot nearest to its next QPU."""
     target, best = lookahead.next_qpus[qubit], slots.locations[qubit]
     if best == target:
@@ -89,7 +94,7 @@ def relocate_at_reset(slots: Slots, lookahead: Lookahead, network: Network, qubi
         costs = network.pair_costs[target]
         for qpu in range(len(costs)):
             has_room = slots.free_counts[qpu] > 0 or (
-                slots.hosted_counts[qpu] > slots.held_counts[qpu]
+                slots.qpu_copy_counts[qpu] > slots.held_counts[qpu]
             )
             if has_room and (best == NO_QPU or costs[qpu] < costs[best]):
                 best = qpu
@@ -101,32 +106,33 @@ def relocate_at_reset(slots: Slots, lookahead: Lookahead, network: Network, qubi
 
 
 @int64_kernel
-def teleport_root(slots: Slots, qubit: int, qpu: int) -> None:
-    """Move the root of `qubit` to `qpu`: into its copy there, or else a communication slot."""
+def teleport_primary_qubit(slots: RouterSlots, qubit: int, qpu: int) -> None:
+    """Move the primary qubit of `qubit` to `qpu`: into its copy there, or else a communication
+    slot."""
     apply_action(slots, PROMOTE_COPY if slots.contents[qpu, qubit] else TELEPORT, qubit, qpu, 0)
 
 
 @int64_kernel
-def store_root(slots: Slots, qubit: int) -> None:
-    """Move the root of `qubit` to a free data slot, unless it is in a data slot."""
+def store_primary_qubit(slots: RouterSlots, qubit: int) -> None:
+    """Move the primary qubit of `qubit` to a free data slot, unless it is in a data slot."""
     if slots.contents[slots.locations[qubit], qubit] & HELD:
         apply_action(slots, STORE, qubit, slots.locations[qubit], 0)
 
 
 @int64_kernel
 def _find_leaving_qubit(
-    slots: Slots, lookahead: Lookahead, network: Network, length: int, source: int
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, length: int, source: int
 ) -> int:
-    """Return the root at the chain's end that must leave soonest anyway, or `NO_QUBIT`.
+    """Return the primary qubit at the chain's end that must leave soonest anyway, or `NO_QUBIT`.
 
-    A root that would end the chain counts as one layer of gates earlier.
+    A primary qubit that would end the chain counts as one layer of gates earlier.
     """
     qpu = lookahead.chain[length - 1, 1]
     can_extend = length + 1 < MAX_CHAIN_LENGTH and network.hold_limits[lookahead.chain[0, 1]] > 0
     qubit_count = len(slots.locations)
     best, best_urgency = NO_QUBIT, 0
     for qubit in range(qubit_count):
-        if slots.contents[qpu, qubit] != ROOT:
+        if slots.contents[qpu, qubit] != PRIMARY_QUBIT:
             continue
         target = lookahead.next_qpus[qubit]
         if target == NO_QPU or network.spare_slots[qpu, target] < 0:
@@ -142,15 +148,18 @@ def _find_leaving_qubit(
 
 
 @int64_kernel
-def _find_idlest_qubit(slots: Slots, lookahead: Lookahead, costs: Array, qpu: int, pin: int) -> int:
-    """Return the root on `qpu` to evict, which is no operand of the gate of `pin`, or `NO_QUBIT`.
+def _find_idlest_qubit(
+    slots: RouterSlots, lookahead: Lookahead, costs: Array, qpu: int, pin: int
+) -> int:
+    """Return the primary qubit on `qpu` to evict, which is no operand of the gate of `pin`, or
+    `NO_QUBIT`.
 
     It is the one whose next QPU has the lowest of `costs`, so that evicted qubits do not drift
     across the network; among equals, the one whose next gate is latest.
     """
     best, best_cost, best_pin = NO_QUBIT, 0, 0
     for qubit in range(len(slots.locations)):
-        if slots.contents[qpu, qubit] == ROOT:
+        if slots.contents[qpu, qubit] == PRIMARY_QUBIT:
             next_pin = lookahead.next_pins[qubit]
             if next_pin == NO_PIN:
                 return qubit
@@ -163,7 +172,7 @@ def _find_idlest_qubit(slots: Slots, lookahead: Lookahead, costs: Array, qpu: in
 
 @int64_kernel
 def _build_chain(
-    slots: Slots, lookahead: Lookahead, network: Network, qubit: int, may_evict: bool
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
 ) -> int:
     """List moves that each free the slot of the one before, and return their number, or 0.
 
@@ -196,8 +205,9 @@ def _build_chain(
 
 
 @int64_kernel
-def reserve_comm_slot(slots: Slots, network: Network, qpu: int, peer: int) -> bool:
-    """Make `qpu` able to hold a root while it uses another pair with `peer`, if it can be."""
+def reserve_comm_slot(slots: RouterSlots, network: PlanningNetwork, qpu: int, peer: int) -> bool:
+    """Make `qpu` able to hold a primary qubit while it uses another pair with `peer`, if it can
+    be."""
     if network.spare_slots[qpu, peer] < 1:
         return False
     while slots.held_counts[qpu] >= network.hold_limits[qpu]:
@@ -208,7 +218,7 @@ def reserve_comm_slot(slots: Slots, network: Network, qpu: int, peer: int) -> bo
 
 @int64_kernel
 def _redirect_to_free_slot(
-    slots: Slots, lookahead: Lookahead, network: Network, index: int
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, index: int
 ) -> bool:
     """Send move `index` of the chain to the nearest QPU with a free data slot, if there is one."""
     qpu = slots.locations[lookahead.chain[index, 0]]
@@ -223,12 +233,13 @@ def _redirect_to_free_slot(
 
 
 @int64_kernel
-def move_root(
-    slots: Slots, lookahead: Lookahead, network: Network, qubit: int, may_evict: bool
+def move_primary_qubit(
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
 ) -> bool:
     """Move `qubit` to a data slot of its next QPU. Return whether that was possible.
 
-    Roots that must leave that QPU anyway leave early. With `may_evict`, so may any other root.
+    Primary qubits that must leave that QPU anyway leave early. With `may_evict`, so may any other
+    primary qubit.
     """
     source, target = slots.locations[qubit], lookahead.next_qpus[qubit]
     chain = lookahead.chain
@@ -238,7 +249,8 @@ def move_root(
     held = -1
     last_qubit, last_qpu = chain[length - 1, 0], chain[length - 1, 1]
     if not slots.free_counts[last_qpu] and slots.contents[last_qpu, last_qubit] != COPY:
-        # The chain is a cycle, so one root waits in a communication slot while the others move.
+        # The chain is a cycle, so one primary qubit waits in a communication slot while the others
+        # move.
         if slots.contents[target, qubit] or reserve_comm_slot(slots, network, target, source):
             held = 0
         elif length == 2 and reserve_comm_slot(slots, network, source, target):
@@ -246,24 +258,25 @@ def move_root(
         elif not _redirect_to_free_slot(slots, lookahead, network, length - 1):
             return False
     if held >= 0:
-        teleport_root(slots, chain[held, 0], chain[held, 1])
+        teleport_primary_qubit(slots, chain[held, 0], chain[held, 1])
     for index in range(length - 1, -1, -1):
         if index != held:
-            teleport_root(slots, chain[index, 0], chain[index, 1])
-            store_root(slots, chain[index, 0])
+            teleport_primary_qubit(slots, chain[index, 0], chain[index, 1])
+            store_primary_qubit(slots, chain[index, 0])
     if held >= 0:
-        store_root(slots, chain[held, 0])
+        store_primary_qubit(slots, chain[held, 0])
     return True
 
 
 @int64_kernel
 def count_resident_pins(interactions: Interactions, assignment: Assignment, pin: int) -> int:
-    """Return for how many pins, from `pin` and at most 8, the root should stay on one QPU."""
-    qpu = assignment.roots[pin]
+    """Return for how many pins, from `pin` and at most 8, the primary qubit should stay on one
+    QPU."""
+    qpu = assignment.primary_qubits[pin]
     count = 1
     while count < 8 and interactions.relations[pin] != UNRELATED:
         pin = interactions.next_pins[pin]
-        if assignment.roots[pin] != qpu:
+        if assignment.primary_qubits[pin] != qpu:
             break
         count += 1
     return count

@@ -11,25 +11,25 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY, STORE, Routing
 from qpunet.errors import RefusalError
-from qpunet.jit import int64_kernel
+from qpunet.kernels.jit import int64_kernel
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
-from qpunet.planner.network import Network
+from qpunet.planner.network import PlanningNetwork
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.moves import (
     MAX_CHAIN_LENGTH,
     Lookahead,
     count_resident_pins,
-    move_root,
+    move_primary_qubit,
     relocate_at_reset,
     reserve_comm_slot,
-    teleport_root,
+    teleport_primary_qubit,
 )
 from qpunet.planner.routing.slots import (
     ACTION_COUNT,
     COPY,
     NO_QPU,
     POSITION,
-    Slots,
+    RouterSlots,
     apply_action,
     create_slots,
 )
@@ -45,7 +45,7 @@ class RoutingPolicy(NamedTuple):
         may_copy: whether gate teleportation is allowed.
         sharing: the least `Interactions.relations` value across which a copy may stay open.
         prefers_comm_slots: whether a copy that stays open takes a communication slot before a data
-            slot. That leaves data slots for roots, but slows pair generation.
+            slot. That leaves data slots for primary qubits, but slows pair generation.
     """
 
     may_copy: bool
@@ -56,12 +56,15 @@ class RoutingPolicy(NamedTuple):
 class _Inputs(NamedTuple):
     interactions: Interactions
     assignment: Assignment
-    network: Network
+    network: PlanningNetwork
     policy: RoutingPolicy
 
 
 def route_assignment(
-    interactions: Interactions, assignment: Assignment, network: Network, policy: RoutingPolicy
+    interactions: Interactions,
+    assignment: Assignment,
+    network: PlanningNetwork,
+    policy: RoutingPolicy,
 ) -> Routing:
     """Return actions that make every gate local.
 
@@ -90,13 +93,15 @@ def route_assignment(
 def _create_lookahead(interactions: Interactions, assignment: Assignment) -> Lookahead:
     return Lookahead(
         next_pins=interactions.first_pins.copy(),
-        next_qpus=np.append(assignment.roots, NO_QPU).astype(np.int32)[interactions.first_pins],
+        next_qpus=np.append(assignment.primary_qubits, NO_QPU).astype(np.int32)[
+            interactions.first_pins
+        ],
         release_positions=np.full(len(assignment.placement), _NEVER, np.int32),
         chain=np.zeros((MAX_CHAIN_LENGTH, 2), np.int32),
     )
 
 
-def _describe_failure(network: Network, first: int, second: int) -> str:
+def _describe_failure(network: PlanningNetwork, first: int, second: int) -> str:
     if network.spare_slots[first, second] < 0:
         return (
             f"a gate needs a pair between QPUs {first} and {second}, but no route between them has "
@@ -113,11 +118,11 @@ def _describe_failure(network: Network, first: int, second: int) -> str:
 @int64_kernel
 def _set_next_pin(lookahead: Lookahead, assignment: Assignment, qubit: int, pin: int) -> None:
     lookahead.next_pins[qubit] = pin
-    lookahead.next_qpus[qubit] = NO_QPU if pin == NO_PIN else assignment.roots[pin]
+    lookahead.next_qpus[qubit] = NO_QPU if pin == NO_PIN else assignment.primary_qubits[pin]
 
 
 @int64_kernel
-def _is_local(slots: Slots, first: int, second: int) -> bool:
+def _is_local(slots: RouterSlots, first: int, second: int) -> bool:
     return bool(
         slots.contents[slots.locations[first], second]
         or slots.contents[slots.locations[second], first]
@@ -126,8 +131,8 @@ def _is_local(slots: Slots, first: int, second: int) -> bool:
 
 @int64_kernel
 def _open_copy(
-    slots: Slots,
-    network: Network,
+    slots: RouterSlots,
+    network: PlanningNetwork,
     policy: RoutingPolicy,
     qubit: int,
     qpu: int,
@@ -144,50 +149,55 @@ def _open_copy(
 
 
 @int64_kernel
-def _gather_roots(slots: Slots, lookahead: Lookahead, network: Network, a: int, b: int) -> bool:
-    """Move either qubit to the other's QPU, evicting any root. Return whether that was possible."""
+def _gather_primary_qubits(
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, a: int, b: int
+) -> bool:
+    """Move either qubit to the other's QPU, evicting any primary qubit. Return whether that was
+    possible."""
     for qubit, partner in ((a, b), (b, a)):
         lookahead.next_qpus[qubit] = lookahead.next_qpus[partner] = slots.locations[partner]
-        if move_root(slots, lookahead, network, qubit, True):
+        if move_primary_qubit(slots, lookahead, network, qubit, True):
             return True
     return False
 
 
 @int64_kernel
-def _visit_for_gate(slots: Slots, network: Network, a: int, b: int) -> bool:
+def _move_temporarily_for_gate(
+    slots: RouterSlots, network: PlanningNetwork, a: int, b: int
+) -> bool:
     """Run the current gate with one operand in a communication slot, and teleport it back."""
     for qubit, partner in ((a, b), (b, a)):
-        home, host = slots.locations[qubit], slots.locations[partner]
-        if reserve_comm_slot(slots, network, host, home):
-            teleport_root(slots, qubit, host)
+        home, target_qpu = slots.locations[qubit], slots.locations[partner]
+        if reserve_comm_slot(slots, network, target_qpu, home):
+            teleport_primary_qubit(slots, qubit, target_qpu)
             slots.counters[POSITION] += 1
-            teleport_root(slots, qubit, home)
+            teleport_primary_qubit(slots, qubit, home)
             apply_action(slots, STORE, qubit, home, 0)
             return True
     return False
 
 
 @int64_kernel
-def _make_local(inputs: _Inputs, slots: Slots, lookahead: Lookahead, gate: int) -> bool:
+def _make_local(inputs: _Inputs, slots: RouterSlots, lookahead: Lookahead, gate: int) -> bool:
     """Append the actions of one gate, and return whether it runs."""
     interactions, assignment, network, policy = inputs
-    # An eviction costs two extra pairs, a copy one, and a visit with its return one.
+    # An eviction costs two extra pairs, a copy one, and a temporary move with its return one.
     eviction_threshold = 3 if policy.may_copy else 1
     position, site = interactions.positions[gate], assignment.sites[gate]
     for pin in range(2 * gate, 2 * gate + 2):
         qubit = interactions.qubits[pin]
-        if slots.locations[qubit] != assignment.roots[pin]:
+        if slots.locations[qubit] != assignment.primary_qubits[pin]:
             may_evict = count_resident_pins(interactions, assignment, pin) > eviction_threshold
-            move_root(slots, lookahead, network, qubit, may_evict)
+            move_primary_qubit(slots, lookahead, network, qubit, may_evict)
     pin = 2 * gate + (slots.locations[interactions.qubits[2 * gate]] == site)
     qubit, partner = interactions.qubits[pin], interactions.qubits[pin ^ 1]
     qpu = slots.locations[partner]
     keep = assignment.keeps[pin]
     if not _is_local(slots, qubit, partner):
         if not policy.may_copy:
-            return _visit_for_gate(slots, network, qubit, partner) or _gather_roots(
-                slots, lookahead, network, qubit, partner
-            )
+            return _move_temporarily_for_gate(
+                slots, network, qubit, partner
+            ) or _gather_primary_qubits(slots, lookahead, network, qubit, partner)
         if network.spare_slots[slots.locations[qubit], qpu] < 0:
             return False
         keep = _open_copy(slots, network, policy, qubit, qpu, interactions.bases[pin], keep)
@@ -198,18 +208,23 @@ def _make_local(inputs: _Inputs, slots: Slots, lookahead: Lookahead, gate: int) 
 
 
 @int64_kernel
-def _end_segment(slots: Slots, lookahead: Lookahead, network: Network, qubit: int) -> None:
-    """Close the copies of `qubit`, except one that can become its root for the next gate."""
+def _end_segment(
+    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int
+) -> None:
+    """Close the copies of `qubit`, except one that can become its primary qubit for the next
+    gate."""
     target = lookahead.next_qpus[qubit]
     if target != NO_QPU and slots.contents[target, qubit] & COPY:
-        move_root(slots, lookahead, network, qubit, False)
+        move_primary_qubit(slots, lookahead, network, qubit, False)
     for qpu in range(len(slots.free_counts)):
         if slots.contents[qpu, qubit] & COPY:
             apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
 
 
 @int64_kernel
-def _route_gates(inputs: _Inputs, slots: Slots, lookahead: Lookahead, reset_pins: Array) -> int:
+def _route_gates(
+    inputs: _Inputs, slots: RouterSlots, lookahead: Lookahead, reset_pins: Array
+) -> int:
     """Append every action. Return the first gate that cannot run, or `_NO_GATE`.
 
     `reset_pins` are the pins that a reset and then another pin follow, in the order of the resets.

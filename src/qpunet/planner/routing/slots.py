@@ -14,30 +14,30 @@ from qpunet.compiler.routing_actions import (
     STORE,
     TELEPORT,
 )
-from qpunet.jit import int64_kernel
-from qpunet.planner.network import Network
+from qpunet.kernels.jit import int64_kernel
+from qpunet.planner.network import PlanningNetwork
 
 NO_QPU = -1
 NO_QUBIT = -1
 
-# Bits of `Slots.contents`.
-ROOT, COPY, HELD = 1, 2, 4
+# Bits of `RouterSlots.contents`.
+PRIMARY_QUBIT, COPY, HELD = 1, 2, 4
 
-# Indices of `Slots.counters`.
+# Indices of `RouterSlots.counters`.
 POSITION, ACTION_COUNT = range(2)
 
 
-class Slots(NamedTuple):
+class RouterSlots(NamedTuple):
     """What every slot holds at the current position, and the actions so far.
 
     Attributes:
-        contents: uint8, shape (qpu_count, qubit_count): 0, `ROOT` or `COPY`, plus `HELD` if that is
-            in a communication slot.
-        locations: int32 per qubit: the QPU of its root, or `NO_QPU` while it is released.
+        contents: uint8, shape (qpu_count, qubit_count): 0, `PRIMARY_QUBIT` or `COPY`, plus `HELD`
+            if that is in a communication slot.
+        locations: int32 per qubit: the QPU of its primary qubit, or `NO_QPU` while it is released.
         copy_counts: int32 per qubit.
         free_counts: int32 per QPU: its free data slots.
         held_counts: int32 per QPU: its occupied communication slots.
-        hosted_counts: int32 per QPU: its copies.
+        qpu_copy_counts: int32 per QPU: its copies.
         actions: `ACTION`. Actions beyond its length are counted and not stored.
         counters: int64: the current position and the number of actions.
     """
@@ -47,31 +47,31 @@ class Slots(NamedTuple):
     copy_counts: Array
     free_counts: Array
     held_counts: Array
-    hosted_counts: Array
+    qpu_copy_counts: Array
     actions: Array
     counters: Array
 
 
-def create_slots(network: Network, placement: Array, action_capacity: int) -> Slots:
+def create_slots(network: PlanningNetwork, placement: Array, action_capacity: int) -> RouterSlots:
     """Return the state in which each qubit is in a data slot of its QPU in `placement`."""
     qpu_count, qubit_count = len(network.data_slots), len(placement)
     contents = np.zeros((qpu_count, qubit_count), np.uint8)
-    contents[placement, np.arange(qubit_count)] = ROOT
+    contents[placement, np.arange(qubit_count)] = PRIMARY_QUBIT
     loads = np.bincount(placement, minlength=qpu_count)
-    return Slots(
+    return RouterSlots(
         contents=contents,
         locations=placement.copy(),
         copy_counts=np.zeros(qubit_count, np.int32),
         free_counts=(network.data_slots - loads).astype(np.int32),
         held_counts=np.zeros(qpu_count, np.int32),
-        hosted_counts=np.zeros(qpu_count, np.int32),
+        qpu_copy_counts=np.zeros(qpu_count, np.int32),
         actions=np.zeros(action_capacity, ACTION),
         counters=np.zeros(2, np.int64),
     )
 
 
 @int64_kernel
-def _append_action(slots: Slots, kind: int, basis: int, qubit: int, qpu: int) -> None:
+def _append_action(slots: RouterSlots, kind: int, basis: int, qubit: int, qpu: int) -> None:
     index = slots.counters[ACTION_COUNT]
     slots.counters[ACTION_COUNT] += 1
     if index < len(slots.actions):
@@ -84,7 +84,7 @@ def _append_action(slots: Slots, kind: int, basis: int, qubit: int, qpu: int) ->
 
 
 @int64_kernel
-def _set_content(slots: Slots, qubit: int, qpu: int, content: int) -> None:
+def _set_content(slots: RouterSlots, qubit: int, qpu: int, content: int) -> None:
     """Replace what `qpu` holds of `qubit`, and keep every count and location consistent."""
     for change in (-1, 1):
         value = content if change > 0 else slots.contents[qpu, qubit]
@@ -94,14 +94,14 @@ def _set_content(slots: Slots, qubit: int, qpu: int, content: int) -> None:
             slots.free_counts[qpu] -= change
         if value & COPY:
             slots.copy_counts[qubit] += change
-            slots.hosted_counts[qpu] += change
-        if value & ROOT:
+            slots.qpu_copy_counts[qpu] += change
+        if value & PRIMARY_QUBIT:
             slots.locations[qubit] = qpu if change > 0 else NO_QPU
     slots.contents[qpu, qubit] = content
 
 
 @int64_kernel
-def apply_action(slots: Slots, kind: int, qubit: int, qpu: int, basis: int) -> None:
+def apply_action(slots: RouterSlots, kind: int, qubit: int, qpu: int, basis: int) -> None:
     """Append one action, whose preconditions the caller has checked, and update `slots`."""
     _append_action(slots, kind, basis, qubit, qpu)
     content = 0
@@ -110,8 +110,8 @@ def apply_action(slots: Slots, kind: int, qubit: int, qpu: int, basis: int) -> N
     elif kind == STORE:
         content = slots.contents[qpu, qubit] & ~HELD
     elif kind == PLACE:
-        content = ROOT
+        content = PRIMARY_QUBIT
     elif kind not in (CLOSE_COPY, RELEASE):
-        content = ROOT | (HELD if kind == TELEPORT else slots.contents[qpu, qubit] & HELD)
+        content = PRIMARY_QUBIT | (HELD if kind == TELEPORT else slots.contents[qpu, qubit] & HELD)
         _set_content(slots, qubit, slots.locations[qubit], 0)
     _set_content(slots, qubit, qpu, content)

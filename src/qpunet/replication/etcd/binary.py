@@ -101,7 +101,7 @@ def find_etcd(option: Path | None = None) -> Path:
 async def _install_etcd(target: Path) -> None:
     import rattler
 
-    from qpunet.ledger.files import replace_durably
+    from qpunet.durable_files import replace_durably
 
     _logger.warning("Installing etcd from conda-forge into %s", target)
     with tempfile.TemporaryDirectory(dir=target.parent) as directory:

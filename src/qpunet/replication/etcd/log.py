@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record, RecordId
 from qpunet.replication.etcd.client import EtcdClient, Reply
 from qpunet.replication.protocol.errors import EtcdUnavailableError

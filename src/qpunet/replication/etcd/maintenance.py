@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.network.concurrency import run_first
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S

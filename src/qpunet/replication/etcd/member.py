@@ -21,11 +21,10 @@ from pathlib import Path
 
 from yarl import URL
 
-from qpunet.errors import QpunetError
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.files import create_private_directory
+from qpunet.durable_files import create_private_directory
+from qpunet.errors import QpunetError, UnavailableError
 from qpunet.network.identity import HostIdentity
-from qpunet.processes import exit_with_parent
+from qpunet.processes.linux import exit_with_parent
 from qpunet.replication.etcd.binary import (
     ETCD_ENVIRONMENT,
     ETCD_FAILURE,

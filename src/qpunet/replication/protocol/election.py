@@ -4,9 +4,9 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record
+from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.epochs import EpochCoordinator
 from qpunet.replication.protocol.errors import EtcdUnavailableError

@@ -2,8 +2,8 @@
 
 import logging
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
+from qpunet.network.members import Member
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.etcd_layout import (

@@ -1,6 +1,6 @@
 """The failures of instructions that the protocol distinguishes from other unavailability."""
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 
 
 class EtcdUnavailableError(UnavailableError):

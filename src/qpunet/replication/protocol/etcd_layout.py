@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from yarl import URL
 
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol.messages import ReplicaReport, list_voters
 
 

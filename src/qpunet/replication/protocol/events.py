@@ -6,7 +6,8 @@ from typing import Any
 import msgspec
 
 from qpunet.ledger.entries import Entry
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
+from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.replication.protocol.instructions import Operation
 from qpunet.replication.protocol.messages import AppendResponse, EtcdReport

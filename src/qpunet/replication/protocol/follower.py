@@ -1,8 +1,8 @@
 """A host's answers to leaders, to the coordinators of epochs and to hosts that catch up."""
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
 from qpunet.ledger.records import RecordId
+from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.log_writer import LogWriter

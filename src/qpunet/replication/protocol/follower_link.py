@@ -1,6 +1,6 @@
 """What the leader knows of one follower."""
 
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol.messages import ReplicaReport
 from qpunet.replication.protocol.term import Progress, Term
 

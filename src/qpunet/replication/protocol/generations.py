@@ -10,7 +10,7 @@ and client it is then the leader of an obsolete epoch, which they refuse already
 import random
 from collections.abc import Mapping
 
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol.messages import list_voters
 
 EPOCHS_PER_GENERATION = 10**9

@@ -5,10 +5,11 @@ from typing import Protocol
 
 import msgspec
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Outcome
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
+from qpunet.network.members import Member
 from qpunet.replication.protocol.events import Health
 from qpunet.replication.protocol.instructions import PublishStatus, SetRelay
 from qpunet.replication.protocol.messages import (

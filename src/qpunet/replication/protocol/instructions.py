@@ -8,8 +8,8 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from qpunet.ledger.model import Member
 from qpunet.ledger.records import Record, RecordId
+from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.replication.protocol.messages import StartEtcdRequest
 

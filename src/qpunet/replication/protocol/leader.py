@@ -3,10 +3,11 @@
 import logging
 from collections.abc import Callable, Coroutine, Iterable
 
+from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import Entry
-from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
+from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions
 from qpunet.replication.protocol.errors import EtcdUnavailableError
 from qpunet.replication.protocol.events import ProposeRequest

@@ -2,10 +2,11 @@
 
 import logging
 
+from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import Outcome
-from qpunet.ledger.errors import StorageFullError, UnavailableError
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
+from qpunet.network.members import Member
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.errors import BlobLostError

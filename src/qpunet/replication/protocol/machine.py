@@ -4,8 +4,8 @@ import random
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Outcome
-from qpunet.ledger.errors import UnavailableError
 from qpunet.network.methods import Method
 from qpunet.replication.protocol import events, messages
 from qpunet.replication.protocol.election import Election

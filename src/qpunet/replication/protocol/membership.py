@@ -7,9 +7,9 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Outcome, SetMembers
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol.generations import matches_generation
 from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.messages import (

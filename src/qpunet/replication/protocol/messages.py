@@ -7,9 +7,10 @@ from typing import Literal
 import msgspec
 
 from qpunet.ledger.entries import Outcome
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
-from qpunet.network.methods import Method, Reply
+from qpunet.network.members import Member
+from qpunet.network.methods import Method, RpcReply
 from qpunet.network.transfer import Chunk
 
 HEARTBEAT_INTERVAL_S = 0.25
@@ -216,7 +217,7 @@ REPORT = Method("ledger.report", NoneType, ReplicaReport)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
 SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
 RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])
-FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, Reply)
+FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, RpcReply)
 PROMISE = Method("ledger.promise", PromiseRequest, ReplicaReport)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
@@ -227,7 +228,7 @@ FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 # Served by the leader.
 APPEND = Method("ledger.append", AppendRequest, AppendResponse)
 APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, relay_interval_s=0.25)
-COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[Reply])
+COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[RpcReply])
 REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
 LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)

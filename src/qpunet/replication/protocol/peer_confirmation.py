@@ -6,8 +6,9 @@ no record beyond this host's state, that state therefore includes everything tha
 
 from contextlib import suppress
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member, Position
+from qpunet.errors import UnavailableError
+from qpunet.ledger.model import Position
+from qpunet.network.members import Member
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.messages import POLL_TIMEOUT_S, REPORT, ReplicaReport, is_majority
 from qpunet.replication.protocol.procedures import Signal

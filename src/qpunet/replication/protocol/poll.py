@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from qpunet.ledger.model import Member
+from qpunet.network.members import Member
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.generations import get_generation
 from qpunet.replication.protocol.host_state import HostState

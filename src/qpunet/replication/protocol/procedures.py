@@ -13,8 +13,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Sequence
 from typing import Any, Generic
 
-from qpunet.ledger.errors import UnavailableError
-from qpunet.ledger.model import Member
+from qpunet.errors import UnavailableError
+from qpunet.network.members import Member
 from qpunet.network.methods import Method, Request
 from qpunet.replication.protocol.instructions import (
     Call,

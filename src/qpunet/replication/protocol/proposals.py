@@ -3,8 +3,8 @@
 from collections import deque
 from dataclasses import dataclass, field
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Entry
-from qpunet.ledger.errors import UnavailableError
 from qpunet.replication.protocol.messages import AppendResponse
 from qpunet.replication.protocol.procedures import ProcedureRunner, Signal
 

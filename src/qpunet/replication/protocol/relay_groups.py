@@ -9,7 +9,7 @@ import math
 from contextlib import suppress
 from dataclasses import dataclass
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.follower_link import FollowerLink
 from qpunet.replication.protocol.messages import (

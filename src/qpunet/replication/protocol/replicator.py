@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from qpunet.ledger.errors import UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.ledger.model import Position
 from qpunet.replication.protocol.follower_link import FollowerLink
 from qpunet.replication.protocol.messages import (

@@ -3,8 +3,9 @@
 import logging
 from typing import NamedTuple
 
-from qpunet.ledger.model import Member, Position
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import RecordId
+from qpunet.network.members import Member
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.messages import SyncRequest
 from qpunet.replication.protocol.procedures import ProcedureGroup, Signal

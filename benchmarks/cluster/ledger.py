@@ -1,0 +1,282 @@
+"""Measures the ledger alone, on real hosts: latency, failover, leader CPU, size and restart.
+
+Run it from the repository's root: `python -m benchmarks.cluster.ledger latency`. Plans and batches
+have the size of the reference configuration's, which is compiled once.
+"""
+
+import argparse
+import asyncio
+import random
+import signal
+import sqlite3
+import statistics
+import tempfile
+import time
+from collections.abc import Awaitable
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import psutil
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from benchmarks.cluster import simulated_host
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.durable_files import copy_directory_durably
+from qpunet.engine.local import run_batch
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.entries import CancelSweep, CommitBatch, CommitPlan, Entry, SubmitSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.records import Record
+from qpunet.ledger.replica import DATABASE_NAME, Replica
+from qpunet.ledger.state import format_row_key
+from qpunet.pipeline.compilation import compile_configuration
+from qpunet.spec.batches import BatchResult, Tally
+from qpunet.spec.configuration import Configuration
+from tests.support.ledger_cluster import LedgerCluster
+
+SWEEP_SIZE = 300
+
+
+@dataclass
+class Workload:
+    """Entries that have the reference configuration's size."""
+
+    spec: ConfigurationSpec
+    plan: Plan
+    decoder_model: bytes
+    result: BatchResult
+
+    def create_sweep(self, name: str, size: int = 1, shots: int = 10**12) -> SubmitSweep:
+        return SubmitSweep("user", name, name, [replace(self.spec, shots=shots)] * size)
+
+    def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatch:
+        result = simulated_host.perturb_result(self.result)
+        return CommitBatch(key, index, self.plan.program_digest, result)
+
+    async def start_configuration(self, cluster: LedgerCluster) -> ConfigurationKey:
+        sweep = self.create_sweep("main")
+        await cluster.append(0, sweep)
+        key = ConfigurationKey(sweep.sweep_id, 0)
+        await cluster.append(0, CommitPlan(key, self.plan), [self.decoder_model])
+        return key
+
+
+def build_workload(directory: Path, plan_options: dict[str, str]) -> Workload:
+    generator = "surface_code:rotated_memory_x"
+    values = {
+        "circuit": {"generator": generator, "distance": 31, "rounds": 54, "noise": 0.001},
+        "network": {"qpu_count": 64},
+        "qpu": {"t2": "60 s"},
+        "plan": plan_options,
+    }
+    configuration = Configuration.model_validate(values)
+    compiled = compile_configuration(configuration, None)
+    compiled.write_programs(directory)
+    model, shot_count = compiled.build_decoder_model(), compiled.batch_size
+    _, qpu_records, link_statistics = run_batch(directory, 0, shot_count)
+    events = [random.randrange(10**6) for _ in qpu_records]
+    tally = Tally(shot_count, qpu_detection_events=events)
+    plan = Plan(
+        compiled.serialized_plan,
+        msgspec.json.encode(compiled.summary).decode(),
+        compiled.program_digest,
+        compiled.engine_version,
+        compiled.stream_key,
+        shot_count,
+        compiled.qpu_count,
+        compute_digest(model),
+    )
+    spec = ConfigurationSpec(configuration.model_dump_json(), configuration.shots)
+    return Workload(spec, plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally))
+
+
+async def measure_seconds(operation: Awaitable[object]) -> float:
+    start_s = time.perf_counter()
+    await operation
+    return time.perf_counter() - start_s
+
+
+def print_latencies(label: str, seconds: list[float]) -> None:
+    percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
+    p50, p99, worst = (1000 * value for value in (percentiles[49], percentiles[98], max(seconds)))
+    print(f"{label}: p50 {p50:.1f} ms, p99 {p99:.1f} ms, worst {worst:.1f} ms, n = {len(seconds)}")
+
+
+async def measure_latency(directory: Path, workload: Workload, options: argparse.Namespace) -> None:
+    """Time sequential requests through a follower, and then many concurrent commits."""
+    async with LedgerCluster(directory, options.hosts) as cluster:
+        key = await workload.start_configuration(cluster)
+        follower = await cluster.find_leader() - 1
+        for label, entries in [
+            ("commit a batch", [workload.create_batch(key, index) for index in range(300)]),
+            ("submit 300", [workload.create_sweep(str(i), SWEEP_SIZE) for i in range(40)]),
+        ]:
+            print_latencies(
+                label, [await measure_seconds(cluster.append(follower, e)) for e in entries]
+            )
+        print_latencies("read", [await measure_seconds(cluster.read(follower)) for _ in range(300)])
+        batches = [workload.create_batch(key, index) for index in range(300, 2300)]
+        seconds = await measure_seconds(
+            asyncio.gather(*(cluster.append(follower, b) for b in batches))
+        )
+        print(f"concurrent commits: {len(batches) / seconds:.0f} batches/s")
+
+
+async def measure_failover(
+    directory: Path, workload: Workload, options: argparse.Namespace
+) -> None:
+    """Time a commit that starts when the leader and its etcd member are killed or paused."""
+    async with LedgerCluster(directory, options.hosts) as cluster:
+        key = await workload.start_configuration(cluster)
+        for number in (signal.SIGKILL, signal.SIGSTOP):
+            seconds = []
+            for index in range(options.repeats):
+                await asyncio.sleep(random.uniform(1, 2))
+                leader = await cluster.find_leader()
+                cluster.send_signal(number, leader)
+                batch = workload.create_batch(key, 1000 * number + index)
+                seconds.append(await measure_seconds(cluster.append(leader - 1, batch)))
+                cluster.kill(leader)
+                cluster.start(leader)
+                await cluster.wait_until_ready()
+            print_latencies(f"commit after {number.name}", seconds)
+
+
+class SimulatedCluster(LedgerCluster):
+    main_module = simulated_host.__name__
+
+
+async def measure_leader(directory: Path, workload: Workload, options: argparse.Namespace) -> None:
+    """Measure the control plane while its real scheduler and executors run simulated batches."""
+
+    async def count_batches() -> int:
+        return sum((await cluster.read(reader)).committed_shots.values()) // batch_size
+
+    async def take_sample() -> NDArray[np.float64]:
+        cpu_seconds = [sum(process.cpu_times()[:2]) for process in processes]
+        byte_count = sum((await cluster.get_sent_bytes(leader)).values())
+        return np.array([time.perf_counter(), await count_batches(), byte_count, *cpu_seconds])
+
+    async def print_rates(label: str, load: Awaitable[object]) -> None:
+        before = await take_sample()
+        await load
+        changes = await take_sample() - before
+        _, batch_rate, byte_rate, leader_cores, *cores = changes / changes[0]
+        print(
+            f"{label}: {batch_rate:.0f} batches/s; the leader sends {byte_rate / 1e6:.2f} MB/s and "
+            f"uses {leader_cores:.3f} cores; followers {np.median(cores):.3f}, at most "
+            f"{max(cores):.3f}"
+        )
+
+    async def read_periodically() -> None:
+        deadline = time.perf_counter() + options.seconds
+        while time.perf_counter() < deadline:
+            await asyncio.sleep(random.uniform(0, 0.2))
+            read_s.append(await measure_seconds(cluster.read(reader)))
+
+    read_s: list[float] = []
+    batch_size = workload.plan.batch_size
+    start_s = time.perf_counter()
+    async with SimulatedCluster(directory, options.hosts) as cluster:
+        print(f"{options.hosts} hosts ready after {time.perf_counter() - start_s:.1f} s")
+        leader = await cluster.find_leader()
+        followers = [index for index in cluster.processes if index != leader]
+        reader = followers[-1]
+        processes = [psutil.Process(cluster.processes[i].pid) for i in (leader, *followers)]
+        await asyncio.sleep(3)
+        await print_rates("idle", asyncio.sleep(5))
+        simulation = simulated_host.Simulation(workload.plan, workload.result, options.rate)
+        for index in cluster.processes:
+            await cluster.call(index, simulated_host.START_SIMULATION, simulation)
+        size = SWEEP_SIZE if options.users > 1 else 3 * options.hosts
+        for user in map(str, range(options.users)):
+            sweep = workload.create_sweep(user, size, 62 * batch_size)
+            await cluster.append(reader, replace(sweep, owner=user))
+        await asyncio.sleep(options.seconds)
+        await print_rates("busy", read_periodically())
+        print_latencies("read", read_s)
+        cluster.kill(leader, *random.sample(followers[5:-1], options.hosts // 10))
+        seconds = await measure_seconds(cluster.append(reader, workload.create_sweep("last")))
+        print(f"commit after losing the leader and 10% of the hosts: {seconds:.1f} s")
+
+
+async def fill_replica(replica: Replica, workload: Workload, finished_count: int) -> None:
+    """Add 12,000 queued configurations, and `finished_count` copies of one that really ran."""
+
+    async def commit(entries: list[Entry]) -> None:
+        await replica.store_records([Record.create(replica.head, replica.term, "", entries)], 0)
+        replica.apply_through(replica.head.position.index)
+
+    sweep = workload.create_sweep("template", shots=62 * workload.plan.batch_size)
+    template = ConfigurationKey(sweep.sweep_id, 0)
+    batches = [workload.create_batch(template, index) for index in range(62)]
+    await commit([sweep, CommitPlan(template, workload.plan), *batches])
+    await commit([workload.create_sweep(f"queued {i}", SWEEP_SIZE) for i in range(40)])
+    state = replica.state
+    for number in range(-(-finished_count // SWEEP_SIZE)):
+        sweep = workload.create_sweep(f"finished {number}", SWEEP_SIZE)
+        await commit([sweep, CancelSweep(sweep.sweep_id)])
+        for key in (ConfigurationKey(sweep.sweep_id, index) for index in range(SWEEP_SIZE)):
+            state.plans[format_row_key(key)] = state.get_plan(template)
+            state.totals[format_row_key(key)] = state.get_totals(template)
+            state.digest_pages[format_row_key(key, 0)] = state.get_batch_digests(template)
+        await replica.write_checkpoint(replica.head.position.index)
+
+
+async def measure_restart(directory: Path, workload: Workload, options: argparse.Namespace) -> None:
+    """Measure the space for each finished configuration, a cold start, and refilling a disk."""
+    first, *others = create_local_hosts(directory, options.hosts)
+    replica = Replica(first.ledger_directory)
+    await replica.open()
+    await fill_replica(replica, workload, options.finished)
+    await replica.close()
+    path = first.ledger_directory / DATABASE_NAME
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT table_name, max(length(value)) FROM rows GROUP BY table_name"
+        print("largest rows in bytes:", dict(connection.execute(statement)))
+    print(f"{path.stat().st_size / options.finished / 1000:.1f} KB for each finished configuration")
+    for host in others:
+        copy_directory_durably(first.ledger_directory, host.ledger_directory)
+    start_s = time.perf_counter()
+    async with LedgerCluster(directory, options.hosts) as cluster:
+        print(f"cold start: {time.perf_counter() - start_s:.1f} s")
+        print(f"memory: {psutil.Process(cluster.processes[0].pid).memory_info().rss >> 20} MiB")
+        cluster.kill(1)
+        cluster.wipe(1)
+        cluster.start(1)
+        print(f"refilling an empty disk: {await measure_seconds(cluster.wait_until_ready()):.1f} s")
+
+
+MEASUREMENTS = {
+    "latency": measure_latency,
+    "failover": measure_failover,
+    "leader": measure_leader,
+    "restart": measure_restart,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS)
+    parser.add_argument("--hosts", type=int, default=3)
+    parser.add_argument("--repeats", type=int, default=10, help="faults of each kind")
+    parser.add_argument("--rate", type=float, default=1.9, help="batches a second on each host")
+    parser.add_argument("--users", type=int, default=1, help="each with a sweep")
+    parser.add_argument("--seconds", type=float, default=15, help="of warm-up, and of measurement")
+    parser.add_argument("--finished", type=int, default=100_000, help="configurations")
+    parser.add_argument("--partition", default="graph")
+    parser.add_argument("--remote-gate", default="gate")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        plan_options = {"partition": options.partition, "remote_gate": options.remote_gate}
+        workload = build_workload(Path(directory), plan_options)
+        for name in options.measurements:
+            asyncio.run(MEASUREMENTS[name](Path(directory, name), workload, options))
+
+
+if __name__ == "__main__":
+    main()

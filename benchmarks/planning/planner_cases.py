@@ -1,0 +1,200 @@
+"""The cases of each of the planner's benchmarks."""
+
+import argparse
+import functools
+import itertools
+import math
+import random
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import get_args
+
+from benchmarks.planning import planner_circuits as circuits
+from benchmarks.planning.planner_rates import DEFAULT, OWN_PARTITION, Case, Sections
+from qpunet.circuit import codes
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.spec.configuration import TopologyName
+
+BASELINE, STATIC = "graph/gate/none", "static"
+FAMILIES = ("surface", "toric", "colour", "floquet", "bicycle", "surgery", "transversal")
+FIDELITIES = (0.95, 0.96, 0.97, 0.98, 0.99)
+
+_RESTRICTIONS = [
+    *itertools.product(("graph", "hypergraph"), ["gate"], ("none", "full")),
+    *itertools.product(("graph", "hypergraph", "auto"), ("gate", "state", "auto"), ["auto"]),
+    *itertools.product(["auto"], ["auto"], ("none", "full")),
+    ("contiguous", "auto", "auto"),
+]
+_OPTIONS = {
+    "/".join(values): {
+        "plan": dict(zip(("partition", "remote_gate", "packing"), values, strict=True))
+    }
+    for values in _RESTRICTIONS
+    if set(values) != {"auto"}
+}
+_WITH_BASELINE = {DEFAULT: {}, BASELINE: _OPTIONS[BASELINE]}
+
+
+def _build_sections(qpu_count: int, fidelity: float, t2: float, **network: object) -> Sections:
+    network["qpu_count"] = qpu_count
+    return {"network": network, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}}
+
+
+def _list_memories(distance: int = 31, rounds: int = 54) -> list[str]:
+    return [circuits.generate_memory(distance, rounds, basis) for basis in "xz"]
+
+
+def _draw_generator(family: str, rng: random.Random) -> Callable[..., str]:
+    """Return a function from the keyword `basis` to a circuit of `family`."""
+    noise, rounds, bind = rng.choice([0.0003, 0.001, 0.002]), rng.randint(2, 10), functools.partial
+    if family == "surface":
+        name, distance = rng.choice(
+            [("rotated", rng.randint(4, 11)), ("unrotated", rng.randint(3, 8))]
+        )
+        return lambda basis: generate_circuit_text(
+            f"surface_code:{name}_memory_{basis.lower()}", distance, rounds, noise
+        )
+    if family == "floquet":
+        return bind(
+            circuits.generate_floquet_memory, rng.choice([6, 9]), rounds // 4 + 1, noise=noise
+        )
+    if family == "surgery":
+        return bind(
+            circuits.generate_lattice_surgery, rng.choice([3, 5, 7]), rounds // 3 + 2, noise=noise
+        )
+    if family == "transversal":
+        code = codes.build_surface_code(rng.randint(3, 5))
+        return bind(codes.generate_transversal_cnot, code, rounds // 4 + 1, noise)
+    if family == "toric":
+        return bind(
+            codes.generate_code_memory, circuits.build_toric_code(rng.randint(3, 7)), rounds, noise
+        )
+    code = (
+        codes.build_bicycle_code()
+        if family == "bicycle"
+        else codes.build_color_code(rng.choice([3, 5]))
+    )
+    return bind(codes.generate_code_memory, code, rounds // 5 + 2, noise / 2)
+
+
+def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> Iterator[Case]:
+    """Yield random circuits on random networks. Families and topologies take turns."""
+    topologies = get_args(TopologyName)
+    for index in range(options.case_count):
+        rng = random.Random(f"{options.seed} {index}")
+        family, topology = FAMILIES[index % len(FAMILIES)], topologies[index % len(topologies)]
+        generate = _draw_generator(family, rng)
+        texts = [generate(basis=basis) for basis in "XZ"]
+        qubit_count = parse_circuit(texts[0]).qubit_count
+        qpu_count, comm_qubits = qubit_count // 45 + rng.randint(2, 4), rng.randint(2, 6)
+        infidelity, t2 = rng.choice([0.01, 0.02, 0.03, 0.05]), rng.choice([10, 30, 100])
+        if family == "bicycle":  # A third of its gates are remote: every shot would fail.
+            infidelity, t2 = infidelity / 5, t2 * 10
+        name = f"{family} of {qubit_count}, {topology} of {qpu_count}, {comm_qubits} comm"
+        sections = _build_sections(
+            qpu_count, 1 - infidelity, t2, topology=topology, comm_qubits=comm_qubits
+        )
+        yield Case(f"{name}, F={1 - infidelity:g}, T2={t2}", texts, sections, variants)
+
+
+def list_random_cases(options: argparse.Namespace) -> Iterator[Case]:
+    return _draw_cases(options, {DEFAULT: {}, OWN_PARTITION: {}, **_OPTIONS})
+
+
+def list_purification_cases(options: argparse.Namespace) -> Iterator[Case]:
+    variants = {
+        name: {"link": {"purification_rounds": rounds}}
+        for name, rounds in ((DEFAULT, "auto"), ("0 rounds", 0), ("1 round", 1))
+    }
+    yield Case(
+        "reference, 64 QPUs, F=0.95", _list_memories(), _build_sections(64, 0.95, 60), variants, 100
+    )
+    yield from _draw_cases(options, variants)
+
+
+def list_reference_cases(_: argparse.Namespace) -> Iterator[Case]:
+    for count, max_duration_s in ((48, 9), (64, 8)):
+        yield Case(
+            f"{count} QPUs",
+            _list_memories(),
+            {"network": {"qpu_count": count}},
+            _WITH_BASELINE,
+            max_duration_s,
+        )
+
+
+def list_sweep_cases(_: argparse.Namespace) -> Iterator[Case]:
+    for count, fidelity in itertools.product((40, 46, 52, 58, 64), FIDELITIES):
+        sections = _build_sections(count, fidelity, 60)
+        yield Case(f"{count} QPUs, F={fidelity}", _list_memories(), sections, _WITH_BASELINE)
+
+
+def list_fidelity_cases(options: argparse.Namespace) -> Iterator[Case]:
+    variants = {f"{f / 1000}": {"link": {"fidelity": f / 1000}} for f in range(900, 1000, 10)}
+    for distance, qpu_count in ((7, 3), (11, 6), (15, 10)):
+        sections = _build_sections(qpu_count, 1, 60)
+        yield Case(
+            f"d={distance}, {qpu_count} QPUs",
+            _list_memories(distance, distance),
+            sections,
+            variants,
+        )
+    for case in _draw_cases(options, {}):
+        fidelities = (1 - (1 - case.sections["link"]["fidelity"]) * 0.85**k for k in range(8))
+        yield case._replace(variants={f"{f:.4f}": {"link": {"fidelity": f}} for f in fidelities})
+
+
+def list_phased_cases(options: argparse.Namespace) -> Iterator[Case]:
+    variants = {
+        DEFAULT: {},
+        "ebits": {"plan": {"objective": "ebits"}},
+        STATIC: {"plan": {"objective": "ebits", "remote_gate": "gate"}},
+    }
+    for index in range(options.case_count):
+        rng = random.Random(f"{options.seed} {index}")
+        distance, qpu_count = rng.choice([3, 3, 5]), rng.randint(2, 6)
+        lengths = [rng.randint(4, 20) for _ in range(rng.randint(2, 5))]
+        text, pair_count = circuits.generate_phased_patches(
+            distance, qpu_count, lengths, rng.getrandbits(32)
+        )
+        slot_count = 4 * distance**2 - 2 + rng.choice([2, 4, distance**2])
+        sections = _build_sections(qpu_count, 0.99, 60, data_qubits=slot_count) | {
+            "decoder": "none"
+        }
+        name = f"d={distance}, {qpu_count} x {slot_count} slots, phases {lengths}"
+        yield Case(name, [text], sections, variants, pair_count)
+
+
+def list_ebits_cases(options: argparse.Namespace) -> Iterator[Case]:
+    problems = [
+        ("d=7", circuits.generate_memory(7, 7), 4, 26, 97),
+        ("d=11", circuits.generate_memory(11, 11), 6, 50, 330),
+        ("reference", circuits.generate_memory(31, 54), 40, 50, 19_000),
+    ]
+    for path, *numbers in (argument.rsplit(":", 3) for argument in options.circuit):
+        problems.append((Path(path).name, Path(path).read_text("utf-8"), *map(int, numbers)))
+    variants = {DEFAULT: {"plan": {"objective": "ebits", "max_imbalance": math.inf}}}
+    for name, text, qpu_count, data_qubits, target in problems:
+        network = {"qpu_count": qpu_count, "data_qubits": data_qubits, "comm_qubits": 1000}
+        yield Case(name, [text], {"network": network}, variants, target)
+
+
+def list_speed_cases(_: argparse.Namespace) -> Iterator[Case]:
+    for name, text, sections, max_seconds in (
+        ("reference", _list_memories()[0], {"network": {"qpu_count": 48}}, 20),
+        ("reference, Z, F=0.95", _list_memories()[1], _build_sections(64, 0.95, 60), 20),
+        (
+            "200,000 random gates",
+            circuits.generate_random_layers(2000, 200),
+            {"network": {"qpu_count": 48}},
+            20,
+        ),
+        (
+            "d=99, 1,000 QPUs",
+            circuits.generate_memory(99, 51),
+            {"network": {"qpu_count": 1000, "data_qubits": 25}},
+            300,
+        ),
+    ):
+        yield Case(name, [text], sections, {DEFAULT: {}}, max_seconds)

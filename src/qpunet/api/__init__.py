@@ -1,1 +1,0 @@
-"""The parts of the Python API besides `Client`."""

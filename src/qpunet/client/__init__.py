@@ -1,0 +1,1 @@
+"""The Python API: sweeps, the client of a cluster, and local clusters."""

@@ -1,0 +1,211 @@
+"""The client of a running cluster."""
+
+from __future__ import annotations
+
+import hashlib
+import itertools
+import time
+import uuid
+from collections.abc import Iterator, Mapping
+from operator import itemgetter
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import quote
+
+import httpx
+
+from qpunet.analysis.results import Results
+from qpunet.client.connection import (
+    CLIENT_FILE_VARIABLE,
+    ClusterConnection,
+    decode_document,
+    find_client_file,
+)
+from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.errors import InvalidInputError
+from qpunet.spec.aliases import Document, SampleKind
+from qpunet.spec.states import FINAL_STATES
+
+if TYPE_CHECKING:
+    from qpunet.client.samples import SampleBatch
+    from qpunet.client.sweep import Sweep
+
+
+_LONG_POLL_S = 3
+_MIN_POLL_INTERVAL_S = 0.1
+
+
+def _get_sweep_path(sweep_id: str) -> str:
+    if not sweep_id.strip(". "):
+        raise InvalidInputError(f"sweep_id = {sweep_id!r}: expected the ID that submit returned")
+    return f"/v1/sweeps/{quote(sweep_id.strip(), safe='')}"
+
+
+class Client:
+    """Submits sweeps to a cluster and reads their results. Threads may share one client.
+
+    Requests move to another host when one fails, and the counts that one client sees never go
+    backward.
+
+    Args:
+        settings: a client file's path or contents. By default, the file that `QPUNET_CONFIG`
+            names, else `~/.config/qpunet/client.toml`.
+        retry_timeout: seconds for which a request is retried while no host can answer.
+    """
+
+    def __init__(
+        self,
+        settings: ClientSettings | str | PathLike[str] | None = None,
+        *,
+        retry_timeout: float = 120.0,
+    ) -> None:
+        settings = settings or find_client_file()
+        if settings is None:
+            raise InvalidInputError(
+                f"no cluster is configured: set {CLIENT_FILE_VARIABLE} to a client file, such as "
+                "the client.toml that `qpunet cluster up` writes"
+            )
+        if not isinstance(settings, ClientSettings):
+            settings = read_client_file(Path(settings))
+        self.settings = settings
+        self._connection = ClusterConnection(settings, retry_timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the sockets. Submitted sweeps go on."""
+        self._connection.close()
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        params: Mapping[str, Any] | None = None,
+        json: object = None,
+    ) -> httpx.Response:
+        """Send a request of the HTTP API with failover. Raise `QpunetError` unless it succeeds."""
+        return self._connection.request(method, path, params=params, json=json)
+
+    def submit(self, sweep: Sweep, *, idempotency_key: str | None = None) -> str:
+        """Return the sweep's ID once it is durable.
+
+        Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
+        """
+        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        body = sweep.submission.model_copy(update={"idempotency_key": key}).encode_json()
+        reply = self.request("POST", "/v1/sweeps", json=body)
+        return str(reply.json()["sweep_id"])
+
+    def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
+        """Like `submit`, but return the user's earlier sweep with this content and `scope`.
+
+        An earlier sweep is submitted again if it or one of its estimates was cancelled or failed.
+        """
+        content = hashlib.sha256(repr(scope).encode() + sweep.submission.encode_json())
+        keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
+        sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
+
+        def has_stopped(sweep_id: str) -> bool:
+            progress = self.get_progress(sweep_id)
+            parts = [progress, *(row["estimate"] for row in progress["configurations"])]
+            return any(part and part["state"] in ("cancelled", "failed") for part in parts)
+
+        return next(itertools.filterfalse(has_stopped, sweep_ids))
+
+    def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
+        """Submit `sweep` and return its final results."""
+        return self.wait_for_results(self.submit(sweep), show_progress=show_progress)
+
+    def list_sweeps(
+        self, *, user: str | None = None, limit: int = 1000, is_active: bool = False
+    ) -> list[Document]:
+        """Return the group's or one user's sweeps, newest first. `is_active` omits ended ones."""
+        params = {"limit": limit, "user": user or "", "active": is_active}
+        return list(self._get_document("/v1/sweeps", params)["sweeps"])
+
+    def get_progress(self, sweep_id: str) -> Document:
+        """Return the sweep's summary, with each configuration's state and committed shots."""
+        return self._get_document(f"{_get_sweep_path(sweep_id)}/progress")
+
+    def watch_progress(self, sweep_id: str) -> Iterator[Document]:
+        """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
+        yield (progress := self.get_progress(sweep_id))
+        while progress["state"] not in FINAL_STATES:
+            revision, uncommitted_shots = progress["revision"], progress.get("uncommitted_shots")
+            progress = self._get_document(
+                f"{_get_sweep_path(sweep_id)}/progress",
+                {"revision": revision, "wait": _LONG_POLL_S},
+            )
+            is_unchanged = (
+                progress["revision"] == revision
+                and progress.get("uncommitted_shots") == uncommitted_shots
+            )
+            if not is_unchanged or progress["state"] in FINAL_STATES:
+                yield progress
+            if progress["state"] not in FINAL_STATES:
+                time.sleep(_MIN_POLL_INTERVAL_S)
+
+    def get_results(self, sweep_id: str, *, is_detailed: bool = True) -> Results:
+        """Return the results so far. `is_detailed` includes the figures per QPU and per link."""
+        return Results(self._get_document(_get_sweep_path(sweep_id), {"detail": is_detailed}))
+
+    def stream_results(self, sweep_id: str, *, is_detailed: bool = False) -> Iterator[Results]:
+        """Yield partial results as batches commit. The last value is final."""
+        for _ in itertools.groupby(self.watch_progress(sweep_id), itemgetter("revision")):
+            yield (results := self.get_results(sweep_id, is_detailed=is_detailed))
+            if results.state in FINAL_STATES:
+                return
+
+    def wait_for_results(self, sweep_id: str, *, show_progress: bool = False) -> Results:
+        """Return the results once the sweep has ended. `show_progress` draws bars on stderr."""
+        from qpunet.analysis.progress import display_progress
+
+        with display_progress(is_enabled=show_progress) as update_display:
+            for progress in self.watch_progress(sweep_id):
+                update_display(progress)
+        return self.get_results(sweep_id)
+
+    def cancel(self, sweep_id: str) -> Document:
+        """Stop the sweep and return its summary. Committed batches stay readable."""
+        return dict(self.request("POST", f"{_get_sweep_path(sweep_id)}/cancel").json())
+
+    def estimate(self, sweep_id: str, *, precision: float = 1.3) -> Document:
+        """Add estimates where the sampled interval reaches beyond the factor `precision`.
+
+        Returns the sweep's summary, with those configurations in `estimate_indices`. The sweep runs
+        until its estimates have ended, so `wait_for_results` returns them.
+        """
+        path = f"{_get_sweep_path(sweep_id)}/estimate"
+        return dict(self.request("POST", path, json={"precision": precision}).json())
+
+    def list_batches(self, sweep_id: str, index: int) -> list[Document]:
+        """Return `batch`, `shot_count` and `digest` of a configuration's committed batches."""
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches"
+        return list(self._get_document(path)["batches"])
+
+    def get_samples(
+        self, sweep_id: str, index: int, batch: int, *, kind: SampleKind = "detectors"
+    ) -> SampleBatch:
+        """Return one committed batch's raw shots, replayed and checked against its digest."""
+        from qpunet.client.samples import SampleBatch
+
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
+        return SampleBatch.from_response(self.request("GET", path, params={"kind": kind}))
+
+    def export_plan(self, sweep_id: str, index: int = 0) -> str:
+        """Return the plan file of a configuration that the cluster has planned."""
+        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/plan-file"
+        return self.request("GET", path).text
+
+    def get_cluster_status(self) -> Document:
+        """Return the cluster's processes, hosts and users' shares."""
+        return self._get_document("/v1/cluster")
+
+    def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
+        return decode_document(self.request("GET", path, params=params))

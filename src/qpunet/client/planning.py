@@ -1,0 +1,90 @@
+"""Plans a sweep's configurations without a cluster."""
+
+import functools
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+from qpunet.analysis.output_files import write_output_file
+from qpunet.analysis.results import Results
+from qpunet.circuit.model import Circuit
+from qpunet.client.workers import run_in_workers
+from qpunet.decoding.models import get_decoder_name
+from qpunet.error_model.distance import compute_graphlike_distance
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.pipeline.compilation import compile_configuration
+from qpunet.spec.aliases import Document
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.results import build_configuration_result, build_sweep_results
+from qpunet.spec.submission import Submission
+
+
+def _find_distance(circuit: Circuit) -> int | None:
+    try:
+        return compute_graphlike_distance(circuit)
+    except RefusalError:
+        return None
+
+
+def _plan_configuration(
+    index: int,
+    configuration: Configuration,
+    circuit_text: bytes | None,
+    plan_file_text: bytes | None,
+    *,
+    cache_directory: Path,
+    with_distance: bool,
+    write_plan: Path | None,
+) -> Document:
+    """Return a result in which the pilot run's predictions stand in for measured figures."""
+    try:
+        compiled = compile_configuration(
+            configuration, circuit_text, cache_directory, plan_file_text=plan_file_text
+        )
+        decoder = get_decoder_name(compiled.decoder_model)
+    except RefusalError as error:
+        return build_configuration_result(index, configuration, "refused", str(error))
+    except InvalidInputError as error:
+        raise InvalidInputError(f"configuration {index}: {error}") from None
+    if write_plan:
+        write_output_file(write_plan, compiled.export_plan())
+    plan = dict(compiled.summary)
+    if with_distance:
+        plan["circuit_distance"] = {
+            "before": _find_distance(compiled.circuit),
+            "after": _find_distance(compiled.plan.evaluation.distributed.circuit),
+        }
+    result = build_configuration_result(
+        index, configuration, "completed", plan=plan, decoder=decoder
+    )
+    return result | {key: value for key, value in plan["predicted"].items() if key in result}
+
+
+def plan_sweep(
+    submission: Submission,
+    indices: Sequence[int],
+    *,
+    with_distance: bool,
+    write_plan: Path | None,
+    worker_count: int | None,
+    show_progress: bool,
+) -> Results:
+    """Return the plans of the configurations at `indices`. See `Sweep.plan`."""
+    with tempfile.TemporaryDirectory(prefix="qpunet-plans-") as cache_directory:
+        tasks = [
+            functools.partial(
+                _plan_configuration,
+                index,
+                submission.configurations[index],
+                submission.get_circuit_text(submission.configurations[index]),
+                submission.get_plan_file_text(submission.configurations[index]),
+                cache_directory=Path(cache_directory),
+                with_distance=with_distance,
+                write_plan=write_plan,
+            )
+            for index in indices
+        ]
+        plans = run_in_workers(
+            tasks, "Planning", worker_count=worker_count, show_progress=show_progress
+        )
+    return Results(build_sweep_results(None, submission.name, submission.swept_keys, plans))

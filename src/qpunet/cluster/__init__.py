@@ -1,1 +1,0 @@
-"""Agents, scheduling, supervision and the launcher."""

@@ -1,0 +1,41 @@
+"""The stored form of a plan: the planner's decisions, from which its programs are rebuilt."""
+
+import dataclasses
+import json
+
+import numpy as np
+import zstandard
+
+from qpunet.arrays import pack_arrays, unpack_arrays
+from qpunet.compiler.routing_actions import ACTION, Routing
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.errors import QpunetError
+
+SERIALIZED_PLAN_VERSION = 1
+
+_DELTA_FIELDS = ("position",)
+"""Stored as differences, which repeat from round to round and therefore compress."""
+
+
+def serialize_plan(routing: Routing, options: ScheduleOptions) -> bytes:
+    """Return one byte of `SERIALIZED_PLAN_VERSION`, then a compressed array bundle."""
+    arrays = {name: routing.actions[name] for name in ACTION.names or ()}
+    arrays |= {name: np.diff(arrays[name], prepend=np.int32(0)) for name in _DELTA_FIELDS}
+    arrays |= {"placement": routing.placement, "purification": routing.purification}
+    arrays["options"] = np.frombuffer(json.dumps(dataclasses.asdict(options)).encode(), np.uint8)
+    return bytes([SERIALIZED_PLAN_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
+
+
+def deserialize_plan(serialized_plan: bytes) -> tuple[Routing, ScheduleOptions]:
+    """Invert `serialize_plan`. The array `purification` is optional."""
+    if serialized_plan[0] != SERIALIZED_PLAN_VERSION:
+        raise QpunetError(
+            f"the plan has format version {serialized_plan[0]}, expected {SERIALIZED_PLAN_VERSION}"
+        )
+    arrays = unpack_arrays(bytearray(zstandard.decompress(serialized_plan[1:])))
+    actions = np.zeros(len(arrays["position"]), ACTION)
+    for name in ACTION.names or ():
+        actions[name] = np.cumsum(arrays[name]) if name in _DELTA_FIELDS else arrays[name]
+    options = ScheduleOptions(**json.loads(arrays["options"].tobytes()))
+    purification = arrays.get("purification", np.zeros((0, 3), np.int32))
+    return Routing(arrays["placement"], actions, purification), options

@@ -1,0 +1,352 @@
+"""Starts and stops the hosts of a data directory on this machine."""
+
+import contextlib
+import fcntl
+import http.client
+import json
+import logging
+import os
+import signal
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import psutil
+from msgspec.structs import asdict, replace
+
+from qpunet.deployment import provisioning
+from qpunet.deployment.client_file import ClientSettings
+from qpunet.deployment.machine import (
+    LOADING_KERNELS,
+    DataDirectory,
+    MachineOptions,
+    MachineSettings,
+)
+from qpunet.deployment.ports import PortReservations
+from qpunet.durable_files import write_durably
+from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.gangs.node_options import NodeCounts
+from qpunet.network.identity import JOIN_FILE_NAME, delete_host, list_identities
+from qpunet.processes.supervisor import build_module_command
+from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
+from qpunet.resource_limits import append_limits, require_file_limit
+
+_POLL_INTERVAL_S = 0.02
+_READY_TIMEOUT_S = 120
+_KERNEL_TIMEOUT_S = 1800
+_OPERATOR_TIMEOUT_S = 5
+_WARNING_DELAY_S = 10
+_NO_ANSWER = "it does not answer"
+
+_logger = logging.getLogger(__name__)
+_usages: dict[Path, list[contextlib.ExitStack]] = {}
+"""This process's registrations as a user, by data directory."""
+
+
+@dataclass(frozen=True)
+class ClusterSize:
+    """The size of this machine's part of a cluster. None selects the default.
+
+    Attributes:
+        hosts: by default 3 in a new directory. An existing one never shrinks.
+        cores: sets the numbers of link nodes, decoder nodes and compile workers.
+        memory_limit_bytes: for one compilation or one batch.
+        request_rate: the requests a second that each host accepts from one user.
+    """
+
+    hosts: int | None = None
+    qpu_nodes: int | None = None
+    qpus_per_node: int | None = None
+    cores: int | None = None
+    memory_limit_bytes: int | None = None
+    request_rate: int | None = None
+
+    def __post_init__(self) -> None:
+        for name, value in vars(self).items():
+            if value is not None and value < 1:
+                raise InvalidInputError(f"{name} is {value}, expected at least 1")
+
+    def get_options(self) -> MachineOptions:
+        """Return the part that agents read."""
+        return msgspec.convert(vars(self), MachineOptions)
+
+
+def start_local_cluster(
+    data_directory: Path,
+    size: ClusterSize | None = None,
+    *,
+    port: int | None = None,
+    detach: bool = False,
+    etcd_path: Path | None = None,
+) -> ClientSettings:
+    """Start the hosts of `data_directory` unless they run, and return once all are ready.
+
+    A new directory gets a whole cluster, and an existing one resumes its sweeps.
+
+    Args:
+        port: the first host's HTTP port; the others follow. By default ports are chosen.
+        detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
+            calling process and its other users have ended, however they end.
+    """
+    with contextlib.ExitStack() as usage, contextlib.closing(PortReservations()) as reservations:
+        with _lock_directory(data_directory) as directory:
+            usage.enter_context(_register_user(directory))
+            watchdog_pid = directory.get_watchdog_pid()
+            settings, client = _prepare_directory(
+                directory, size, port, etcd_path, reservations, watchdog_pid is not None
+            )
+            if watchdog_pid:
+                os.kill(watchdog_pid, signal.SIGHUP)
+            else:
+                _spawn_watchdog(directory, reservations)
+                reservations.close()
+        unready_reason = _wait_until_ready(directory, settings, client)
+        if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
+            directory.users_file.unlink(missing_ok=True)
+        if unready_reason:
+            raise QpunetError(unready_reason)
+        if not detach:
+            _usages.setdefault(directory.path, []).append(usage.pop_all())
+    return client
+
+
+def release_local_cluster(data_directory: Path) -> None:
+    """Undo one `start_local_cluster`. If that was the last user, return once the cluster ends."""
+    _usages[data_directory.absolute()].pop().close()
+
+
+def run_in_foreground(
+    data_directory: Path, size: ClusterSize, *, port: int | None, etcd_path: Path | None
+) -> NoReturn:
+    """Replace this process with the watchdog of `data_directory`, for a service manager."""
+    with (
+        _lock_directory(data_directory) as directory,
+        contextlib.closing(PortReservations()) as reservations,
+    ):
+        if directory.get_watchdog_pid():
+            raise QpunetError(f"the cluster in {data_directory} is already running")
+        directory.users_file.unlink(missing_ok=True)
+        _prepare_directory(directory, size, port, etcd_path, reservations, is_running=False)
+        os.execv(sys.executable, _get_watchdog_command(directory, reservations))
+
+
+def create_member(
+    data_directory: Path, address: str, port: int, name: str | None, join_file: Path | None
+) -> None:
+    """Prepare a directory for a cluster of several machines: see `provision_member`."""
+    with _lock_directory(data_directory) as directory:
+        provisioning.provision_member(directory, address, port, name, join_file)
+
+
+def stop_local_cluster(data_directory: Path) -> None:
+    """Return once every process of `data_directory` has ended. Its data stays."""
+    if (pid := DataDirectory(data_directory).get_watchdog_pid()) is None:
+        return
+    with contextlib.suppress(psutil.NoSuchProcess):
+        watchdog = psutil.Process(pid)
+        watchdog.terminate()
+        watchdog.resume()
+        while watchdog.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(_POLL_INTERVAL_S)
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(pid, 0)
+
+
+def delete_last_host(data_directory: Path) -> None:
+    """Stop the directory's last host, which has left the cluster, and delete its files."""
+    with _lock_directory(data_directory) as directory:
+        settings = directory.read_settings()
+        host = list_identities(directory.path)[-1]
+        if settings and len(settings.ports) > 1:
+            settings = replace(settings, ports=dict(list(settings.ports.items())[:-1]))
+            directory.write_settings(settings)
+            client = provisioning.build_client_settings(directory, settings)
+            write_durably(directory.client_file, client.format_toml().encode())
+            if watchdog_pid := directory.get_watchdog_pid():
+                os.kill(watchdog_pid, signal.SIGHUP)
+        else:
+            stop_local_cluster(data_directory)
+            for path in (directory.settings_file, directory.path / JOIN_FILE_NAME):
+                path.unlink(missing_ok=True)
+        delete_host(host)
+
+
+def is_local_cluster_running(data_directory: Path) -> bool:
+    """Return whether the watchdog of `data_directory` is running."""
+    return DataDirectory(data_directory).get_watchdog_pid() is not None
+
+
+@contextlib.contextmanager
+def _register_user(directory: DataDirectory) -> Iterator[None]:
+    """Keep the cluster running inside a block. If it is already stopping, wait until it has."""
+    if directory.get_watchdog_pid() and not directory.users_file.exists():
+        yield
+        return
+    with open(os.open(directory.users_file, os.O_RDWR | os.O_CREAT, 0o600)) as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                if os.fstat(lock.fileno()).st_nlink:
+                    stop_local_cluster(directory.path)
+            fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
+
+
+@contextlib.contextmanager
+def _lock_directory(path: Path) -> Iterator[DataDirectory]:
+    """Create the directory, and exclude other launchers from it."""
+    directory = DataDirectory(Path(path).absolute())
+    try:
+        directory.path.mkdir(0o700, parents=True, exist_ok=True)
+        directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
+        lock = open(os.open(directory.path / "launcher.lock", os.O_CREAT, 0o600))  # noqa: SIM115
+    except OSError as error:
+        raise QpunetError(f"cannot use the data directory {path}: {error}") from error
+    with lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield directory
+
+
+def _prepare_directory(
+    directory: DataDirectory,
+    size: ClusterSize | None,
+    port: int | None,
+    etcd_path: Path | None,
+    reservations: PortReservations,
+    is_running: bool,
+) -> tuple[MachineSettings, ClientSettings]:
+    size = size or ClusterSize()
+    settings = directory.read_settings()
+    if settings and is_running:
+        _require_same_options(settings, size.get_options(), port)
+    if settings is None or settings.is_standalone:
+        settings = provisioning.provision_standalone(
+            directory, size.hosts, port, is_running, reservations
+        )
+    elif port not in (None, *settings.ports.values()):
+        raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
+    if not is_running:
+        etcd = str(find_etcd(etcd_path).absolute())
+        settings = replace(settings, options=size.get_options(), etcd_path=etcd)
+    counts = NodeCounts.from_core_count(settings.options.cores, settings.options.qpu_nodes)
+    require_file_limit(sum(counts.to_dict().values()), len(settings.ports))
+    directory.write_settings(settings)
+    for name in settings.ports:
+        directory.get_error_file(name).unlink(missing_ok=True)
+    client = provisioning.build_client_settings(directory, settings)
+    if client.token:
+        write_durably(directory.client_file, client.format_toml().encode())
+    return settings, client
+
+
+def _require_same_options(
+    settings: MachineSettings, options: MachineOptions, port: int | None
+) -> None:
+    current = asdict(settings.options) | {"port": next(iter(settings.ports.values()))}
+    for name, value in (asdict(options) | {"port": port}).items():
+        if value not in (None, current[name]):
+            raise QpunetError(
+                f"the cluster is running with {name} = {current[name] or 'the default'}; "
+                f"stop it with `qpunet cluster down` to change that to {value}"
+            )
+
+
+def _get_watchdog_command(directory: DataDirectory, reservations: PortReservations) -> list[str]:
+    return build_module_command(
+        "qpunet.deployment.watchdog", directory.path, *reservations.list_descriptors()
+    )
+
+
+def _spawn_watchdog(directory: DataDirectory, reservations: PortReservations) -> None:
+    """Return once it holds its lock. In its own session it gets no Ctrl-C from the terminal."""
+    log_file = directory.get_log_file("watchdog")
+    # `os.posix_spawn` cannot start a session in conda's Python.
+    with open(os.open(log_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600), "ab") as log:
+        watchdog = subprocess.Popen(
+            _get_watchdog_command(directory, reservations),
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+            pass_fds=reservations.list_descriptors(),
+        )
+    while directory.get_watchdog_pid() is None:
+        if watchdog.poll() is not None:
+            raise QpunetError(f"{append_limits('the watchdog exited')}; see {log_file}")
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def _get_unready_reason(
+    settings: MachineSettings, name: str, context: ssl.SSLContext | None
+) -> str | None:
+    address, port = settings.address, settings.ports[name]
+    connection = (
+        http.client.HTTPSConnection(address, port, timeout=5, context=context)
+        if context
+        else http.client.HTTPConnection(address, port, timeout=5)
+    )
+    try:
+        with contextlib.closing(connection):
+            connection.request("GET", "/health")
+            health = json.loads(connection.getresponse().read())
+    except (OSError, ValueError, http.client.HTTPException) as error:
+        return f"{_NO_ANSWER} on port {port}: {error}"
+    match health:
+        case {"machine": settings.machine_id, "reason": str() | None as reason}:
+            return reason
+    return f"another program answers on port {port}"
+
+
+def _get_unready_reasons(
+    settings: MachineSettings, context: ssl.SSLContext | None
+) -> dict[str, str]:
+    reasons = {name: _get_unready_reason(settings, name, context) for name in settings.ports}
+    return {name: reason for name, reason in reasons.items() if reason}
+
+
+def _wait_until_ready(
+    directory: DataDirectory, settings: MachineSettings, client: ClientSettings
+) -> str | None:
+    """Return why the hosts wait for other hosts or for an operator, or None once they serve."""
+    certificate = client.ca_certificate
+    context = ssl.create_default_context(cadata=certificate) if certificate else None
+    started_at = phase_started_at = time.monotonic()
+    last_timeout, has_warned = 0.0, False
+    while reasons := _get_unready_reasons(settings, context):
+        directory.raise_recent_failure()
+        if directory.get_watchdog_pid() is None:
+            raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
+        if not (waiting := {n: r for n, r in reasons.items() if not r.startswith(DEGRADED)}):
+            _logger.warning("%s is %s", *reasons.popitem())
+            break
+        now = time.monotonic()
+        timeout, name = _choose_timeout(waiting, settings.is_standalone)
+        if timeout != last_timeout:
+            last_timeout, phase_started_at, has_warned = timeout, now, False
+        if now > phase_started_at + timeout:
+            return f"{name} is not ready: {reasons[name]}; see {directory.get_log_file(name)}"
+        if now > phase_started_at + _WARNING_DELAY_S and not has_warned:
+            _logger.warning("Waiting for %s: %s", name, reasons[name])
+            has_warned = True
+        time.sleep(_POLL_INTERVAL_S * len(settings.ports) + (now - started_at) / 200)
+    return None
+
+
+def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float, str]:
+    """Return for how long hosts may stay unready for `reasons`, and the host to report then."""
+    others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
+    if not others:
+        return _KERNEL_TIMEOUT_S, next(iter(reasons))
+    if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
+        for name, reason in others.items():
+            if "cluster recover" in reason or ETCD_FAILURE in reason:
+                return _OPERATOR_TIMEOUT_S, name
+    return _READY_TIMEOUT_S, next(iter(others))

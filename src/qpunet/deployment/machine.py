@@ -1,0 +1,147 @@
+"""A machine's data directory: its layout, and the settings of the hosts that run from it."""
+
+import contextlib
+import fcntl
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from qpunet.deployment.client_file import CLIENT_FILE_NAME
+from qpunet.durable_files import write_durably
+from qpunet.errors import QpunetError
+
+LOOPBACK_ADDRESS = "127.0.0.1"
+LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
+"""The one reason for which an agent is not ready that may last minutes and needs no operator."""
+
+_FORMAT_VERSION = 1
+
+
+class MachineOptions(msgspec.Struct, frozen=True):
+    """Options of one start. None selects the default for this machine."""
+
+    qpu_nodes: int | None = None
+    qpus_per_node: int | None = None
+    cores: int | None = None
+    memory_limit_bytes: int | None = None
+    request_rate: int | None = None
+
+
+class MachineSettings(msgspec.Struct, frozen=True):
+    """What the agents of a machine read when they start.
+
+    Attributes:
+        address: the address on which the HTTP API listens.
+        ports: the HTTP port of each host, by name.
+        is_standalone: whether the machine holds the whole cluster.
+    """
+
+    machine_id: str
+    address: str
+    ports: dict[str, int]
+    is_standalone: bool
+    etcd_path: str = ""
+    options: MachineOptions = MachineOptions()
+    version: int = _FORMAT_VERSION
+
+    @property
+    def uses_tls(self) -> bool:
+        """Whether the HTTP API uses HTTPS. Only a standalone cluster, on loopback, does not."""
+        return not self.is_standalone
+
+    def get_endpoint(self, host_name: str) -> str:
+        """Return the base URL of a host's HTTP API."""
+        address = f"[{self.address}]" if ":" in self.address else self.address
+        return f"{'https' if self.uses_tls else 'http'}://{address}:{self.ports[host_name]}"
+
+
+@dataclass(frozen=True)
+class DataDirectory:
+    """The paths of a data directory, apart from the hosts' identities and state."""
+
+    path: Path
+
+    @property
+    def client_file(self) -> Path:
+        """The administrator's client file."""
+        return self.path / CLIENT_FILE_NAME
+
+    @property
+    def settings_file(self) -> Path:
+        """The stored `MachineSettings`."""
+        return self.path / "machine.json"
+
+    @property
+    def token_file(self) -> Path:
+        """The administrator's token, from which `client_file` is rewritten at each start."""
+        return self.path / "administrator.token"
+
+    @property
+    def cache_directory(self) -> Path:
+        """Compiled programs and stages. Every start and stop deletes it."""
+        return self.path / "cache"
+
+    @property
+    def socket_directory(self) -> Path:
+        """The nodes' Unix sockets."""
+        return self.path / "sockets"
+
+    @property
+    def pid_file(self) -> Path:
+        """The watchdog's process ID. The watchdog holds a lock on it for as long as it runs."""
+        return self.path / "watchdog.pid"
+
+    @property
+    def users_file(self) -> Path:
+        """Exists if the cluster is to stop once no process holds a shared lock on this file."""
+        return self.path / "users.lock"
+
+    def get_log_file(self, process_name: str) -> Path:
+        """Return the log of a host's processes, or of the watchdog."""
+        return self.path / "logs" / f"{process_name}.log"
+
+    def get_error_file(self, host_name: str) -> Path:
+        """Return the file in which the watchdog leaves the cause of an agent's recent failure."""
+        return self.path / "logs" / f"{host_name}.error"
+
+    def read_failure(self, host_name: str) -> str | None:
+        """Return why the agent of `host_name` failed, if it did so recently."""
+        with contextlib.suppress(FileNotFoundError):
+            return self.get_error_file(host_name).read_text()
+        return None
+
+    def raise_recent_failure(self) -> None:
+        """Raise `QpunetError` with the cause if an agent has failed recently."""
+        for name in settings.ports if (settings := self.read_settings()) else ():
+            if cause := self.read_failure(name):
+                raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
+
+    def read_settings(self) -> MachineSettings | None:
+        """Return the stored settings, or None if the directory is new."""
+        path = self.settings_file
+        try:
+            settings = msgspec.json.decode(path.read_bytes(), type=MachineSettings)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise QpunetError(f"cannot read {path}: {error}") from error
+        if settings.version != _FORMAT_VERSION:
+            raise QpunetError(f"{path} has version {settings.version}, expected {_FORMAT_VERSION}")
+        return settings
+
+    def write_settings(self, settings: MachineSettings) -> None:
+        """Store `settings`."""
+        write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)))
+
+    def get_watchdog_pid(self) -> int | None:
+        """Return the process ID of the running watchdog, or None if there is none."""
+        with (
+            contextlib.suppress(FileNotFoundError, NotADirectoryError),
+            self.pid_file.open() as file,
+        ):
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return int(file.read())
+        return None

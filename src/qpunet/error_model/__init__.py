@@ -1,0 +1,1 @@
+"""A circuit's faults, and the detectors and observables that they flip."""

@@ -1,0 +1,1 @@
+"""Runs a host's leases: programs, workers, node pools, attempts and stragglers."""

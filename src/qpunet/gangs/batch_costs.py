@@ -1,0 +1,83 @@
+"""What a configuration's batches cost, and how many of them fill a machine."""
+
+import math
+
+from qpunet.engine.frame_format import BLOCK_SHOTS
+from qpunet.gangs.batch_program import BatchProgram
+from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
+from qpunet.scheduler.cpu_costs import update_cost_estimate
+
+TILE_SHOTS = 4096
+"""Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
+
+_INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
+"""CPU time per shot and measurement record, until a measurement replaces it."""
+
+_LONG_STEP_NS = 0.5e9
+_MAX_BLOCK_NS = 2e9
+"""Slower decoders share a block of records, at the cost of receiving and scanning all of it."""
+_MIN_SLICE_NS, _MAX_REQUIRED_SLICE_NS = 20e6, 1e9
+_MIN_SLICE_NS_PER_QPU = 4e6
+"""A slice takes one frame per QPU, of about 100 us at its two ends when caches are cold. This keeps
+that cost at a few percent."""
+
+_CONTROL_LATENCY_NS = 5e6
+_QPU_WAIT_FACTOR = 3
+_OVERSUBSCRIPTION = 3
+_MAX_UNMEASURED_BATCHES = 8
+
+
+class BatchCostModel:
+    """Running estimates for one program.
+
+    Attributes:
+        shot_ns: CPU time per shot by role.
+        measured_roles: the roles for which `shot_ns` is no longer a guess.
+    """
+
+    def __init__(self, program: BatchProgram) -> None:
+        record_count = max(sum(program.qpu_record_counts), 1)
+        self.shot_ns = {role: _INITIAL_RECORD_NS[role] * record_count for role in ROLES}
+        self.measured_roles: set[Role] = set()
+        required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
+        self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
+        self._batch_size = program.batch_size
+
+    @property
+    def may_have_long_steps(self) -> bool:
+        """Whether the decoder is unmeasured, or takes long for even one shot."""
+        return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
+
+    def get_unit_shots(self, role: Role) -> int:
+        """Return the size of the units in which link or decoder nodes divide a batch."""
+        if role == "link":
+            return TILE_SHOTS
+        is_fast = role in self.measured_roles and self.shot_ns[role] * BLOCK_SHOTS <= _MAX_BLOCK_NS
+        return BLOCK_SHOTS if is_fast else WORD_SHOTS
+
+    def record_cpu_time(self, role: Role, cpu_ns: int, shot_count: int) -> None:
+        estimate = self.shot_ns[role] if role in self.measured_roles else None
+        self.shot_ns[role] = update_cost_estimate(estimate, max(cpu_ns, 1) / shot_count)
+        self.measured_roles.add(role)
+
+    def count_filling_qpu_nodes(self, core_count: int) -> int:
+        """Return how many QPU nodes keep up with the other roles on `core_count` cores."""
+        qpu_fraction = self.shot_ns["qpu"] / sum(self.shot_ns.values())
+        return math.ceil(_OVERSUBSCRIPTION * core_count * qpu_fraction)
+
+    def count_filling_batches(self, core_count: int, gang_size: int) -> int:
+        """Return how many batches in flight keep `core_count` cores busy.
+
+        By Little's law, one batch occupies its CPU time divided by its latency on an idle machine.
+        """
+        cpu_ns = {role: shot_ns * self._batch_size for role, shot_ns in self.shot_ns.items()}
+        latency_ns = _CONTROL_LATENCY_NS + cpu_ns["qpu"] * min(_QPU_WAIT_FACTOR / gang_size, 1)
+        for role in ("link", "decoder"):
+            unit_count = math.ceil(self._batch_size / self.get_unit_shots(role))
+            slice_count = min(unit_count, core_count, max(cpu_ns[role] // self.min_slice_ns, 1))
+            latency_ns += cpu_ns[role] / slice_count
+        batch_count = _OVERSUBSCRIPTION * core_count * latency_ns / sum(cpu_ns.values())
+        max_count = _OVERSUBSCRIPTION * core_count
+        if "decoder" not in self.measured_roles:
+            max_count = min(max_count, _MAX_UNMEASURED_BATCHES)
+        return min(math.ceil(batch_count), max_count)

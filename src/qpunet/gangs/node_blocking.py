@@ -1,0 +1,73 @@
+"""Keeps one configuration's long steps from blocking the others.
+
+A node cannot interrupt a step, and a plug-in decoder may take minutes to start or never return.
+Such a node is healthy, but it is *blocked* for every other configuration.
+"""
+
+import contextlib
+import logging
+import math
+import os
+import signal
+from collections.abc import Container, Sequence
+
+import xxhash
+
+from qpunet.gangs.batch import get_batch_token
+from qpunet.gangs.node_handle import NodeHandle
+from qpunet.nodes.task_marker import get_program_tag, read_marker
+
+_BLOCKED_TICKS = 10
+_RESERVED_FRACTION = 1 / 8
+_logger = logging.getLogger(__name__)
+
+
+def _select_unblocked_nodes(nodes: Sequence[NodeHandle], program_key: str) -> list[NodeHandle]:
+    """Return the nodes that are not in a long step of a program other than `program_key`."""
+    tag = get_program_tag(program_key)
+    return [node for node in nodes if node.long_step is None or node.long_step.program_tag == tag]
+
+
+def choose_nodes(
+    nodes: Sequence[NodeHandle], program_key: str, *, is_reserving: bool
+) -> list[NodeHandle]:
+    """Return the candidates for a program's tasks: never none, and unblocked if possible.
+
+    With `is_reserving`, an eighth of `nodes` is left to other programs. All coordinators choose
+    the same eighth.
+    """
+    candidates = _select_unblocked_nodes(nodes, program_key) or list(nodes)
+    if not is_reserving:
+        return candidates
+    ranked_nodes = sorted(nodes, key=lambda node: _hash_node(node, program_key))
+    reserved_nodes = ranked_nodes[: math.ceil(_RESERVED_FRACTION * len(nodes))]
+    return [node for node in candidates if node not in reserved_nodes] or candidates
+
+
+def _hash_node(node: NodeHandle, program_key: str) -> int:
+    return xxhash.xxh3_64_intdigest(f"{program_key} {node.address.id}".encode())
+
+
+def resolve_long_steps(nodes: Sequence[NodeHandle], abandoned_tokens: Container[int]) -> None:
+    """Run one tick for the usable nodes of one role on this machine.
+
+    A node that is still in a step of an abandoned batch is killed, which frees its core. Attempts
+    that wait behind another program's step may start again on other nodes.
+    """
+    for node in nodes:
+        is_busy = (node.health.unanswered_ticks or 0) >= _BLOCKED_TICKS
+        node.long_step = read_marker(node.address.pid, node.marker_location) if is_busy else None
+    for node in nodes:
+        if node.long_step is None:
+            continue
+        if get_batch_token(node.long_step.attempt_id) in abandoned_tokens:
+            _logger.warning(
+                "killing node %s, which is busy with a cancelled batch", node.address.id
+            )
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node.address.pid, signal.SIGKILL)
+            continue
+        for attempt in list(node.attempts.values()):
+            unblocked_nodes = _select_unblocked_nodes(nodes, attempt.program_key)
+            if unblocked_nodes and node not in unblocked_nodes:
+                attempt.handle_blocked_node(node)

@@ -1,0 +1,272 @@
+"""Runs slow tasks in worker processes, off the agent's event loop."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import mmap
+import os
+import signal
+import socket
+from collections import deque
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO, TypeVar
+
+import msgspec
+import psutil
+
+from qpunet.errors import QpunetError, RefusalError
+from qpunet.gangs.worker_tasks import URGENT_MARKER, Failure, Result, Task, WorkerReply
+from qpunet.processes import supervisor
+from qpunet.processes.linux import create_memory_file
+
+_logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result", bound=Result)
+
+_CHECK_INTERVAL_S = 0.5
+_MAX_PAUSED_CHECKS = 4
+_SHORT_TASK_SECONDS = 1.0
+_BACKGROUND_NICENESS = 3
+_BACKGROUND_GROUP_NICENESS = 10
+"""Gives a scheduling group of one process about the weight of one node in the nodes' group."""
+
+_MAX_CRASH_COUNT = 3
+_MAX_KILL_COUNT = 10
+"""SIGKILL usually comes from outside and says little about the task."""
+
+_MIN_AVAILABLE_MEMORY_FRACTION = 0.05
+
+
+class WorkerUnavailableError(Exception):
+    """This host cannot run the task now. The task itself may be fine."""
+
+
+class TaskFailedError(QpunetError):
+    """The task fails on any host. The message is the reason."""
+
+
+@dataclass
+class CpuAccount:
+    """The CPU time of some tasks, which grows while they run and stays if they are cancelled.
+
+    Attributes:
+        is_urgent: whether a user waits for the tasks. Others run at the nodes' priority.
+    """
+
+    is_urgent: bool = True
+    seconds: float = 0.0
+
+
+@dataclass(eq=False)
+class _Worker:
+    exit_code: asyncio.Future[int]
+    account: CpuAccount = field(default_factory=CpuAccount)
+    cpu_seconds: float = 0.0
+    keeps_priority: bool | None = None
+    has_priority_group: bool = False
+    pid: int | None = None
+    paused_check_count: int = 0
+
+    def update_cpu_time(self, cpu_seconds: float) -> None:
+        self.account.seconds += cpu_seconds - self.cpu_seconds
+        self.cpu_seconds = cpu_seconds
+
+    def lower_priority(self) -> None:
+        self.keeps_priority = False
+        with contextlib.suppress(psutil.Error):
+            psutil.Process(self.pid).nice(os.nice(0) + _BACKGROUND_NICENESS)
+
+    def lower_group_priority(self) -> None:
+        """Linux allows one such change in 100 ms, so the monitor repeats this until it succeeds."""
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{self.pid}/autogroup").write_text(str(_BACKGROUND_GROUP_NICENESS))
+            self.has_priority_group = False
+
+    def kill(self, error: Exception | None = None) -> None:
+        if error and not self.exit_code.done():
+            self.exit_code.set_exception(error)
+        if self.pid is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+
+    def kill_if_paused(self) -> None:
+        is_paused = psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
+        self.paused_check_count = self.paused_check_count + 1 if is_paused else 0
+        if self.paused_check_count >= _MAX_PAUSED_CHECKS:
+            self.kill()
+
+
+@dataclass
+class _ForkServer:
+    control: socket.socket
+    process: _Worker
+    starting: deque[_Worker] = field(default_factory=deque)
+    running: dict[int, _Worker] = field(default_factory=dict)
+
+
+class WorkerPool:
+    """Supervises the fork server of `worker_main` and the workers that it forks.
+
+    Args:
+        max_urgent_count: how many long tasks may run at the agent's priority.
+    """
+
+    def __init__(
+        self, cache_directory: Path, memory_limit_bytes: int, max_urgent_count: int
+    ) -> None:
+        self._max_urgent_count = max_urgent_count
+        self._cache_directory = cache_directory
+        self._memory_limit_bytes = memory_limit_bytes
+        self._server: _ForkServer | None = None
+        self._has_started = False
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether a task would start at once."""
+        return self._server is not None
+
+    async def serve(self) -> None:
+        """Keep a fork server running until cancelled. Raises if the first one fails to start."""
+        await supervisor.supervise_process(
+            self._run_server, delay_s=supervisor.FORK_SERVER_RESTART_DELAY_S
+        )
+
+    async def run(
+        self, task: Task, result_type: type[_Result], account: CpuAccount | None = None
+    ) -> _Result:
+        """Return the result of `task`, and charge `account`. Cancellation kills the worker.
+
+        Raises:
+            RefusalError: the task's input is invalid or cannot run as specified.
+            TaskFailedError: it raised, kept crashing or exceeded the memory limit.
+            WorkerUnavailableError: it may succeed later or on another host.
+        """
+        match await self._run_until_reply(task, account or CpuAccount()):
+            case WorkerReply(Failure("refusal", message)):
+                raise RefusalError(message)
+            case WorkerReply(Failure("host", message)):
+                raise WorkerUnavailableError(message)
+            case WorkerReply(Failure(_, message)):
+                raise TaskFailedError(message)
+            case reply:
+                assert isinstance(reply.result, result_type)
+                return reply.result
+
+    async def _run_until_reply(self, task: Task, account: CpuAccount) -> WorkerReply:
+        crash_count = 0
+        for _ in range(_MAX_KILL_COUNT):
+            with open(create_memory_file("task"), "r+b") as file:
+                file.write(msgspec.msgpack.encode(task))
+                file.seek(0)
+                worker = _Worker(asyncio.get_running_loop().create_future(), account)
+                if (exit_code := await self._run_worker(worker, file)) == 0:
+                    size = os.fstat(file.fileno()).st_size
+                    content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
+                    reply = msgspec.msgpack.decode(content, type=WorkerReply)
+                    worker.update_cpu_time(reply.cpu_seconds)
+                    return reply
+            _logger.warning("a worker died", extra={"exit_code": exit_code})
+            crash_count += exit_code != -signal.SIGKILL
+            if crash_count == _MAX_CRASH_COUNT:
+                break
+        cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
+        raise TaskFailedError(f"its worker process died repeatedly ({cause})")
+
+    async def _run_worker(self, worker: _Worker, task_file: IO[bytes]) -> int:
+        if (server := self._server) is None:
+            raise WorkerUnavailableError("the compiler process is starting")
+        try:
+            worker.has_priority_group = worker.account.is_urgent
+            marker = URGENT_MARKER if worker.has_priority_group else b"."
+            socket.send_fds(server.control, [marker], [task_file.fileno()])
+        except OSError as error:
+            raise WorkerUnavailableError(f"cannot reach the compiler process: {error}") from error
+        server.starting.append(worker)
+        try:
+            return await worker.exit_code
+        finally:
+            if worker.pid in server.running:
+                worker.kill()
+
+    async def _run_server(self) -> None:
+        command = supervisor.build_module_command(
+            "qpunet.server.worker_main", self._cache_directory, os.getpid()
+        )
+        control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with control, server_end:
+            async with supervisor.run_subprocess(command, server_end.fileno()) as process:
+                server_end.close()
+                self._has_started |= await self._read_events(control, process.pid)
+        exit_code = process.returncode
+        if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_started:
+            raise QpunetError(f"the compiler process exited with status {exit_code}")
+        _logger.warning("restarting the fork server", extra={"exit_code": exit_code})
+
+    async def _read_events(self, control: socket.socket, server_pid: int) -> bool:
+        """Follow one fork server until it exits. Return whether it ever became ready."""
+        loop = asyncio.get_running_loop()
+        control.setblocking(False)
+        if not await loop.sock_recv(control, 64):
+            return False
+        self._server = server = _ForkServer(control, _Worker(loop.create_future(), pid=server_pid))
+        monitor = asyncio.create_task(self._monitor_workers(server))
+        try:
+            with contextlib.suppress(ConnectionError):
+                while packet := await loop.sock_recv(control, 64):
+                    _handle_event(server, *json.loads(packet))
+        finally:
+            self._server = None
+            monitor.cancel()
+            for worker in (*server.starting, *server.running.values()):
+                worker.kill(WorkerUnavailableError("the compiler process exited"))
+        return True
+
+    async def _monitor_workers(self, server: _ForkServer) -> None:
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+            workers = list(server.running.values())
+            if server.starting or workers:
+                with contextlib.suppress(psutil.Error):
+                    server.process.kill_if_paused()
+                    for worker in workers:
+                        worker.kill_if_paused()
+                        self._enforce_limits(worker, workers)
+            if (
+                len(workers) > 1
+                and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
+            ):
+                workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
+
+    def _enforce_limits(self, worker: _Worker, workers: list[_Worker]) -> None:
+        """Most long tasks lose priority, so that agents and short tasks get a core at once."""
+        process = psutil.Process(worker.pid)
+        worker.update_cpu_time(sum(process.cpu_times()[:2]))
+        if worker.keeps_priority is None and worker.cpu_seconds > _SHORT_TASK_SECONDS:
+            if sum(bool(other.keeps_priority) for other in workers) < self._max_urgent_count:
+                worker.keeps_priority = True
+            else:
+                worker.lower_priority()
+        if worker.has_priority_group and worker.keeps_priority is False:
+            worker.lower_group_priority()
+        if process.memory_info().rss > self._memory_limit_bytes:
+            limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
+            worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
+
+
+def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
+    if exit_code is None:
+        server.running[pid] = worker = server.starting.popleft()
+        worker.pid = pid
+        if worker.exit_code.cancelled():
+            worker.kill()
+        elif not worker.account.is_urgent:
+            worker.lower_priority()
+    elif not (future := server.running.pop(pid).exit_code).done():
+        future.set_result(exit_code)
+
+
+def get_available_memory_fraction() -> float:
+    """Return the fraction of the machine's memory that processes can still allocate."""
+    memory = psutil.virtual_memory()
+    return memory.available / memory.total

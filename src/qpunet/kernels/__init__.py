@@ -1,0 +1,1 @@
+"""Numba decorators, vectors, intrinsics and set tables."""

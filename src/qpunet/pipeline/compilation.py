@@ -1,0 +1,232 @@
+"""The compiler's entry points: from a configuration to its plan and its node programs."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import stim
+import xxhash
+
+from qpunet.arrays import Array, pack_arrays, unpack_arrays
+from qpunet.circuit.annotations import read_annotations
+from qpunet.circuit.coordinates import find_qubit_coordinates
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.model import Circuit
+from qpunet.circuit.parser import parse_circuit
+from qpunet.circuit.products import sort_products
+from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
+from qpunet.compiler.cache import StageCache
+from qpunet.compiler.evaluation import evaluate_routing
+from qpunet.compiler.export import export_circuit, format_circuit
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.frame_lowering import get_record_rows, lower_frames
+from qpunet.compiler.lowering.link_sites import lower_link_program
+from qpunet.compiler.program_files import (
+    compute_program_digest,
+    hash_sampling_files,
+    list_program_files,
+)
+from qpunet.compiler.serialized_plans import deserialize_plan, serialize_plan
+from qpunet.compiler.summary import summarize_plan
+from qpunet.compiler.verifier import verify_plan
+from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
+from qpunet.decoding.decoders import check_installed
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
+from qpunet.decoding.readout import build_readout
+from qpunet.engine.version import ENGINE_VERSION
+from qpunet.errors import RefusalError
+from qpunet.planner.plan_files.reader import read_plan_file
+from qpunet.planner.plan_files.writer import write_plan_file
+from qpunet.planner.selection import SelectedPlan, choose_plan
+from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
+
+
+@dataclass(frozen=True)
+class CompiledConfiguration:
+    """A configuration with its plan. Everything else is derived on first use."""
+
+    configuration: Configuration
+    circuit: Circuit
+    plan: SelectedPlan
+    circuit_text: str | bytes
+    engine_version: int = ENGINE_VERSION
+
+    @property
+    def qpu_count(self) -> int:
+        return self.configuration.network.qpu_count
+
+    @property
+    def batch_size(self) -> int:
+        return self.configuration.batch_size or choose_batch_size(self.circuit, self._decoder_cost)
+
+    @property
+    def qpu_record_counts(self) -> tuple[int, ...]:
+        return tuple(np.bincount(self._record_qpus, minlength=self.qpu_count).tolist())
+
+    @cached_property
+    def summary(self) -> dict[str, Any]:
+        """The plan's cost and predictions, as JSON values."""
+        evaluation, cost = self.plan.evaluation, self._decoder_cost
+        return summarize_plan(self.circuit, evaluation) | {
+            "decoder_requested": self.configuration.decoder,
+            "decoder": get_decoder_name(self.decoder_model) if cost else None,
+            "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
+            "batch_size": self.batch_size,
+            "alternatives": self.plan.alternatives,
+            "qubit_coordinates": find_qubit_coordinates(
+                self.circuit_text, self.circuit.qubit_labels
+            ),
+        }
+
+    @cached_property
+    def serialized_plan(self) -> bytes:
+        """The decisions that `compile_configuration` needs to rebuild the same programs."""
+        return serialize_plan(self.plan.routing, self.plan.options)
+
+    @cached_property
+    def program_digest(self) -> str:
+        """The digest of every program file."""
+        return compute_program_digest(self._sampling_digest, self._readout_file)
+
+    @property
+    def stream_key(self) -> int:
+        """The key of all random streams. Decoder, postselection and shot count do not affect it."""
+        batch_size = self.configuration.batch_size or choose_batch_size(self.circuit)
+        parameters = f"{self.engine_version} {self.configuration.seed} {batch_size}"
+        return xxhash.xxh3_64_intdigest(self._sampling_digest + parameters.encode()) >> 1
+
+    def write_programs(self, directory: Path) -> None:
+        """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
+        directory.mkdir(parents=True, exist_ok=True)
+        contents = [*self._sampling_files, self._readout_file]
+        for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
+            (directory / name).write_bytes(content)
+
+    @cached_property
+    def decoder_model(self) -> dict[str, Array]:
+        """The decoder's arrays, which may not rebuild bit for bit on another machine.
+
+        Raises:
+            RefusalError: the decoder cannot represent the circuit's errors.
+        """
+        distributed = self.plan.evaluation.distributed.circuit
+        return build_decoder_model(
+            self.configuration.decoder,
+            distributed,
+            self.export,
+            self.circuit,
+            input_text=self.circuit_text,
+            options=self.configuration.decoder_options,
+        )
+
+    def build_decoder_model(self) -> bytes:
+        """Return `decoder_model` as it is stored.
+
+        Raises:
+            RefusalError: as `decoder_model`, or the decoder is not installed.
+        """
+        check_installed(self.decoder_model)
+        return pack_arrays(self.decoder_model)
+
+    def export(self) -> str:
+        """Return the distributed circuit as Stim text."""
+        annotations = read_annotations(self.circuit_text)
+        return export_circuit(self.plan.evaluation.noisy, self.circuit, annotations)
+
+    def export_plan(self) -> str:
+        """Return the plan file that reproduces the plan."""
+        return write_plan_file(self.circuit, self.plan.routing, self.plan.options)
+
+    def get_reference_sample(self) -> Array:
+        """Return one noiseless result of every measurement, which records are flips against."""
+        sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
+        return sample
+
+    @cached_property
+    def _decoder_cost(self) -> DecoderCost | None:
+        """None if the decoder refuses the circuit, which can still be exported and sampled."""
+        try:
+            return estimate_decoder_cost(self.decoder_model)
+        except RefusalError:
+            return None
+
+    @property
+    def _record_qpus(self) -> Array:
+        return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
+
+    @cached_property
+    def _sampling_files(self) -> list[bytes]:
+        """The contents of all but the last of `list_program_files`."""
+        link_program, link_sites = lower_link_program(self.plan.evaluation)
+        programs = lower_frames(self.plan.evaluation.distributed, link_sites)
+        return [pack_arrays(program) for program in (link_program, *programs)]
+
+    @cached_property
+    def _sampling_digest(self) -> bytes:
+        return hash_sampling_files(self._sampling_files)
+
+    @cached_property
+    def _readout_file(self) -> bytes:
+        readout = build_readout(
+            self.circuit,
+            get_record_rows(self._record_qpus, self.qpu_count)[0],
+            self._record_qpus,
+            self.qpu_count,
+            self.configuration.postselected_detectors,
+            self.get_reference_sample,
+        )
+        return pack_arrays(readout)
+
+
+def write_decoder_file(model: bytes, directory: Path) -> None:
+    """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
+    arrays = add_lookup_tables(unpack_arrays(bytearray(model)))
+    (directory / "decoder.bin").write_bytes(pack_arrays(arrays))
+
+
+def compile_configuration(
+    configuration: Configuration,
+    circuit_text: str | bytes | None,
+    cache_directory: Path | None = None,
+    serialized_plan: bytes | None = None,
+    plan_file_text: bytes | None = None,
+) -> CompiledConfiguration:
+    """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
+
+    Args:
+        circuit_text: the Stim text of a stored circuit; None for a generated one.
+        cache_directory: where stages are shared with other configurations.
+        serialized_plan: an earlier result's `serialized_plan`, which replaces the search for a
+            plan.
+        plan_file_text: the text of `configuration.plan.file`.
+
+    Raises:
+        InvalidInputError: the circuit is malformed, or the configuration does not match it.
+        RefusalError: no plan fits the network and the budget.
+    """
+    source = configuration.circuit
+    if isinstance(source, GeneratedCircuit):
+        circuit_text = generate_circuit_text(
+            source.generator, source.distance, source.rounds, source.noise
+        )
+    if circuit_text is None:
+        raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
+    circuit = parse_circuit(circuit_text)
+    hardware = Hardware.from_configuration(configuration)
+    if serialized_plan is None and configuration.plan.file:
+        if plan_file_text is None:
+            raise ValueError("plan_file_text is None, but configuration.plan.file is set")
+        plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
+    elif serialized_plan is None:
+        cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
+        plan = choose_plan(circuit, configuration, hardware, cache)
+    else:
+        routing, options = deserialize_plan(serialized_plan)
+        sorted_circuit = sort_products(circuit, routing.placement)
+        plan = SelectedPlan(
+            routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
+        )
+    verify_plan(plan.evaluation)
+    return CompiledConfiguration(configuration, circuit, plan, circuit_text)

@@ -1,0 +1,41 @@
+"""Linux process controls that the standard library lacks."""
+
+import ctypes
+import os
+import signal
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+_MFD_CLOEXEC = 1
+
+SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+"""Keeps numerical libraries from starting a thread per core, which also makes `fork` safe."""
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_prctl = _libc.prctl
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when the thread of `parent_pid` that started it ends."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of every descendant whose own parent exits."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of an anonymous file. conda's Python has no `os.memfd_create`."""
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
+
+
+def release_free_memory() -> None:
+    """Return the C allocator's free pages to the system."""
+    if hasattr(_libc, "malloc_trim"):
+        _libc.malloc_trim(0)

@@ -1,0 +1,153 @@
+"""What worker processes do: compile, replay batches, run estimates and parse large submissions."""
+
+import fcntl
+import json
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from qpunet.analysis.replies import build_reply
+from qpunet.arrays import map_arrays
+from qpunet.compiler.cache import hash_source_code
+from qpunet.decoding.readout import extract_samples, get_bit_count
+from qpunet.engine.frames import FrameProgram
+from qpunet.engine.local import run_batch
+from qpunet.engine.streams import derive_batch_key
+from qpunet.errors import QpunetError
+from qpunet.estimation.runs import Estimator
+from qpunet.gangs.worker_tasks import (
+    MANIFEST_FILE_NAME,
+    MODEL_FILE_NAME,
+    Analysis,
+    AnalysisTask,
+    Compilation,
+    CompileTask,
+    EstimateRun,
+    EstimateTask,
+    Manifest,
+    ParseTask,
+    PlanExport,
+    PlanExportTask,
+    Result,
+    Samples,
+    SampleTask,
+    Task,
+)
+from qpunet.ledger.blobs import compute_digest
+from qpunet.ledger.model import Plan
+from qpunet.paths import get_cache_directory
+from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
+from qpunet.pipeline.estimation_file import write_estimation_file
+from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
+from qpunet.server.submissions import parse_submission
+from qpunet.spec.batches import combine_digests
+from qpunet.spec.configuration import Configuration
+
+_REFERENCE_FILE_NAME = "reference.npy"
+_EVENT_BYTES = 2
+
+
+def run_task(task: Task) -> Result:
+    """Run `task` in this process."""
+    if isinstance(task, AnalysisTask):
+        return Analysis(memoryview(build_reply(**msgspec.structs.asdict(task))))
+    if isinstance(task, ParseTask):
+        return parse_submission(task)
+    if isinstance(task, EstimateTask):
+        estimator = Estimator(Path(task.program_directory))
+        return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
+    if isinstance(task, PlanExportTask):
+        configuration = Configuration.model_validate_json(task.configuration_json)
+        compiled = compile_configuration(
+            configuration, task.circuit, serialized_plan=task.serialized_plan
+        )
+        return PlanExport(memoryview(compiled.export_plan().encode()))
+    return _compile_programs(task) if isinstance(task, CompileTask) else _replay_batch(task)
+
+
+def load_kernels(cache_directory: Path) -> None:
+    """Compile tiny configurations, which loads the compiler's kernels and lazy imports.
+
+    Until a marker file says that the kernels are cached, one process compiles and the others wait.
+    """
+    marker_path = get_cache_directory() / "kernels" / f"compiler-{hash_source_code()[:16]}"
+    marker_path.parent.mkdir(parents=True, exist_ok=True)
+    with marker_path.open("a") as marker, tempfile.TemporaryDirectory(dir=cache_directory) as path:
+        if not marker_path.stat().st_size:
+            fcntl.flock(marker, fcntl.LOCK_EX)
+        if marker_path.stat().st_size:
+            fcntl.flock(marker, fcntl.LOCK_UN)
+        for settings in EXAMPLE_SETTINGS:
+            _compile_programs(CompileTask(json.dumps(settings), None, path, path))
+        marker.truncate(1)
+
+
+def build_manifest(directory: Path, qpu_count: int) -> Manifest:
+    """Describe the QPU programs in `directory`."""
+    record_counts, peers = [], []
+    shot_bytes = _EVENT_BYTES * float(
+        map_arrays(directory / "link.bin")["expected_event_count"].item()
+    )
+    for qpu in range(qpu_count):
+        program = FrameProgram(map_arrays(directory / f"qpu-{qpu}.bin"))
+        record_counts.append(program.record_count)
+        peers.append(tuple(program.peers))
+        shot_bytes += (program.row_count + 2 * program.sizes["packed_sites"]) / 8
+    return Manifest(tuple(record_counts), tuple(peers), shot_bytes)
+
+
+def _compile_programs(task: CompileTask) -> Compilation:
+    directory = Path(task.output_directory)
+    compiled = compile_configuration(
+        Configuration.model_validate_json(task.configuration_json),
+        task.circuit,
+        Path(task.cache_directory),
+        task.serialized_plan,
+        plan_file_text=task.plan_file,
+    )
+    compiled.write_programs(directory)
+    manifest = build_manifest(directory, compiled.qpu_count)
+    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+    model_path = directory / MODEL_FILE_NAME
+    decoder_digest = None
+    if "decoder_model" in task.extra_files:
+        model = compiled.build_decoder_model()
+        decoder_digest = compute_digest(model)
+        model_path.write_bytes(model)
+    if model_path.exists():  # A directory for replaying samples has no decoder.
+        write_decoder_file(model_path.read_bytes(), directory)
+    if "estimation" in task.extra_files:
+        write_estimation_file(compiled, directory)
+    if "reference_sample" in task.extra_files:
+        np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+    if task.serialized_plan:
+        return Compilation(compiled.program_digest, decoder_digest)
+    plan = Plan(
+        compiled.serialized_plan,
+        msgspec.json.encode(compiled.summary).decode(),
+        compiled.program_digest,
+        compiled.engine_version,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_count,
+        decoder_digest,
+    )
+    return Compilation(compiled.program_digest, decoder_digest, plan)
+
+
+def _replay_batch(task: SampleTask) -> Samples:
+    directory = Path(task.program_directory)
+    batch_key = derive_batch_key(task.stream_key, task.batch_index)
+    records, qpu_records, _ = run_batch(directory, batch_key, task.shot_count)
+    digest = combine_digests(record.digest for record in qpu_records)
+    if digest != task.shot_digest:
+        raise QpunetError(
+            f"the replay of batch {task.batch_index} has digest {digest}, "
+            f"but {task.shot_digest} was committed"
+        )
+    readout = map_arrays(directory / "readout.bin")
+    reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
+    samples = extract_samples(readout, records, task.shot_count, task.kind, reference)
+    return Samples(memoryview(samples.tobytes()), get_bit_count(readout, task.kind))

@@ -1,0 +1,29 @@
+from qpunet.gangs.program_cache import ProgramCache
+
+
+def publish(cache, name, content="program"):
+    directory = cache.create_directory()
+    (directory.path / "link.bin").write_text(content)
+    cache.publish_directory(directory, name)
+    return directory
+
+
+def test_eviction_bounds_the_cache_and_spares_what_any_host_has_open(tmp_path):
+    first_host, second_host = ProgramCache(tmp_path), ProgramCache(tmp_path)
+    with publish(first_host, "open"):
+        for index in range(100):
+            publish(second_host, f"closed-{index}").close()
+        second_host.evict()
+        assert len(list(tmp_path.rglob("link.bin"))) == 17
+        assert first_host.open_directory("closed-0") is None
+        with second_host.open_directory("open") as directory:
+            assert (directory.path / "link.bin").read_text() == "program"
+
+
+def test_a_second_publication_leaves_both_directories_usable(tmp_path):
+    cache = ProgramCache(tmp_path)
+    with publish(cache, "name", "first") as first, publish(cache, "name", "second") as second:
+        assert (first.path / "link.bin").read_text() == "first"
+        assert (second.path / "link.bin").read_text() == "second"
+        first.delete()
+        assert cache.open_directory("name") is None

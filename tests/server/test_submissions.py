@@ -1,0 +1,39 @@
+import json
+
+import pytest
+
+from qpunet.errors import InvalidInputError
+from qpunet.gangs.worker_tasks import ParseTask
+from qpunet.server.submissions import parse_submission
+from qpunet.spec.configuration import hash_circuit_text
+
+
+@pytest.mark.parametrize(
+    ("entry", "count", "message"),
+    [
+        (b'{"network": {"qpu_count": 2}}', 10_001, "10,001 configurations; the limit is 10,000"),
+        (b"{}", 2_000_001, "2,000,001 objects; the limit"),
+        (b"0", 20_000_002, "20,000,001 values; the limit"),
+    ],
+)
+def test_an_oversized_list_is_refused_before_validation(entry, count, message):
+    body = b'{"name": "large", "configurations": [%s]}' % ((entry + b",") * count)[:-1]
+    with pytest.raises(InvalidInputError, match=message):
+        parse_submission(ParseTask(body, "ada"))
+
+
+@pytest.mark.parametrize(
+    "body", [b"", b"\xff", b"[]", b'{"configurations": ' + b"[" * 100_000], ids=len
+)
+def test_a_malformed_body_is_invalid_input(body):
+    with pytest.raises(InvalidInputError):
+        parse_submission(ParseTask(body, "ada"))
+
+
+def test_an_oversized_circuit_is_refused_before_it_is_stored():
+    text = "# 😀\r\nREPEAT 99999999 {\r\nH 0\r\n}"
+    digest = hash_circuit_text(text)
+    configuration = {"circuit": {"digest": digest, "name": "a"}, "network": {"qpu_count": 2}}
+    body = {"name": "large", "configurations": [configuration], "circuits": {digest: text}}
+    with pytest.raises(InvalidInputError, match=f"{digest}.*line 2.*the limit is 32,000,000"):
+        parse_submission(ParseTask(json.dumps(body).encode(), "ada"))
