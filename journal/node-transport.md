@@ -64,3 +64,21 @@ server were ready in 14 s at a load average of 19, with 2.6 GB in all.
 
 A 20,401-qubit circuit (distance 101, 50 rounds) on 1,000 QPUs gave the same digest on 1,000 nodes as on
 16. Connections open on first use, and the cut is local, so a batch has 8,705 correction frames.
+
+## Frames on a busy machine
+
+The table of options has warm caches. In a full cluster a frame costs about 100 us at its two ends: a state
+plan with 0.18 more frames a shot than a gate plan took 20 us more. Decoder slices are therefore at least
+4 ms per QPU instead of 1, and a correction that completes no phase no longer causes a step. Neither gain
+was measured by itself.
+
+These did not help, on 8 vCPUs of Zen 4 in alternating runs:
+
+| Variant | Default, us a shot | Variant |
+|---|---|---|
+| Huge pages in malloc, QPUs | 32, 26, 37 | 29, 32, 42 |
+| Batches of 32,768 shots, with half the frames, QPUs | 32, 26, 37 | 36, 35, 28, with up to 45% more memory |
+| `SCHED_BATCH`, all roles with decoding, mean of 5 | 236 | 234 |
+| `SCHED_BATCH` with time slices of 20 ms | 236 | 234 |
+
+So the guess that nodes lose time by evicting each other's caches was wrong.

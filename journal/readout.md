@@ -57,3 +57,28 @@ number of rounds, and then need a large elimination. That was not built. A forwa
 frames keeps the elimination reduced as it goes. It takes 0.09 s for the reference circuit without
 its observable (51,841 checks with 87,651 entries), 2.3 s for a monitored random circuit with 1,000
 qubits and 30,000 measurements, and 14 s at distance 99.
+
+## Record blocks
+
+With one row per record for the whole batch, a QPU node copied each decoder's slice with a stride, the
+decoder copied each step with a stride, and a step of 8 words ran the scalar loop. Records are now stored
+as blocks of 512 shots, one cache line a row. A slice is contiguous, and detectors are evaluated, counted
+and transposed as vectors of 8 words. A block is scanned once, however many steps decode it.
+
+| Measurement, on a busy Xeon unless stated | Before | After |
+|---|---|---|
+| Decoder nodes in a cluster, reference size, `decoder = "none"`, us a shot | 16.6, 18.0, 20.1 | 12.5, 12.2, 11.9 |
+| The same on 8 vCPUs of Zen 4 with warm nodes, against 21da57e | 11.2, 8.2, 12.5 | 4.5, 3.7, 5.4 |
+| `benchmarks/readout.py` at distance 31, with defect lists, us | 12.6 to 20.5 | 10.2 to 17.4 |
+| At distance 3, ns | 37 to 54 | 10.7 to 14.6 |
+| At distance 3, after constant widths in the cache lookup, ns | | 5.9 to 6.5 |
+
+What remains of a reference shot is 0.9 us to join the QPUs' blocks, 2.5 to 4.5 to scan them and 2.2 to 3.3
+to list defects. The guess for the scan was 1.5 us, but a block of 3.4 MB does not fit in the L2 cache.
+
+A slice receives every block that it touches, so slices are whole blocks unless a block takes over 2 s to
+decode. A configuration's first batches were at first still cut by words, which sent 15% more record
+bytes over 500,000 shots.
+
+Evaluating detectors on the QPU nodes and sending only the decoded half would halve the record bytes. It
+was not built, because QPU programs would then depend on the decoder.
