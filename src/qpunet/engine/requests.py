@@ -8,31 +8,16 @@ from qpunet.arrays import Array, Row
 from qpunet.engine import stored_pairs
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_never, widen_time
-from qpunet.engine.decoherence import (
-    ErrorSampler,
-)
+from qpunet.engine.decoherence import ErrorSampler
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
-from qpunet.engine.link_totals import (
-    ATTEMPT_SUM,
-    add_to_row,
-    get_link_row,
-)
+from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
 from qpunet.engine.pools import record_claims, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, TimelineTotals
-from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.jit import inline_kernel, leaf_kernel
-from qpunet.kernels.simd import (
-    Vector,
-    allocate_aligned,
-    convert,
-    get_rows,
-    load,
-    pack_mask,
-    store,
-)
+from qpunet.kernels.jit import inline_kernel
+from qpunet.kernels.simd import Vector, allocate_aligned, convert, get_rows, load, pack_mask, store
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
@@ -52,7 +37,6 @@ class Workspace(NamedTuple):
     Attributes:
         bases: see `clock_window`.
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
-        durations: the time that those samples take on their first hops, in the registers' type.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
         route: a `Route` without hops.
@@ -61,7 +45,6 @@ class Workspace(NamedTuple):
     registers: Array
     bases: Array
     draws: Array
-    durations: Array
     first_draws: Array
     sampler: ErrorSampler
     pairs: PairScratch
@@ -79,26 +62,11 @@ def create_workspace(
         allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
         allocate_aligned(LANE_COUNT, np.int32),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
-        allocate_aligned(DRAW_BLOCK * LANE_COUNT, register_type),
         np.empty(0, np.float32),
         sampler,
         stored_pairs.create_pair_scratch(timeline),
         create_route(timeline, max_draw_count),
     )
-
-
-@leaf_kernel
-def _convert_draws(
-    requests: Array, hops: Array, draws: Array, durations: Array, sums: Array
-) -> None:
-    """Fill `durations`, and count the attempts of the direct `requests`."""
-    keep_code_compact()
-    for index, request in enumerate(requests):
-        hop = hops[np.uint64(request.hop_start)]
-        if hop.link == request.hop_start:
-            attempts = count_attempts(hop, load(draws, index * LANE_COUNT))
-            store(durations, index * LANE_COUNT, convert(to_ticks(hop, attempts), durations.dtype))
-            add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
 
 
 @inline_kernel
@@ -112,15 +80,14 @@ def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, i
         stride = len(first_draws) // request_count
         for row in range(count):
             store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
-    requests = get_rows(timeline.requests, index, count)
-    _convert_draws(
-        requests, timeline.hops, workspace.draws, workspace.durations, workspace.pairs.sums
-    )
 
 
 @inline_kernel
-def _load_duration(workspace: Workspace, index: int) -> Vector:
-    return load(workspace.durations, (index & DRAW_BLOCK - 1) * LANE_COUNT)
+def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
+    """Return how long the attempts of direct request `index` take, and count them."""
+    attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
+    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+    return convert(to_ticks(hop, attempts), workspace.registers.dtype)
 
 
 @inline_kernel
@@ -136,10 +103,8 @@ def serve_plain_request(
 ) -> tuple[Vector, Vector, Vector]:
     """Return the times of `TimelineTotals.trace`."""
     hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
-    duration, unrolled = (
-        _load_duration(workspace, index),
-        (_unroll_claim(claims[0]), _unroll_claim(claims[1])),
-    )
+    duration = _draw_duration(workspace, hop, index)
+    unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
     ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
     start, herald = herald_pairs(workspace.registers, unrolled, (ready, ready, duration), ticks)
     record_claims(workspace.registers, unrolled, start, herald)
@@ -158,10 +123,8 @@ def _herald_direct_pair(
     (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
     request = timeline.requests[np.uint64(index)]
     hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
-    duration, ticks = (
-        _load_duration(workspace, index),
-        (timeline.parameters[0].protocol_time, hop.attempt_time),
-    )
+    duration = _draw_duration(workspace, hop, index)
+    ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
     start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
     if not pack_mask(herald < ready):
         return start, herald - duration, herald

@@ -21,7 +21,6 @@ from qpunet.kernels.simd import (
     convert,
     get_half_lane_indices,
     get_lane,
-    load,
     load_short,
     multiply_add,
     reinterpret,
@@ -156,11 +155,9 @@ def fill_exponentials(samples: Array, key: Any, index: int) -> None:
     c = reinterpret(load_short(samples, 2 * SHORT_LANES), np.uint32)
     d = reinterpret(load_short(samples, 3 * SHORT_LANES), np.uint32)
     for offset in range(0, len(samples), SHORT_LANES):
-        store(samples, offset, reinterpret(a + d >> 1, np.float32))
+        store(samples, offset, to_coarse_exponential(reinterpret(a + d >> 1, np.int32)))
         c, d = c ^ a, d ^ b
         a, b, c, d = a ^ d, b ^ c, c ^ b << 9, d << 11 | d >> 21
-    for offset in range(0, len(samples), VECTOR_LANES):
-        store(samples, offset, to_coarse_exponential(reinterpret(load(samples, offset), np.int32)))
 
 
 @inline_kernel
