@@ -127,3 +127,19 @@ Not built, with the estimates that decided it:
   By instruction count that saves about 7%, before the doubled cache traffic.
 - **A certificate of the logical class for a slab along one boundary.** The slab's own gap must exceed the plain distance
   from its far side to the other boundary. Defects about halve distances, so the slab would be two thirds of the graph.
+
+### Deep tables for dense graphs
+
+The rejection of 16 levels came from a processor with a 300 MB cache. On 8 Zen 4 vCPUs with eight processes, on the
+rebuilt planner's cuts, a graph search misses the cache on most nodes. Ranges over four processes, against 8 levels:
+
+| Change | Z, F = 0.99 | X, F = 0.97 | X, F = 0.95 | X, state, F = 0.96 |
+|---|---|---|---|---|
+| 16 levels (59 MB, 1.3 s) | 0.98-1.01 | 0.96-1.00 | 0.86-0.93 | 0.91-0.95 |
+| 24 levels (85 MB, 1.8 s) | 0.99-1.01 | 0.96-0.99 | 0.80-0.86 | 0.85-0.93 |
+| 8 levels of four rows | 0.97-1.05 | 0.96-0.99 | 0.89-0.94 | 0.94-1.02 |
+| Passes by block, as for large shots | 1.00-1.05 | 1.00-1.05 | 0.97-1.03 | 0.90-0.99 |
+| Near rows of 10 entries | 0.94-1.02 | 0.94-1.01 | 0.95-1.01 | 0.93-0.99 |
+
+A graph now gets 24 levels if over 8% of its nodes are expected to be defects, which lies between the second column
+(7%) and the last two (10%). The last three changes were within the noise, or no better than more levels.

@@ -63,7 +63,7 @@ def is_matchable(circuit: Circuit) -> bool:
         return False
     if not len(graph["node_detectors"]):
         return True
-    edges = [graph[key] for key in ("edge_nodes", "edge_weights", "edge_observables")]
+    edges = graph["edge_nodes"], graph["edge_weights"], graph["edge_observables"]
     matcher = Matcher(build_matching_tables(len(graph["node_detectors"]), *edges))
     part_failures = _sum_mispredicted_faults(parts, matcher, graph["node_detectors"])
     if parts.has_hyperedges() and part_failures > MAX_FAILURE_RATIO * _sum_ambiguous_faults(parts):

@@ -10,6 +10,7 @@ Every model has these arrays, and those of its decoder:
 
 import dataclasses
 import json
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -22,15 +23,21 @@ from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.decoding.correlations import build_correlated_model
 from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
-from qpunet.decoding.graph import build_matching_graph, remove_likely_faults
+from qpunet.decoding.graph import WEIGHT_SCALE, build_matching_graph, remove_likely_faults
 from qpunet.decoding.hypergraphs import build_hypergraph_model
 from qpunet.decoding.matchability import is_matchable, is_small
 from qpunet.decoding.matching import build_matching_tables
+from qpunet.decoding.matching.tables import MIN_LEVEL_COUNT
 from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_model, is_decomposable
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel, propagate_deterministic
 from qpunet.errors import InvalidInputError
 from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
+
+_DENSE_DEFECT_FRACTION = 0.08
+_DEEP_LEVEL_COUNT = 24
+_MAX_DEEP_NODE_COUNT = 100_000
+"""Deep tables take 3.3 KB a node."""
 
 _DEFAULT_OPTIONS = DecoderOptions()
 
@@ -98,8 +105,22 @@ def add_lookup_tables(model_arrays: ArrayBundle) -> dict[str, Array]:
     node_count = len(model_arrays["node_detectors"])
     if get_decoder_name(model_arrays) != "matching" or not node_count:
         return dict(model_arrays)
-    edges = [model_arrays[key] for key in ("edge_nodes", "edge_weights", "edge_observables")]
-    return {**model_arrays, **build_matching_tables(node_count, *edges)}
+    edges = (
+        model_arrays["edge_nodes"],
+        model_arrays["edge_weights"],
+        model_arrays["edge_observables"],
+    )
+    level_count = choose_level_count(node_count, model_arrays["edge_weights"])
+    return {**model_arrays, **build_matching_tables(node_count, *edges, level_count)}
+
+
+def choose_level_count(node_count: int, edge_weights: Array) -> int:
+    """Give the matcher deep tables where defects are dense: journal/matcher-tuning.md."""
+    counts = np.bincount(edge_weights)
+    # About exp(-weight / WEIGHT_SCALE), in operations that round alike on every processor.
+    odds = np.cumprod(np.full(len(counts), (2 * WEIGHT_SCALE - 1) / (2 * WEIGHT_SCALE + 1)))
+    is_dense = 2 * math.fsum(counts * odds) > _DENSE_DEFECT_FRACTION * node_count
+    return _DEEP_LEVEL_COUNT if is_dense and node_count <= _MAX_DEEP_NODE_COUNT else MIN_LEVEL_COUNT
 
 
 def get_decoder_name(model_arrays: ArrayBundle) -> str:

@@ -22,6 +22,15 @@ def create_matcher(graph):
     return Matcher(store_and_load(build_matching_tables(*graph)))
 
 
+def test_deeper_tables_give_the_same_weights():
+    graph, syndromes, _ = create_lattice_problem((12, 12, 12), (0.04,) * 3, 50, is_periodic=True)
+    weights = [
+        Matcher(build_matching_tables(*graph, level_count)).decode(*list_defects(syndromes))[1]
+        for level_count in (8, 24)
+    ]
+    assert weights[0].min() > 0 and np.array_equal(*weights)
+
+
 def create_graph(node_count, edges):
     """Each edge is (node, node, weight, observable mask)."""
     table = np.array(edges, np.int64).reshape(-1, 4)

@@ -17,7 +17,7 @@ from qpunet.decoding.matching.state import (
     Syndrome,
     prefetch_vertex,
 )
-from qpunet.decoding.matching.tables import LEVEL_COUNT, ROW_SIZE, ROWS_PER_LEVEL, TABULATED_COUNT
+from qpunet.decoding.matching.tables import ROW_SIZE, ROWS_PER_LEVEL, count_tabulated_nodes
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
 from qpunet.kernels.simd import count_trailing_zeros, prefetch
@@ -147,7 +147,8 @@ def _extend_by_search(state: State, syndrome: Syndrome, vertex: int) -> None:
     if region.reach == INFINITE_DISTANCE:
         state.counters.search_budget = -1
         return
-    max_count = TABULATED_COUNT << (region.level - LEVEL_COUNT + 1)
+    level_count = state.counters.level_count
+    max_count = count_tabulated_nodes(level_count) << (region.level - level_count + 1)
     count = find_nearest(
         syndrome.graph, syndrome.search, syndrome.nodes[vertex], max_count, NO_NODE
     )
@@ -165,7 +166,7 @@ def _extend_by_search(state: State, syndrome: Syndrome, vertex: int) -> None:
 def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Add the next candidates of `vertex`. Its reach grows unless they are all equally far."""
     keep_code_compact()
-    if state.regions[vertex].level < LEVEL_COUNT:
+    if state.regions[vertex].level < state.counters.level_count:
         _extend_by_rows(state, syndrome, vertex)
     else:
         _extend_by_search(state, syndrome, vertex)

@@ -57,6 +57,7 @@ class Matcher:
             weights=np.empty(shot_count, np.int64),
             roots=np.empty(max_size, np.int32),
         )
+        self._state.counters["level_count"] = len(self._tables.far_rows)
         decode_shots(self._state, self._syndrome, shots)
         for shot in np.flatnonzero(shots.weights == UNSOLVED).tolist():
             nodes = shots.defects[defect_offsets[shot] : defect_offsets[shot + 1]]

@@ -90,6 +90,7 @@ _LIST = np.dtype([("start", "i4"), ("stop", "i4"), ("nearest", "i8")])
 _COUNTERS = np.dtype(
     [
         ("node_count", "i8"),
+        ("level_count", "i8"),  # of the tables
         ("vertex_count", "i8"),
         ("region_count", "i8"),
         ("free_blossom", "i8"),

@@ -34,10 +34,7 @@ FORMAT_VERSION = 1
 ROW_SIZE = 14
 ROWS_PER_LEVEL = 2
 
-LEVEL_COUNT = 8
-"""Twice as many decode up to 16% faster for twice the memory: journal/matcher-tuning.md."""
-TABULATED_COUNT = (2 + ROWS_PER_LEVEL * LEVEL_COUNT) * ROW_SIZE + 16
-"""How many neighbours are searched to fill a node's rows, which omit some."""
+MIN_LEVEL_COUNT = 8
 
 _ROW = np.dtype(
     [
@@ -56,7 +53,7 @@ class Tables(NamedTuple):
     """What the matcher reads beside the `Graph`."""
 
     near_rows: Array  # _ROW[nodes]
-    far_rows: Array  # _ROW[LEVEL_COUNT, nodes, ROWS_PER_LEVEL]
+    far_rows: Array  # _ROW[levels, nodes, ROWS_PER_LEVEL]
     boundary_arcs: Array  # int32[nodes]: the last arc of the path from the boundary
     arc_edges: Array  # int32[arcs]
     edge_nodes: Array  # int32[edges, 2]
@@ -71,7 +68,11 @@ class _Arrays(NamedTuple):
 
 
 def build_matching_tables(
-    detector_count: int, edge_nodes: Array, edge_weights: Array, edge_observables: Array
+    detector_count: int,
+    edge_nodes: Array,
+    edge_weights: Array,
+    edge_observables: Array,
+    level_count: int = MIN_LEVEL_COUNT,
 ) -> dict[str, Array]:
     """Return the arrays for a `Matcher`. They can be mapped from a file and shared by processes.
 
@@ -81,12 +82,14 @@ def build_matching_tables(
             of the lightest counts. Loops are ignored.
         edge_weights: int32, from 0 to `MAX_EDGE_WEIGHT`.
         edge_observables: uint64, shape (edge_count, word_count): what each edge flips.
+        level_count: the levels of far rows. More of them replace searches, at 128 bytes a node.
 
     Raises:
         ValueError: a node or a weight is out of range.
     """
     check_range("edge_nodes", edge_nodes, -1, detector_count - 1)
     check_range("edge_weights", edge_weights, 0, MAX_EDGE_WEIGHT)
+    check_range("level_count", np.array([level_count]), MIN_LEVEL_COUNT, 256)
     edges = _select_edges(detector_count, edge_nodes, edge_weights)
     edge_nodes, edge_weights = (a[edges].astype(np.int32) for a in (edge_nodes, edge_weights))
     edge_observables = edge_observables[edges].astype(np.uint64)
@@ -95,14 +98,14 @@ def build_matching_tables(
     )
     tables = Tables(
         near_rows=np.zeros(detector_count, _ROW),
-        far_rows=np.zeros((LEVEL_COUNT, detector_count, ROWS_PER_LEVEL), _ROW),
+        far_rows=np.zeros((level_count, detector_count, ROWS_PER_LEVEL), _ROW),
         boundary_arcs=np.zeros(detector_count, np.int32),
         arc_edges=arc_edges,
         edge_nodes=edge_nodes,
         edge_weights=edge_weights,
         edge_observables=edge_observables,
     )
-    _fill_tables(_Arrays(graph, allocate_search(graph), tables), detector_count)
+    _fill_tables(_Arrays(graph, allocate_search(graph), tables), detector_count, level_count)
     arrays = {**graph._asdict(), **tables._asdict(), "matching_version": np.array([FORMAT_VERSION])}
     # Rows are stored as bytes, because the array format has no subarray fields.
     return {name: a.view(np.uint8) if a.dtype == _ROW else a for name, a in arrays.items()}
@@ -153,10 +156,18 @@ def _build_graph(node_count: int, edge_nodes: Array, edge_paths: Array) -> tuple
 
 
 @int64_kernel
-def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, count: int) -> int:
+def count_tabulated_nodes(level_count: int) -> int:
+    """Return how many neighbours are searched to fill a node's rows, which omit some."""
+    return (2 + ROWS_PER_LEVEL * level_count) * ROW_SIZE + 16
+
+
+@int64_kernel
+def _fill_row(
+    row: Any, near_rows: Any, node: int, results: Any, cursor: int, count: int, max_count: int
+) -> int:
     """Fill `row` from `results[cursor:count]`, and return the first index that it does not cover.
 
-    The last of TABULATED_COUNT results only bounds the reach. A neighbour that does not fit in 16
+    The last of `max_count` results only bounds the reach. A neighbour that does not fit in 16
     bits ends the node's rows, and the matcher then searches the graph instead.
     """
     keep_code_compact()
@@ -166,7 +177,7 @@ def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, co
         target, path = results[cursor].target, results[cursor].path
         is_covered = target < node and path >> LABEL_BITS < near_rows[target].reach
         has_room = size < ROW_SIZE and abs(target - node) <= _MAX_ROW_OFFSET
-        if path > _MAX_ROW_PATH or cursor == TABULATED_COUNT - 1 or not (is_covered or has_room):
+        if path > _MAX_ROW_PATH or cursor == max_count - 1 or not (is_covered or has_room):
             reach = min(reach, path >> LABEL_BITS)
             break
         if not is_covered:
@@ -180,7 +191,8 @@ def _fill_row(row: Any, near_rows: Any, node: int, results: Any, cursor: int, co
 
 
 @leaf_kernel
-def _fill_tables(arrays: _Arrays, node_count: int) -> None:
+def _fill_tables(arrays: _Arrays, node_count: int, level_count: int) -> None:
+    max_count = count_tabulated_nodes(level_count)
     graph, search, tables = get_pointers(arrays)
     near_rows, results = tables.near_rows, search.results
     for index in range(find_nearest(graph, search, node_count, node_count, NO_NODE)):
@@ -189,9 +201,11 @@ def _fill_tables(arrays: _Arrays, node_count: int) -> None:
         tables.boundary_arcs[node] = search.parent_arcs[node]
     for node in range(node_count):
         near_rows[node].boundary_path = graph.boundary_paths[node]
-        count = find_nearest(graph, search, node, TABULATED_COUNT, NO_NODE)
-        cursor = _fill_row(near_rows[node], near_rows, node, results, 0, count)
-        for level in range(LEVEL_COUNT):
+        count = find_nearest(graph, search, node, max_count, NO_NODE)
+        cursor = _fill_row(near_rows[node], near_rows, node, results, 0, count, max_count)
+        for level in range(level_count):
             first_row = (level * node_count + node) * ROWS_PER_LEVEL
             for row in range(first_row, first_row + ROWS_PER_LEVEL):
-                cursor = _fill_row(tables.far_rows[row], near_rows, node, results, cursor, count)
+                cursor = _fill_row(
+                    tables.far_rows[row], near_rows, node, results, cursor, count, max_count
+                )

@@ -35,6 +35,7 @@ from qpunet.decoding.matching.state import (
     reverse_edge,
     store_edge,
 )
+from qpunet.decoding.matching.tables import MIN_LEVEL_COUNT
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 from qpunet.kernels.simd import prefetch
@@ -139,6 +140,8 @@ def _run_pass(
     keep_code_compact()
     suspended_count, start, stop = span
     max_level, max_members = _PASS_LIMITS[pass_index, 0], _PASS_LIMITS[pass_index, 1]
+    if max_level > MIN_LEVEL_COUNT:  # These levels count the searches after the last far row.
+        max_level += state.counters.level_count - MIN_LEVEL_COUNT
     for position in range(start, stop):
         vertex = roots[position]
         _prefetch_beyond(state, syndrome, vertex)
