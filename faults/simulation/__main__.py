@@ -11,11 +11,12 @@ from typing import Annotated
 
 import typer
 
-from faults.simulation.bugs import BUGS, plant_bug
+from faults.simulation.bugs import BUGS, DETECTABLE_BUG_NAMES, plant_bug
 from faults.simulation.checker import ViolationError
 from faults.simulation.schedule import run_schedule
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
+_BugName = Annotated[str | None, typer.Option(help=", ".join(BUGS))]
 
 
 @app.callback()
@@ -62,18 +63,18 @@ def run_schedules(first_seed: int = 0, count: int = 2000, processes: int = 1) ->
 
 
 @app.command("bugs")
-def find_bugs(first_seed: int = 0, count: int = 10_000, processes: int = 1) -> None:
+def find_bugs(
+    first_seed: int = 0, count: int = 10_000, processes: int = 1, bug: _BugName = None
+) -> None:
     """Print the first seed that finds each planted bug, and exit with code 1 if one is missed."""
     find_bug = partial(_find_bug, range(first_seed, first_seed + count))
     with ProcessPoolExecutor(processes, initializer=configure_process) as pool:
-        results = list(pool.map(find_bug, BUGS))
+        results = list(pool.map(find_bug, [bug] if bug else DETECTABLE_BUG_NAMES))
     raise typer.Exit(0 if all(results) else 1)
 
 
 @app.command("replay")
-def replay_schedule(
-    seed: int, bug: Annotated[str | None, typer.Option(help=", ".join(BUGS))] = None
-) -> None:
+def replay_schedule(seed: int, bug: _BugName = None) -> None:
     """Print every fault, event and instruction of one schedule."""
     with plant_bug(bug) if bug else nullcontext():
         run_schedule(seed, print)

@@ -73,6 +73,15 @@ BUGS = {
     ),
 }
 
+_RARE_BUG_NAMES = {
+    "admission-below-head",
+    "commit-of-earlier-epoch",
+    "one-round-of-promises",
+    "snapshot-before-blobs",
+}
+DETECTABLE_BUG_NAMES = sorted(BUGS.keys() - _RARE_BUG_NAMES)
+"""Those that 10,000 schedules find: see journal/replication-state-machine.md."""
+
 
 @contextmanager
 def plant_bug(name: str) -> Iterator[None]:

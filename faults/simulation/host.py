@@ -100,7 +100,7 @@ class SimulatedHost(Process):
     def _send_health(self, _: None) -> None:
         etcd, is_writable = self._cluster.etcd.get_cluster(self.name), not self.replica.is_full
         report = EtcdReport(etcd.epoch if etcd else None, self._etcd_token)
-        self.send_event(events.HealthChanged(events.Health(report, is_writable, is_writable)))
+        self.send_event(events.HealthChanged(events.HostHealth(report, is_writable, is_writable)))
 
     def send_request(
         self, method: Method[Any, Any], request: object, handle_response: Callback, epoch: int = 0

@@ -9,20 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from faults.simulation.bugs import BUGS, plant_bug
+from faults.simulation.bugs import DETECTABLE_BUG_NAMES, plant_bug
 from faults.simulation.checker import ViolationError
 from faults.simulation.schedule import run_schedule
 
 SCHEDULE_COUNT = 2000
 SHARD_COUNT = 4
-RARE_BUGS = {
-    "admission-below-head",
-    "commit-of-earlier-epoch",
-    "one-round-of-promises",
-    "snapshot-before-blobs",
-}
-"""Not found within 10,000 schedules: see journal/replication-state-machine.md."""
-
 FIRST_SEEDS = {
     "read-before-first-commit": 850,
     "false-relay-reports": 857,
@@ -60,7 +52,11 @@ def test_promises_hold_in_every_schedule(shard_index):
     assert min(counts["drawn faults"], counts["appends"], counts["reads"]) > 3 * len(seeds)
 
 
-@pytest.mark.parametrize("name", sorted(BUGS.keys() - RARE_BUGS))
+def test_election_allows_a_host_to_become_intact_during_its_poll():
+    assert find_violating_seed([98_022]) is None
+
+
+@pytest.mark.parametrize("name", DETECTABLE_BUG_NAMES)
 def test_simulation_finds_planted_bug(name):
     first_seed = FIRST_SEEDS.get(name, 0)
     with plant_bug(name):

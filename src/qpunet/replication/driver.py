@@ -151,7 +151,7 @@ class Driver:
         new_events, self._events = self._events, []
         if self._is_closed:
             return
-        health = events.Health(
+        health = events.HostHealth(
             self.etcd.get_report(),
             self.disk.has_space,
             self.disk.is_writable,

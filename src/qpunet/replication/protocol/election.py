@@ -133,7 +133,7 @@ class Election:
             raise UnavailableError(
                 "this host is not a voting member of the cluster: its certificate is revoked"
             )
-        if not self._replica.is_intact:
+        if not (self._replica.is_intact and poll.reports[self._name].is_intact):
             reason = "the replica is empty, and no leader has called this host yet"
             raise UnavailableError(self._host.health.join_refusal or reason)
         if (index := poll.best.head.position.index) < self._host.settings.membership_index:

@@ -13,7 +13,7 @@ from qpunet.replication.protocol.instructions import Operation
 from qpunet.replication.protocol.messages import AppendResponse, EtcdReport
 
 
-class Health(msgspec.Struct, frozen=True):
+class HostHealth(msgspec.Struct, frozen=True):
     """What the driver observes of the host's resources.
 
     Attributes:
@@ -59,7 +59,7 @@ class OperationFinished(msgspec.Struct):
 class HealthChanged(msgspec.Struct):
     """The host's resources are now as in `health`."""
 
-    health: Health
+    health: HostHealth
 
 
 class LeaderStopped(msgspec.Struct):

@@ -10,7 +10,7 @@ from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
 from qpunet.network.members import Member
-from qpunet.replication.protocol.events import Health
+from qpunet.replication.protocol.events import HostHealth
 from qpunet.replication.protocol.instructions import PublishStatus, SetRelay
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
@@ -99,7 +99,7 @@ class HostState:
         self.generator = generator
         self.runner = runner
         self.procedures = ProcedureGroup(runner)
-        self.health = Health()
+        self.health = HostHealth()
         self.open_snapshot_count = 0
         self._relay: Member | None = None
         self.start_incarnation()

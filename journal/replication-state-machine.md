@@ -1,0 +1,80 @@
+# The replication protocol as a state machine
+
+## Problem
+
+Every promise rests on the replication protocol, which read clocks and sockets throughout. Only process tests
+could check it, at about two faults a second on 32 cores, and a failure did not replay. Most of its files reached
+into one class, `Participant`, and it had two import cycles.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An explicit transition table, as in Dask's worker | Not built. An election has about a dozen sequential waits, each with a failure path. As named states they would hide the order on which safety depends, and could not be compared line by line with code that had passed 917 faults. |
+| Keep asyncio, with a virtual-time event loop and fake sockets | Not built. It is the smallest change, but nothing would mark where I/O begins, and a stray clock or thread would break replay unnoticed. |
+| Typed events and instructions outside, coroutines inside | Chosen. A procedure's suspended frame is its state. The price is `procedures.py`, a scheduler of 260 lines, and that a state cannot be serialised. |
+
+The log is read synchronously through `ReplicaView`, because a mirror in the state machine would be a second copy
+to keep right. The simulation subclasses `Replica`, so its rules for epochs and conflicting records run too.
+etcd's maintenance stayed in the driver: it only talks to etcd, and its failure only ends a term.
+
+Nothing was removed as a duplicate of etcd. The poll and the ranking of candidates look like an election, but they
+decide whether an epoch may start, which is when no etcd exists.
+
+## Cost
+
+`benchmarks.cluster.ledger`, before and after, alternately, on a busy 32-core machine. The last run after the change
+came later than the others, because the disk had filled.
+
+| Measure | Before | After |
+|---|---|---|
+| `latency`: commit, median (ms) | 13.3, 8.3, 8.7 | 8.7, 9.1, 8.0 |
+| Read, median (ms) | 1.8, 2.0, 1.9 | 2.2, 2.3, 2.2 |
+| Read, p99 (ms) | 4, 39, 37 | 20, 78, 78 |
+| Concurrent commits a second | 1,341, 1,307, 1,889 | 841, 1,713, 1,779 |
+| `leader --hosts 12`: cores | 0.185, 0.193, 0.180 | 0.174, 0.195, 0.217 |
+
+A read takes 0.3 ms longer, probably because each step waits for the next loop iteration. Its p99 was higher in all
+three pairs, for no known reason. 128 hosts were not measured.
+
+## Bugs of the released protocol
+
+- **A snapshot carried pending records without their blobs.** If the leader's disk was lost just then, the receiver
+  had the latest log, and a blob that it needed existed nowhere. Every election failed to copy that log, for good.
+  Random schedules found it: 2 of 12,000 made no progress, and one was traced to this. Those blobs now come first.
+  Dropping the pending records instead would let an admitted host lose one that it had acknowledged.
+- **A promotion did not count as a change of members.** A disk from after two joins but before their promotions has
+  one voter, and passed the check against `membership.json`. Cut off, it ran as a split brain although only `host-I/`
+  was old. It was found by reading, not by random schedules. A scripted one broke P2 for 11 of 200 seeds, and for
+  none after the fix.
+- **An election raised `ValueError`** if the host became intact during its own poll. It was logged and the election
+  repeated, so nothing was lost. Seed 98,022 found it.
+- **Two short periods in which a host claimed blobs that it lacked**, found by reading: when the periodic scan ran
+  during a write, and between installing a snapshot and scanning it.
+
+## Planted bugs
+
+`python -m faults.simulation bugs` gives the first seed that finds each:
+
+| Seed | Bugs |
+|---|---|
+| 0 | `record-before-blobs`, `term-without-compare-and-swap`* |
+| 1 | `half-is-a-majority`, `peer-read-ignores-head` |
+| 8, 29, 35 | `read-without-confirmation`, `restarted-host-counts`, `epoch-without-catch-up` |
+| 850, 857, 892 | `read-before-first-commit`, `false-relay-reports`, `acknowledgement-of-other-log` |
+| 1,135 and 2,864 | `leader-ignores-later-term`*, `bare-majority-cold-start` |
+| None below 10,000 | `admission-below-head`, `commit-of-earlier-epoch`, `one-round-of-promises`, `snapshot-before-blobs` |
+
+Those marked * show as a lack of progress. The last row is the simulation's limit: a rule that matters only after
+several exactly timed faults can be broken without a violation. `--bug NAME` searches for one of them further.
+
+## What failed
+
+- **The first schedules repaired everything just after the last fault.** With up to 6 s of clients first, and more
+  requests, `read-without-confirmation` fell from seed 912 to 8.
+- **Most joins were dropped**, because they went to a random host, often the new one, which has no leader. The scripted
+  schedule above showed that by finding nothing.
+- **The first violation was the simulation's own.** It reordered two reports of a disk's state after a pause.
+- **One run of `test_relays.py` failed, and the cause is unknown.** At a load of 75, one host neither answered nor
+  wrote a checkpoint for 90 s after `SIGCONT`, so its whole event loop had stopped. It did not recur in 42 runs
+  that would have dumped its stack, nor in over 900 further pauses.
