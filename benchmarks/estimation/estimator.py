@@ -1,7 +1,7 @@
 """Checks estimates against exact rates and direct sampling, and measures their cost.
 
-    python -m benchmarks.estimation.estimator SUITE --seed 1 --indices 0:280 --processes 32 >>
-    rows.jsonl python -m benchmarks.estimation.estimator summary < rows.jsonl
+    python -m benchmarks.estimation.estimator SUITE --indices 0:210 --processes 32 >> rows.jsonl
+    python -m benchmarks.estimation.estimator summary < rows.jsonl
 
 Each index is an independent single-core job that prints one JSON line. Indices beyond a suite's
 cases repeat them with other random streams, and the summary pools their sampled shots.

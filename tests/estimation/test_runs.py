@@ -4,9 +4,12 @@ import pytest
 
 from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
 from qpunet.arrays import map_arrays
+from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
+from qpunet.estimation.model_file import write_uncut_model
 from qpunet.estimation.runs import Estimator
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
@@ -42,7 +45,7 @@ def test_postselection_divides_by_the_kept_shots(tmp_path):
 
 
 def test_each_shot_has_its_own_waits(tmp_path):
-    """The mean wait would give a rate 110 times lower."""
+    """The mean wait would give a rate 106 times lower."""
     text, sections, expected_rate = build_waiting_code(9, 20)
     estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1, 1.15)
     assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.25, abs=0)
@@ -88,9 +91,16 @@ def test_run_depends_only_on_key_and_index(tmp_path):
     [
         ("X_ERROR(0.1) 0\nM 0", "no observable"),
         (build_repetition_codes((41, 0.05))[0], "nearly every shot is discarded"),
+        ("M 0\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-1]", "no shot fails"),
         ("Z_ERROR(0.1) 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]", "no shot fails"),
     ],
 )
 def test_refusal_names_cause(text, reason, tmp_path):
     with pytest.raises(RefusalError, match=reason):
         create_estimator(compile_text(text, NETWORK, {"postselected_detectors": "all"}), tmp_path)
+
+
+def test_slow_decoder_is_refused(tmp_path):
+    circuit = parse_circuit(generate_code_memory(build_bicycle_code(), 12, 3e-3))
+    with pytest.raises(RefusalError, match=r'decoder "bposd" would take at least [\d,]+ s'):
+        write_uncut_model(circuit, "bposd", tmp_path)

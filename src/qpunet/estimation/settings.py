@@ -100,10 +100,8 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         if start_scale * level_factor * level_factor <= 1:
             start_scale = 1.0
     level_count = compute_log(start_scale) / -compute_log(level_factor)
-    particle_s, variance = (
-        level_count * level_s + shot_count * decode_s,
-        level_count * level_variance,
-    )
+    particle_s = level_count * level_s + shot_count * decode_s
+    variance = level_count * level_variance
     min_count = max(variance / _MAX_RUN_VARIANCE, _MIN_PARTICLE_COUNT)
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
@@ -119,7 +117,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         start_scale=start_scale,
         start_failure_count=3 * particle_count // 2,
         max_start_count=32 * shot_count * particle_count,
-        level_factor=1 - _LEVEL_LOG_RATIO / exponent,
+        level_factor=level_factor,
         particle_count=particle_count,
         timeline_move_count=min(min(level_s / 2, 5e-4) / timeline_s, 32.0),
         planted_count=planted_count if first_limit else 0,

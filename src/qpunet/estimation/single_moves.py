@@ -204,7 +204,7 @@ def _move_shots(
     shots: FaultShots,
     schedule: tuple[float, float, float],
 ) -> tuple[SetTable, Array]:
-    """`schedule` is the low scale and the sweeps. With no sweeps, a weight says if a shot fails."""
+    """`schedule` is (low scale, sweeps, hop rate). With 0 sweeps, failing shots get weight 1."""
     chain, noise = get_pointers(chain_arrays), get_pointers(noise_arrays)
     old_offsets, old_faults = shots.faults
     offsets, weights = np.zeros(len(old_offsets), np.int32), np.empty(len(shots.timelines))
