@@ -167,8 +167,8 @@ So only fewer operations could help.
 
 In int16 the floor on this core is 31 us. Padding the inputs to a fixed number gained nothing.
 
-16 bits hold 3.2 s at a tick of 100 us, so each shot moves its own base. A wait of over 2 s is detected and
-the run repeats in int32 with the same results. That happens on a line of 16 QPUs and with purification.
+16 bits hold 6.5 s at a tick of 100 us, so each shot moves its own base. A clock that is read over about 5 s late is
+detected, and the run repeats in int32 with the same results.
 
 ## The other changes
 
@@ -188,7 +188,7 @@ vector extensions gives the same bits. Two register widths raise the kernel's co
 
 ## Result
 
-`python -m benchmarks.throughput.schedule`, baseline plans, microseconds a shot: the range of six runs in three alternations on the Xeon.
+`python -m benchmarks.throughput.schedule`, baseline plans, microseconds a shot: the range of six runs in three alternations on the Xeon (commit 5fb2d96).
 
 | Case | Version 1 | Version 2 | Seconds a shot, 1 and 2 |
 |---|---|---|---|
@@ -202,6 +202,20 @@ vector extensions gives the same bits. Two register widths raise the kernel's co
 
 A shared EPYC core takes 55 to 61 us for `48`. Prefetching pairs costs 1.7 times as much. Fast or rare attempts
 need int32: 114 us at a success probability of 1e-4 against 95 in version 1, and 153 against 94 with certain links.
+
+On eight Zen 4 threads at once, with graph partitions (ranges of two to seven alternations):
+
+| Variant | Gates, 52 QPUs | States, 52 | States, 40, with prefetching |
+|---|---|---|---|
+| Only positive int16 values, a window of 2 s | 66 to 75 | 87 to 101 | 192 to 291, in int32 |
+| The whole range, and draws converted to ticks in blocks (commit 7ecd5dc) | 77 to 82 | 102 to 105 | 202 to 209 |
+| That, always prefetching clocks | 80 to 84 | 100 to 102 | 206 to 213 |
+| **The whole range, draws converted in each request, one loop for bits and logarithm** | 73 to 78 | 93 to 100 | 197 to 200 |
+| That, with regions of 13 QPUs | 70 to 74 | 87 to 99 | 194 to 206 |
+
+So the wider window costs ordinary plans up to 8% and saves slow ones a quarter. Of the first row's 72 us, requests take
+49, the other steps 17 and waiting errors 6. Six rounds cost the same per round as 54, so memory is not the limit.
+Depth 1 is no cheaper there (90 us), because only the default depth is unrolled.
 
 The aim for the reference circuit was 30 us, which is this design's floor on the Xeon. Not tried: blocks that take in every
 operation with slack, which might save a tenth, and 16-bit draws from tables, which AVX2 cannot look up.
