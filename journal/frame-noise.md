@@ -72,3 +72,20 @@ depending on how well the two overlap.
 The goal of 20 us in a cluster is missed. On Zen 4, 6 to 9 us are system time. On the Xeon, Python takes
 14 us averaged over a gate plan and a state plan; the latter has 75 phases a QPU and 6.5 times the
 messages. Corrections are two uniformly random bits a pair, so their bytes cannot shrink.
+
+## Against the targets
+
+At 4dec52c on Zen 4, in three runs. AVX2 is the same processor with `NUMBA_CPU_NAME=znver3` and
+`NUMBA_CPU_FEATURES=+avx2,+fma,+bmi,+bmi2,+popcnt,-avx512f`.
+
+| Target | Measured | Met |
+|---|---|---|
+| Links and QPUs within 60 us | 116, 101, 101, of which links 79, 67, 68 | No |
+| All nodes without decoding within Stim's time, AVX-512 | 122, 107, 106 us against 184, 136, 120 | Yes |
+| The same with AVX2 | 119, 124, 113 us against 129, 156, 136 | Yes |
+| Distance 3 at least 2 times sinter (extrapolated from 5 s) | 6.8, 7.3, 7.1 | Yes |
+| Ten times the circuit within 15 times a shot (Xeon, ac80f73, one run of 262,144 shots) | 17.5: links 16.8, QPUs 18.7, decoders 17.5 | No |
+
+The large circuit has 12.9 times the pairs, and ran at a load of 150 or more against about 25. In a shorter
+run its QPU kernels took 11 times the reference's. The QPUs' excess is Python and system time, because
+1,000 QPUs and batches of half the size make 31 times the tasks a shot.
