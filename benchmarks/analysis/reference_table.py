@@ -20,12 +20,20 @@ def build_row(result: dict[str, Any], swept_keys: list[str]) -> dict[str, Any]:
     row = {key: result["parameters"][key] for key in swept_keys} | {"state": result["state"]}
     if not result["committed_shots"]:
         return row
+    estimate = result["estimate"] or {}
+    low, high = estimate.get("confidence_interval") or (None, None)
+    rates = {
+        "predicted_error_rate": result["predicted_error_rate"],
+        "estimated_error_rate": estimate.get("logical_error_rate"),
+        "estimate_low": low,
+        "estimate_high": high,
+    }
     return {
         **row,
         **{name: round(result[name]) for name in COUNT_FIELDS},
         "mean_duration_s": f"{result['mean_duration_s']:.3f}",
         "mean_pair_fidelity": f"{result['mean_pair_fidelity']:.4f}",
-        "expected_faults": f"{sum(result['plan']['expected_faults'].values()):.1f}",
+        **{name: "" if rate is None else f"{rate:.2e}" for name, rate in rates.items()},
         "cpu_us_per_shot": round(1e6 * get_shot_cpu_s(result)),
         "outcome_digest": result["outcome_digest"],
     }
