@@ -35,7 +35,8 @@ continues beyond the bands too, and the estimate is a conflict.
 
 At distance 19 splitting sees the mode in a few runs, which are then 10 to 30 times the mean. The bands should cancel
 their part of those, but were skipped because planting looked negligible beside such a run. They now also run if splitting's own
-shots lie in planting's share.
+shots lie in planting's share. The final version gives 0.93, 0.83 and 0.97 of the three sums, in 99, 60 and 552 s. So
+part of the distance-15 mode is probably still lost.
 
 ## Not built
 

@@ -61,7 +61,7 @@ planted paths, the waits and the allowance for few, skewed runs.
 | Raise unlikely faults more (intensity to a power) | Variance 66 to 128 instead of 72 to 115 |
 | Bridge from planted paths instead of descending | Projected 180 to 220 s, before the failing shots are found |
 | Runs of 8 particles | Relative variance about 0.7: 48 and 61 runs, 318 and 396 s |
-| One particle for each level, and a start one level lower (105962f) | Kept; see [the figures](../docs/estimates.md#measurements) |
+| One particle for each level, and a start one level lower (105962f) | Kept for its lower skew. I predicted 220 s, and measured 288 to 702 s on other machines |
 
 Not tried: moving faults more often near the chain. The window must be a function of the shot, and the far moves are only a quarter
 of the time.
@@ -84,3 +84,11 @@ Student's interval for the logarithm of the mean, with stopping, on log-normal r
 | Widened by 1.25 x relative error x relative deviation | 95% | 95% | 93% | 92% | 92% |
 
 Stopping biases the mean by at most -3%.
+
+## Validation
+
+The figures in [the manual](../docs/estimates.md#measurements) use seeds drawn after 9984a29. One later change (a635da1) only
+plants fewer shots where the path graph is large: erasure circuits spent 10 s a run on weights and 0.6 s on decoding.
+
+- The worst sampled case, erasures with state teleportation, had the ratio 1.44 for one estimate against 100 errors. Three estimates against 4,888 errors gave 1.09.
+- The first direct sample at distance 31 was too small: 8 errors, or 3.1e-8, against an estimate of 3.7e-8. The second used worse links.
