@@ -19,6 +19,12 @@ def assert_each_batch_ran_once(jobs):
         assert job.committed == Counter(range(job.batch_count))
 
 
+def assert_equal_shares(simulation, user_count):
+    """No user has 10% more CPU time than another."""
+    assert len(simulation.cpu_seconds) == user_count
+    assert max(simulation.cpu_seconds.values()) < 1.1 * min(simulation.cpu_seconds.values())
+
+
 @pytest.mark.parametrize("machine_count", [1, 4])
 def test_one_configuration_fills_every_core(machine_count):
     simulation = Simulation(machine_count)
@@ -83,8 +89,7 @@ def test_users_get_equal_cpu_time_whatever_they_submit(machine_count):
     simulation.run(60)
     simulation.cpu_seconds.clear()
     simulation.run(240)
-    assert len(simulation.cpu_seconds) == 4
-    assert max(simulation.cpu_seconds.values()) < 1.1 * min(simulation.cpu_seconds.values())
+    assert_equal_shares(simulation, 4)
 
 
 def test_a_late_user_gets_an_equal_share_and_no_more():
@@ -94,7 +99,7 @@ def test_a_late_user_gets_an_equal_share_and_no_more():
     simulation.submit("late", 1, 10**5, batch_seconds=0.5, compile_seconds=1)
     simulation.cpu_seconds.clear()
     simulation.run(20)
-    assert simulation.cpu_seconds["late"] == pytest.approx(simulation.cpu_seconds["early"], rel=0.1)
+    assert_equal_shares(simulation, 2)
 
 
 def test_compiling_on_an_idle_cluster_leaves_no_long_debt():
@@ -106,7 +111,7 @@ def test_compiling_on_an_idle_cluster_leaves_no_long_debt():
     simulation.run(80)
     simulation.cpu_seconds.clear()
     simulation.run(60)
-    assert simulation.cpu_seconds["first"] > 0.5 * simulation.cpu_seconds.total() / 16
+    assert_equal_shares(simulation, 16)
 
 
 def test_using_cores_while_the_others_compile_leaves_no_long_debt():
@@ -117,7 +122,7 @@ def test_using_cores_while_the_others_compile_leaves_no_long_debt():
     simulation.run(90)
     simulation.cpu_seconds.clear()
     simulation.run(60)
-    assert simulation.cpu_seconds["first"] > 0.8 * simulation.cpu_seconds.total() / 40
+    assert_equal_shares(simulation, 40)
 
 
 def test_later_users_take_over_machines_that_hold_the_first_users_programs():
@@ -128,8 +133,7 @@ def test_later_users_take_over_machines_that_hold_the_first_users_programs():
     simulation.run(80)
     simulation.cpu_seconds.clear()
     simulation.run(40)
-    assert len(simulation.cpu_seconds) == 10
-    assert max(simulation.cpu_seconds.values()) < 1.5 * min(simulation.cpu_seconds.values())
+    assert_equal_shares(simulation, 10)
 
 
 def test_very_long_batches_get_their_share_of_a_small_machine():
@@ -137,7 +141,7 @@ def test_very_long_batches_get_their_share_of_a_small_machine():
     simulation.submit("short", 1, 10**5, batch_seconds=1, compile_seconds=1)
     simulation.submit("long", 1, 10**5, batch_seconds=100, compile_seconds=1)
     simulation.run(1000)
-    assert simulation.cpu_seconds["long"] == pytest.approx(simulation.cpu_seconds["short"], rel=0.2)
+    assert_equal_shares(simulation, 2)
 
 
 @pytest.mark.parametrize("user", ["newcomer", "user-0"])
@@ -270,7 +274,7 @@ def test_many_tiny_sweeps_get_their_users_whole_share():
     simulation.run(20)
     simulation.cpu_seconds.clear()
     simulation.run(40)
-    assert simulation.cpu_seconds["tiny"] == pytest.approx(simulation.cpu_seconds["large"], rel=0.2)
+    assert_equal_shares(simulation, 2)
 
 
 def test_the_schedulers_call_count_does_not_grow_with_the_backlog():
