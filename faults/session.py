@@ -68,10 +68,6 @@ def summarize_reply(operation: str, body: Mapping[str, Any]) -> Any:
     return None
 
 
-def _derive_token(user_name: str, administrator_header: str) -> str:
-    return hashlib.sha256((user_name + administrator_header).encode()).hexdigest()
-
-
 class Session:
     """One client. Unless it `sends_position`, nothing but the hosts prevents a stale read."""
 
@@ -84,6 +80,8 @@ class Session:
         self._failure_times_s: dict[str, float] = {}
         self._history = history
         self._position = (0, 0) if sends_position else None
+        self.user_name: str | None = None
+        """A user that this session has added, and acts as. None is the administrator."""
 
     def select_responsive(self, endpoints: Sequence[str]) -> Sequence[str]:
         """Return the endpoints that have not failed recently, or all of them if there is none."""
@@ -99,13 +97,12 @@ class Session:
         url = endpoint + path.format(key=key, sweep_id=sweep_id, argument=argument)
         body = build_submission(key, argument) if operation == "submit" else None
         headers = {POSITION_HEADER: "{}.{}".format(*self._position)} if self._position else {}
-        token = _derive_token(key, self._http.headers["Authorization"])
         if operation == "add_user":
-            body = {"name": key, "token": token}
+            body = {"name": key, "token": self._derive_token(key)}
         elif operation == "estimate":
             body = {"precision": ESTIMATE_PRECISION}
-        elif operation == "authenticate":
-            headers["Authorization"] = f"Bearer {token}"
+        if user_name := key if operation == "authenticate" else self.user_name:
+            headers["Authorization"] = f"Bearer {self._derive_token(user_name)}"
         start_s = self._history.get_time()
         call = Call(self.name, endpoint, operation, key, argument, start_s, 0.0, NO_REPLY, None)
         call.sent_position = self._position
@@ -119,6 +116,10 @@ class Session:
             self._failure_times_s[endpoint] = call.end_s
         self._history.add_event(call)
         return call
+
+    def _derive_token(self, user_name: str) -> str:
+        administrator_header = self._http.headers["Authorization"]
+        return hashlib.sha256((user_name + administrator_header).encode()).hexdigest()
 
     def _read_response(self, call: Call, response: httpx.Response) -> None:
         call.status = response.status_code

@@ -56,7 +56,7 @@ class _Sweep:
 
 @dataclass
 class Workload:
-    """Each writer keeps one sweep unfinished. Every request goes to a random host.
+    """Each writer is a user who keeps one sweep unfinished. Every request goes to a random host.
 
     Attributes:
         settings: may be replaced while the clients run, when hosts join or leave.
@@ -138,6 +138,11 @@ class Workload:
 
     def _write_sweep(self, session: Session, generator: random.Random) -> None:
         """Submit a sweep, perhaps estimate or cancel it, follow it to its end, and resubmit it."""
+        if session.user_name is None:
+            name = f"{session.name}-{self.seed}"
+            if not self._write_account(session, "add_user", name, random.Random(name)):
+                return
+            session.user_name = name
         variant = f"{self.seed}.{len(self._sweeps) // _WRITER_COUNT}"
         key = f"{session.name}-{generator.getrandbits(32):08x}:{variant}"
         names = generator.choices(CONFIGURATION_NAMES, k=generator.randint(1, 2))
@@ -165,16 +170,24 @@ class Workload:
                 send_request("cancel", sweep.sweep_id)
         send_request("submit")
 
+    def _write_account(
+        self, session: Session, operation: str, name: str, router: random.Random
+    ) -> bool:
+        """Repeat `operation` until it succeeds, and return False if the clients stop first."""
+        while not session.call(
+            router.choice(self.settings.endpoints), operation, name
+        ).is_successful:
+            if not self._wait_for_next_request():
+                return False
+        return True
+
     def _change_account(self, session: Session, generator: random.Random) -> None:
         """Add a user and revoke it, and try its token on other hosts after each step."""
         name = f"user-{generator.getrandbits(32):08x}"
         router = random.Random(name)
         for operation in ("add_user", "revoke_user"):
-            while not session.call(
-                router.choice(self.settings.endpoints), operation, name
-            ).is_successful:
-                if not self._wait_for_next_request():
-                    return
+            if not self._write_account(session, operation, name, router):
+                return
             for endpoint in self.settings.endpoints:
                 session.call(endpoint, "authenticate", name)
                 self._wait_for_next_request()
