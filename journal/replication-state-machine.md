@@ -47,6 +47,12 @@ three pairs, for no known reason. 128 hosts were not measured.
   one voter, and passed the check against `membership.json`. Cut off, it ran as a split brain although only `host-I/`
   was old. It was found by reading, not by random schedules. A scripted one broke P2 for 11 of 200 seeds, and for
   none after the fix.
+- **A host that knew its disk to be old still completed another host's quorum.** It only refrained from standing
+  itself. In seed 244,089, a removed host with a membership of two and such a host started an epoch, which broke P2.
+  Revocation, which the simulation lacks, would have stopped that schedule, but by reasoning not one with a member that
+  lags instead. Reports now carry the index of `membership.json`, and a host counts only if the poll reaches it.
+- **A leader without a majority never resigned** (seed 599,380). It counted a host as about to be admitted, but the
+  leader that began that admission was lost. Even `cluster recover` could not help. A leader now counts only its own.
 - **An election raised `ValueError`** if the host became intact during its own poll. It was logged and the election
   repeated, so nothing was lost. Seed 98,022 found it.
 - **Two short periods in which a host claimed blobs that it lacked**, found by reading: when the periodic scan ran
@@ -63,7 +69,8 @@ three pairs, for no known reason. 128 hosts were not measured.
 | 8, 29, 35 | `read-without-confirmation`, `restarted-host-counts`, `epoch-without-catch-up` |
 | 850, 857, 892 | `read-before-first-commit`, `false-relay-reports`, `acknowledgement-of-other-log` |
 | 1,135 and 2,864 | `leader-ignores-later-term`*, `bare-majority-cold-start` |
-| None below 10,000 | `admission-below-head`, `commit-of-earlier-epoch`, `one-round-of-promises`, `snapshot-before-blobs` |
+| 8,827 | `snapshot-before-blobs`* |
+| None below 10,000 | `admission-below-head`, `commit-of-earlier-epoch`, `one-round-of-promises` |
 
 Those marked * show as a lack of progress. The last row is the simulation's limit: a rule that matters only after
 several exactly timed faults can be broken without a violation. `--bug NAME` searches for one of them further.

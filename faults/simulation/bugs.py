@@ -80,7 +80,7 @@ _RARE_BUG_NAMES = {
     "snapshot-before-blobs",
 }
 DETECTABLE_BUG_NAMES = sorted(BUGS.keys() - _RARE_BUG_NAMES)
-"""Those that 10,000 schedules find: see journal/replication-state-machine.md."""
+"""Those that a few thousand schedules find: see journal/replication-state-machine.md."""
 
 
 @contextmanager

@@ -52,8 +52,16 @@ def test_promises_hold_in_every_schedule(shard_index):
     assert min(counts["drawn faults"], counts["appends"], counts["reads"]) > 3 * len(seeds)
 
 
-def test_election_allows_a_host_to_become_intact_during_its_poll():
-    assert find_violating_seed([98_022]) is None
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(98_022, id="host becomes intact during its poll"),
+        pytest.param(244_089, id="rolled-back host meets a host with an old membership"),
+        pytest.param(599_380, id="admission is pending from an earlier term"),
+    ],
+)
+def test_schedule_that_found_a_bug_has_no_violation(seed):
+    assert find_violating_seed([seed]) is None
 
 
 @pytest.mark.parametrize("name", DETECTABLE_BUG_NAMES)

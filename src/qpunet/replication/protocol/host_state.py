@@ -193,4 +193,5 @@ class HostState:
             is_writable=self.health.is_writable,
             leader_name=leader.name if (leader := self.leader) else None,
             etcd=self.health.etcd,
+            membership_index=self.settings.membership_index,
         )

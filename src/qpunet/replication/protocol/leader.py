@@ -120,6 +120,12 @@ class Leader:
     async def _maintain_etcd(self) -> None:
         await self._runner.execute(instructions.MaintainEtcd())
 
+    def _can_acknowledge(self, report: ReplicaReport) -> bool:
+        """Only the leader that began an admission completes it without a further majority."""
+        return report.admission == "admitted" or (
+            report.admission == "pending" and report.incarnation in self._admissions
+        )
+
     async def _monitor_quorum(self) -> None:
         """Resign once no majority can acknowledge, so that an election can restore one."""
         term, runner = self.term, self._runner
@@ -131,7 +137,7 @@ class Leader:
                 await self._writer.admit_at(term.position)
             term.request_count()
             self.replicator.update_trim_index()
-            if self.replicator.has_majority(lambda report: report.admission != "none"):
+            if self.replicator.has_majority(self._can_acknowledge):
                 quorum_time = runner.now
             await runner.sleep(HEARTBEAT_INTERVAL_S if term.is_established else RETRY_DELAY_S)
         raise UnavailableError("no majority of the hosts answers")

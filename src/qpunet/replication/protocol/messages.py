@@ -76,6 +76,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
         is_intact: its replica is not empty or half filled, though it may be old.
         has_blobs: it holds every blob that its records refer to.
         leader_name: the leader, or coordinator of a new epoch, that it has heard from lately.
+        membership_index: a ledger index that it knows to be durable, even if its replica is older.
     """
 
     member: Member
@@ -90,6 +91,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     is_writable: bool
     leader_name: str | None
     etcd: EtcdReport
+    membership_index: int = 0
 
 
 def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:

@@ -47,11 +47,12 @@ class Poll:
         """Return why these hosts may lack a durable record, or None if they hold them all.
 
         A restarted host may have an old disk, so one host more than a majority is required.
+        One that knows of a later membership than any of these logs completes no quorum for them.
         """
         voters = list_voters(self.members)
-        intact_count = sum(
-            v.name in self.reports and self.reports[v.name].is_intact for v in voters
-        )
+        head_index = self.best.head.position.index
+        reports = [self.reports[voter.name] for voter in voters if voter.name in self.reports]
+        intact_count = sum(r.is_intact and r.membership_index <= head_index for r in reports)
         majority_size = get_majority_size(self.members)
         required_count = majority_size if is_forced else min(len(voters), majority_size + 1)
         if self.has_admitted_majority or intact_count >= required_count:
