@@ -82,6 +82,6 @@ several exactly timed faults can be broken without a violation. `--bug NAME` sea
 - **Most joins were dropped**, because they went to a random host, often the new one, which has no leader. The scripted
   schedule above showed that by finding nothing.
 - **The first violation was the simulation's own.** It reordered two reports of a disk's state after a pause.
-- **One run of `test_relays.py` failed, and the cause is unknown.** At a load of 75, one host neither answered nor
-  wrote a checkpoint for 90 s after `SIGCONT`, so its whole event loop had stopped. It did not recur in 42 runs
-  that would have dumped its stack, nor in over 900 further pauses.
+- **Three process tests lost a host after `SIGCONT`.** It looked like a hang of the event loop, and over 900 further
+  pauses did not reproduce it. The tests ran in the background, and when the shell that had started them exited, the
+  paused processes got `SIGHUP`. A paused `sleep` died in the same way, and a running one did not.

@@ -13,7 +13,7 @@ from tests.support.ledger_entries import create_batch
 
 
 @run_async
-async def test_cluster_grows_from_one_host_to_five_and_outlives_its_founders(tmp_path):
+async def test_cluster_grows_from_one_host_to_five_and_outlives_its_initial_members(tmp_path):
     async with LedgerCluster(tmp_path, 1) as cluster:
         key = await cluster.start_configuration()
         cluster.add_hosts(2)
