@@ -161,7 +161,7 @@ def load_outcomes(paths: list[Path]) -> list[Outcome]:
     for path in paths:
         for outcome in msgspec.json.decode(path.read_bytes(), type=list[Outcome]):
             outcomes.setdefault(outcome.case_index, outcome).variants.update(outcome.variants)
-    return list(outcomes.values())
+    return [outcome for outcome in outcomes.values() if list(outcome.variants) != [EARLIER]]
 
 
 def measure_cases(benchmark: Benchmark, options: argparse.Namespace) -> list[Outcome]:
