@@ -180,6 +180,37 @@ def grow_under_faults(run: Run) -> None:
             run.workload.wait_for_new_sweep()
 
 
+def shrink_under_faults(run: Run) -> None:
+    """Two of five hosts are removed while nodes fail, and a disk of the other three is wiped.
+
+    The leader leaves while another host is paused. The next leader is paused and removed, and then
+    resumes. Clients keep asking both.
+    """
+    deployment = run.deployment
+    first_host = deployment.hosts[0]  # Its machine holds the administrator's token, so it stays.
+
+    def find_other_leader() -> Host:
+        run.workload.wait_for_new_sweep()
+        leader = deployment.find_leader()
+        return deployment.hosts[1] if leader is first_host else leader
+
+    with disturb_nodes_in_background(run):
+        with create_fault(run, "pause", "host", [first_host]):
+            leaving_host = find_other_leader()
+            deployment.hosts.remove(leaving_host)
+            with run.injector.record_fault("remove host", leaving_host.name):
+                leaving_host.machine.run_command("leave")
+        run.wait_for_recovery()
+        with create_fault(run, "pause", "host", [lost_host := find_other_leader()]):
+            deployment.hosts.remove(lost_host)
+            with run.injector.record_fault("remove host", lost_host.name):
+                first_host.machine.run_command("leave", "--host", lost_host.name)
+            run.workload.wait_for_new_sweep()
+        run.wait_for_recovery()
+        with run.injector.damage_disks("wipe", [deployment.find_leader()]):
+            run.workload.wait_for_new_sweep()
+
+
 def restart_with_old_disk(run: Run) -> None:
     """Each host's disk in turn is rolled back while the whole cluster is down.
 
@@ -323,6 +354,7 @@ CAMPAIGN_SCENARIOS = {
     "stalls": Scenario(stall_every_role, 3),
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
+    "removal": Scenario(shrink_under_faults, 5, has_network=True),
     "initial-member": Scenario(roll_back_initial_member, 1),
     "split-brain": Scenario(split_initial_member, 1),
     "backlog": Scenario(client_outages.queue_many_sweeps, 3),

@@ -16,6 +16,8 @@ from qpunet.replication.protocol.messages import MemberAction, MemberChange
 
 _POLL_TIMEOUT_S = 2.0
 _REQUEST_TIMEOUT_S = 60.0
+_CHANGE_ATTEMPT_COUNT = 4
+"""The leader also rejects a change if a running host misses a single round of heartbeats."""
 
 
 @asynccontextmanager
@@ -59,9 +61,11 @@ async def change_member(data_directory: Path, action: MemberAction, host_name: s
                 f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
             )
         change = MemberChange(action, members[host_name])
-        outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
-    if outcome.status == "rejected":
-        raise QpunetError(f"cannot {action} host {host_name}: {outcome.reason}")
+        for _ in range(_CHANGE_ATTEMPT_COUNT):
+            outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
+            if outcome.status != "rejected":
+                return
+    raise QpunetError(f"cannot {action} host {host_name}: {outcome.reason}")
 
 
 async def back_up_cluster(data_directory: Path, target: Path) -> Position:
