@@ -80,6 +80,7 @@ def _compare_rows(
             {
                 "index": row.index,
                 "is_uncut": row.index in reference_indices,
+                "has_different_plans": row.has_different_plans,
                 "reference": row_references.get(row.index),
                 "label": "uncut"
                 if row.index in reference_indices

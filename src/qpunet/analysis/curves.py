@@ -60,7 +60,8 @@ def _build_families(
     fixed = [d for d in space.dimensions if not {DISTANCE_KEY, x_key}.intersection(d.all_keys)]
     keys = [key for dimension in fixed for key in dimension.all_keys]
     naming_keys = [k for d in fixed for k in (["label"] if "label" in d.keys else d.all_keys)]
-    for members in group_rows([*rows, *combine_bases(rows)], keys):
+    combined = [row for row in combine_bases(rows) if not row.has_different_plans]
+    for members in group_rows([*rows, *combined], keys):
         table: dict[float | None, dict[int, Row]] = {}
         for row in members:
             x = row.parameters.get(x_key) if x_key else None

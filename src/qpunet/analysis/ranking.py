@@ -125,9 +125,11 @@ def _are_tied(best: Row, other: Row) -> bool:
 def rank_group(rows: Sequence[Row], estimate_hint: str) -> Document:
     """Return the ranking fields of a comparison's group.
 
-    Rows are ranked by their measured rates, or by their predictions while none has one.
+    Rows are ranked by their measured rates, or by their predictions while none has one. X plus
+    Z rows whose bases have different plans are not ranked.
     """
     rivals = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
+    rivals = [row for row in rivals if not row.has_different_plans]
     measured = [row for row in rivals if row.measured_point]
     ranked = sorted(measured or [r for r in rivals if "predicted" in r.points], key=_score_row)
     scores, ranking = [*map(_score_row, ranked)], {row.index: None for row in ranked}
@@ -147,13 +149,19 @@ def rank_group(rows: Sequence[Row], estimate_hint: str) -> Document:
         verdict = _describe_measurements(ranked, tied, estimate_hint)
     else:
         verdict = _describe_predictions(ranked[0], tied)
+    winner = ranked[0].index if verdict and not missing and not tied else None
+    if mixed := [row for row in rows if row.has_different_plans]:
+        note = (
+            f"Not ranked, because the X and Z bases have different plans: {_list_indices(mixed)}."
+        )
+        verdict = f"{verdict} {note}".lstrip()
     metrics = dict.fromkeys(m for row in rivals for m in row.points if m not in COST_METRICS)
     return {
         "ranking": list(ranking),
         "ranks": [bisect.bisect_left(scores, score) + 1 for score in scores],
         "unranked": [row.index for row in rows if row.index not in ranking],
         "tied_with_best": [row.index for row in tied],
-        "winner": ranked[0].index if verdict and not missing and not tied else None,
+        "winner": winner,
         "verdict": verdict,
         "pareto_fronts": _find_pareto_fronts(zip(scores, ranked, strict=True)),
         "pareto_fronts_by_metric": {

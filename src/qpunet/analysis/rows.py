@@ -13,6 +13,8 @@ Result = Mapping[str, Any]
 """One entry of a results document's `configurations`."""
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
+_PLAN_IDENTITY_KEYS = ("routing_digest", "partition", "pairs_by_style")
+"""Results stored by earlier versions have only the last two."""
 _CONTAINERS = {list, dict}
 _NUMBER = re.compile(r"(\d+)")
 
@@ -53,6 +55,14 @@ class Row:
     def measured_point(self) -> Point | None:
         """The logical error rate or, without observables, the fraction of impossible shots."""
         return self.points.get("rate") or self.points.get("impossible")
+
+    @property
+    def has_different_plans(self) -> bool:
+        """Whether it combines two bases whose plans differ, so that no plan has its rate."""
+        first, last = self.results[0]["plan"], self.results[-1]["plan"]
+        if not first or not last or first is last:
+            return False
+        return any(first.get(key) != last.get(key) for key in _PLAN_IDENTITY_KEYS)
 
 
 def sum_expected_faults(result: Result) -> float | None:

@@ -149,6 +149,7 @@ def _build_groups(
                 "#": str(entry["index"]),
                 **{key: "" if entry["is_uncut"] else entry["values"][key] for key in row_keys},
                 **_format_figures(entry["points"], results.get(entry["index"])),
+                "plans": "differ" if entry["has_different_plans"] else MISSING,
             }
             for entry in map(entries.__getitem__, indices)
         ]

@@ -17,8 +17,10 @@ of `a` with the primary qubit of `b`; the primary qubit of `a` with a copy of `b
 from dataclasses import dataclass, field
 
 import numpy as np
+import xxhash
 
 from qpunet.arrays import Array
+from qpunet.circuit.model import GATE2, Circuit
 
 ACTION = np.dtype(
     [("position", "i4"), ("kind", "i2"), ("basis", "i2"), ("qubit", "i4"), ("qpu", "i4")]
@@ -61,3 +63,16 @@ class Routing:
     placement: Array
     actions: Array
     purification: Array = field(default_factory=lambda: np.zeros((0, 3), np.int32))
+
+    def compute_digest(self, circuit: Circuit) -> str:
+        """Return a hash that ignores the single-qubit operations of the routed `circuit`.
+
+        One plan therefore has the same digest in the X and the Z memory of a code.
+        """
+        gate_positions = np.flatnonzero(circuit.operations["kind"] == GATE2)
+        gate_indices = np.searchsorted(gate_positions, self.actions["position"])
+        columns = [self.actions[name] for name in ("kind", "qubit", "qpu")]
+        digest = xxhash.xxh3_64()
+        for array in (self.placement, self.purification, gate_indices, *columns):
+            digest.update(b"%d %b" % (array.size, array.astype(np.int32).tobytes()))
+        return digest.hexdigest()

@@ -138,5 +138,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
             for qpus, count in zip(routes.links.tolist(), link_pair_counts.tolist(), strict=True)
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
+        "routing_digest": evaluation.routing.compute_digest(circuit),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})
