@@ -15,7 +15,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.planner.generators import MODES, Generator, Placer, create_solution, list_modes
-from qpunet.planner.interactions import NO_PIN, SAME_GROUP, SAME_SEGMENT, Interactions
+from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
 from qpunet.planner.network import PlanningNetwork, build_network
 from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
 from qpunet.planner.placement.partitions import enforce_load_limits
@@ -28,10 +28,6 @@ from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
 from qpunet.spec.configuration import Configuration
-
-COARSE, FINAL, FINAL_FROM_PLACEMENT = range(3)
-"""The stages of refinement. The last keeps the initial placement, as an explicit partition does,
-so a qubit can be a guest from its first gate on."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -119,7 +115,7 @@ class CandidateBuilder:
         )
 
     def refine_candidate(
-        self, candidate: Candidate, temperature: float, work: int, stage: int
+        self, candidate: Candidate, temperature: float, work: int, *, is_final: bool
     ) -> Candidate:
         """Anneal at each level, with `work` for all together.
 
@@ -131,14 +127,10 @@ class CandidateBuilder:
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
         problem = self.problem.sort_products(solution.placement)
-        is_final = stage != COARSE
         is_fine = is_final or not problem.has_repetitions
         # Another placement gives the products other gates, so it is settled before their choices.
         has_products = problem is not self.problem
         is_fixed = options.partition != "auto" or (has_products and is_fine)
-        first_pins = problem.interactions.first_pins
-        is_moved = (solution.qpus[first_pins] != solution.placement) & (first_pins != NO_PIN)
-        is_fixed |= stage == FINAL_FROM_PLACEMENT or bool(is_moved.any())
         may_move = is_fine or candidate.refinement_count > 0 or len(phases.placements) > 1
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)

@@ -13,14 +13,7 @@ import numpy as np
 
 from qpunet.compiler.cache import StageCache
 from qpunet.errors import RefusalError
-from qpunet.planner.candidates import (
-    COARSE,
-    FINAL,
-    FINAL_FROM_PLACEMENT,
-    Candidate,
-    CandidateBuilder,
-    Trial,
-)
+from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
 from qpunet.planner.generators import (
     MODES,
     PURIFICATION_ROUNDS,
@@ -104,7 +97,7 @@ class Search:
         return self.rank_candidates(candidates, len(candidates))
 
     def run_rungs(
-        self, ranked: list[Candidate], sizes: list[int], stage: int, work_share: float = 1
+        self, ranked: list[Candidate], sizes: list[int], work_share: float = 1, *, is_final: bool
     ) -> list[Candidate]:
         """Refine the best generators' candidates, and return all candidates, ranked."""
         for size in sizes:
@@ -115,7 +108,7 @@ class Search:
                 # Unrefined ranks say little about how much refinement gains with each mode.
                 survivors = _alternate_modes(ranked)[:size]
             work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
-            refine = functools.partial(self.builder.refine_candidate, work=work, stage=stage)
+            refine = functools.partial(self.builder.refine_candidate, work=work, is_final=is_final)
             refined = [refine(*item) for item in itertools.product(survivors, _TEMPERATURES)]
             refined = (
                 list_best_of_generators(sorted(refined, key=self._estimate_objective))
@@ -190,13 +183,13 @@ def search_candidates(
     starts: list[Candidate] = []
     for rounds in list(dict.fromkeys(item.generator.purification_rounds for item in ranked))[:2]:
         group = [item for item in ranked if item.generator.purification_rounds == rounds]
-        group = first.run_rungs(group, sizes[:-1], COARSE)
-        starts += list_best_of_generators(first.run_rungs(group, final_sizes, FINAL_FROM_PLACEMENT))
+        group = first.run_rungs(group, sizes[:-1], is_final=False)
+        starts += list_best_of_generators(first.run_rungs(group, final_sizes, is_final=True))
     for search in searches:
         if starts and not search.trials:
             search.run_trial(starts[0])
         ranked, work_share = search.rank_candidates(starts, 2), _FINAL_WORK_SHARE / len(searches)
-        ranked = search.run_rungs(ranked, sizes[-1:], FINAL, work_share)
+        ranked = search.run_rungs(ranked, sizes[-1:], work_share, is_final=True)
         if ranked and ranked[0].generator.purification_rounds is not None:
             mixed = search.choose_purification(search.trials[ranked[0]])
             ranked = search.rank_candidates([ranked[0], mixed], 1)
