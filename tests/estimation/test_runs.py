@@ -11,6 +11,7 @@ from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
 from qpunet.estimation.model_file import write_uncut_model
 from qpunet.estimation.runs import Estimator
+from qpunet.estimation.sampler import Sampler
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
@@ -44,10 +45,36 @@ def test_postselection_divides_by_the_kept_shots(tmp_path):
     assert estimate["logical_error_rate"] == pytest.approx(1e-12, rel=0.1, abs=0)
 
 
+def test_repeated_pilot_stops_at_its_fault_limit(tmp_path, monkeypatch):
+    fault_counts, classify_shots = [], Sampler.classify_shots
+
+    def count_faults(sampler, shots):
+        fault_counts.append(len(shots.faults.elements))
+        return classify_shots(sampler, shots)
+
+    monkeypatch.setattr(Sampler, "classify_shots", count_faults)
+    monkeypatch.setattr("qpunet.estimation.settings._MAX_RETRY_FAULT_COUNT", 10_000)
+    text = "X_ERROR(0.01) 0\nM 0 1 2\nDETECTOR rec[-3]\nOBSERVABLE_INCLUDE(0) rec[-3]"
+    with pytest.raises(RefusalError, match="either no shot can fail"):
+        create_estimator(compile_text(text, NETWORK, {"postselected_detectors": "all"}), tmp_path)
+    assert sum(fault_counts) < 100_000
+
+
 def test_each_shot_has_its_own_waits(tmp_path):
     """The mean wait would give a rate 106 times lower."""
     text, sections, expected_rate = build_waiting_code(9, 20)
     estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1, 1.15)
+    assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.25, abs=0)
+
+
+def test_fully_dephased_qubits_leave_the_rate_of_rare_failures_unchanged(tmp_path):
+    """Each of qubits 3 to 5 idles for 1e12 times T2, and its detector corrects its observable."""
+    text, expected_rate = build_repetition_codes((3, 1e-4))
+    for qubit in (3, 4, 5):
+        text += f"\nRX {qubit}\nI[delay=1000s] {qubit}\nMX {qubit}"
+        text += f"\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE({qubit - 2}) rec[-1]"
+    compiled = compile_text(text, NETWORK, {"qpu": {"t2": 1e-9}, "decoder": "matching"})
+    estimate, _ = finish_estimate(create_estimator(compiled, tmp_path), 1, 1.15)
     assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.25, abs=0)
 
 

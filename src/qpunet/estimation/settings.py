@@ -29,6 +29,8 @@ _MIN_LIMIT_FACTOR = 32
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
+_MAX_RETRY_FAULT_COUNT = 2e8
+"""Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
 _LEVEL_LOG_RATIO = 1.2
 _DECODES_PER_LEVEL = 14
 # Relative variances: what a level adds for one particle, and what a run should have.
@@ -157,8 +159,8 @@ def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, 
             raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
         if shot_count > _MAX_PILOT_SHOT_COUNT or shot_count * decoder_s > 1:
             raise RefusalError(
-                "nearly every shot is discarded at the noise that failures need; "
-                "postselect fewer detectors"
+                "either no shot can fail, or nearly every shot is discarded at the noise that "
+                "failures need; postselect fewer detectors"
             )
     return *start, shot_count
 
@@ -166,16 +168,21 @@ def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, 
 def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] | None:
     """Sample at rising scales until enough shots have failed. Returns None if none ever do."""
     noise = sampler.build_noise(1.0)
-    max_total = sampler.build_noise(1e30).total
-    failures = sampler.draw_shots(noise, 0)
+    # Faults that are saturated at scale 1 must not count as progress.
+    stop_total = noise.total + 0.9 * (sampler.build_noise(1e30).total - noise.total)
+    failures, retry_fault_count = sampler.draw_shots(noise, 0), 0
     while True:
         shots = sampler.draw_shots(noise, shot_count)
         is_kept, is_failing = sampler.classify_shots(shots)
         failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
         if failures.shot_count >= _PILOT_FAILURE_COUNT:
             return noise, failures
-        if noise.total >= 0.9 * max_total or not is_kept.any():
+        if noise.total >= stop_total or not is_kept.any():
             return None
+        if shot_count > _PILOT_SHOT_COUNT:
+            retry_fault_count += len(shots.faults.elements)
+            if retry_fault_count > _MAX_RETRY_FAULT_COUNT:
+                return None
         is_sparse = noise.total * shot_count < 1
         noise = sampler.build_noise(noise.scale * (2.0 if is_sparse else 1.025))
 

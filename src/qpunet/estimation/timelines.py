@@ -35,6 +35,9 @@ TIMELINE_PREFIX = "timeline_"
 _MAX_DRAW = 21.487
 """The largest exponential sample of the link kernel."""
 _MAX_STEP = 4.0
+_MAX_WAIT_INTENSITY = np.float32(20)
+"""A fault with this intensity acts with probability 1/2 to double precision. Longer waits would
+only add occurrences that cancel, without a bound on their memory."""
 _REPEATED_DRAW_COUNT = 8
 """The samples that a shot keeps for a swapped or purified pair. Each move redraws any others."""
 
@@ -158,7 +161,7 @@ def _add_link_noise(
             store(sums, 0, total)
             total = broadcast(np.float32(0))
             for lane in range(len(intensities)):
-                intensities[lane, term.fault] += sums[lane]
+                intensities[lane, term.fault] += min(sums[lane], _MAX_WAIT_INTENSITY)
     for pair, faults in enumerate(noise.pair_faults):
         for lane in range(len(intensities)):
             for case in range(3):
