@@ -89,10 +89,8 @@ class CandidateBuilder:
 
     def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
         self.problem, self.configuration = problem, configuration
-        self._options, self._hardware = (
-            configuration.plan,
-            Hardware.from_configuration(configuration),
-        )
+        self._options = configuration.plan
+        self._hardware = Hardware.from_configuration(configuration)
         self._links: dict[bytes, _Links] = {}
         self._timing = Timing()
         network = self._get_links(np.zeros((0, 3), np.int32)).network
@@ -170,10 +168,8 @@ class CandidateBuilder:
 
     def build_assignment(self, candidate: Candidate) -> Assignment:
         """Return the router's input."""
-        placement, entries = (
-            candidate.solution.placement,
-            self.charge_candidate(candidate)[1].entries,
-        )
+        placement = candidate.solution.placement
+        entries = self.charge_candidate(candidate)[1].entries
         pins = self.problem.sort_products(placement).pin_nets.pins
         indices = np.zeros(len(candidate.solution.qpus) + 1, np.int64)
         indices[pins] = np.arange(len(pins))
@@ -200,10 +196,8 @@ class CandidateBuilder:
 
     def evaluate_candidate(self, candidate: Candidate, options: ScheduleOptions) -> Evaluation:
         """Route, schedule and pilot the candidate on the planning circuit."""
-        problem, assignment = (
-            self.problem.sort_products(candidate.solution.placement),
-            self.build_assignment(candidate),
-        )
+        problem = self.problem.sort_products(candidate.solution.placement)
+        assignment = self.build_assignment(candidate)
         routing = self.route_candidate(candidate, problem.interactions, assignment)
         return evaluate_routing(problem.planning.circuit, routing, self._hardware, options)
 
@@ -270,8 +264,6 @@ class CandidateBuilder:
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:
         """Return the cost model of a candidate, and the resources that it uses."""
         problem = self.problem.sort_products(candidate.solution.placement)
-        costs, (nets, entries, _) = (
-            self._build_costs(problem, candidate),
-            problem.pin_nets,
-        )
+        costs = self._build_costs(problem, candidate)
+        nets, entries, _ = problem.pin_nets
         return costs, costs.create_usage(entries, nets, np.concatenate(candidate.solution))

@@ -287,10 +287,8 @@ def build_fault_model(
     indices = np.append(np.flatnonzero(model.probabilities), inner_indices)
     indices = indices[np.unique(faults["signature"][indices], return_index=True)[1]]
     indices = indices[faults["signature"][indices] != 0]
-    natives, edges = (
-        np.append(signatures[signatures != 0], faults["signature"][indices]),
-        faults[indices],
-    )
+    natives = np.append(signatures[signatures != 0], faults["signature"][indices])
+    edges = faults[indices]
     if has_graph:
         gate_faults = pin_faults.take(2 * np.arange(pin_count) + (interactions.bases >> 1))
         edges = np.append(
@@ -318,10 +316,8 @@ def build_fault_model(
             or predictor.errors.coverage >= _MIN_COVERAGE
         ):
             table["fault_class"][rows] = FIRST_EDGE + classes
-            counts, fault_classes = (
-                np.bincount(classes),
-                table["fault_class"][find_rows(table, faults["signature"])],
-            )
+            counts = np.bincount(classes)
+            fault_classes = table["fault_class"][find_rows(table, faults["signature"])]
             sums = [(fault_classes, model.probabilities)]
             sums += [(column, waits[inner_pins]) for column in fault_classes[inner_indices.T]]
             means = (

@@ -100,10 +100,8 @@ class Placer:
     ) -> None:
         self._problem, self._configuration = problem, configuration
         self._network, self._cache = network, cache
-        qubit_count, imbalance = (
-            problem.planning.circuit.qubit_count,
-            configuration.plan.max_imbalance,
-        )
+        qubit_count = problem.planning.circuit.qubit_count
+        imbalance = configuration.plan.max_imbalance
         self._load_limits = compute_load_limits(network.data_slots, qubit_count, imbalance)
         self.first_partition = list_generators(configuration)[0].partition
         self._shape = (self._load_limits, qubit_count, not math.isinf(imbalance))

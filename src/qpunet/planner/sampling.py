@@ -29,10 +29,8 @@ def _probe_inputs(circuit: Circuit) -> Circuit:
     probes = np.zeros(circuit.qubit_count, OPERATION)
     probes["kind"], probes["code"], probes["a"] = NOISE1, PAULI_X, np.arange(len(probes))
     probes["argument"] = circuit.record_count + probes["a"]
-    operations, record_count = (
-        np.append(probes, circuit.operations),
-        circuit.record_count + len(probes),
-    )
+    operations = np.append(probes, circuit.operations)
+    record_count = circuit.record_count + len(probes)
     circuit = dataclasses.replace(circuit, operations=operations, record_count=record_count)
     sensitivities = propagate_sensitivities(circuit)
     targets = sensitivities.sets.select(sensitivities.operation_sets[: len(probes), 1])
@@ -55,20 +53,16 @@ def _probe_inputs(circuit: Circuit) -> Circuit:
 def sample_errors(circuit: Circuit, effort: float) -> tuple[int, int]:
     """Return the errors and the shots of a distributed planning circuit under its mean noise."""
     circuit = _probe_inputs(circuit)
-    decoder, model = (
-        build_decoder_model("bp-ensemble", circuit),
-        build_error_model(circuit, should_decompose=False),
-    )
+    decoder = build_decoder_model("bp-ensemble", circuit)
+    model = build_error_model(circuit, should_decompose=False)
     if not (predict := load_decoder(decoder, model.observable_count)):
         return 0, 1
     target_count = model.detector_count + model.observable_count
     bits = model.faults.to_matrix(target_count)[:, decoder["node_detectors"]].toarray()
     bits = np.pad(bits, ((0, 0), (0, -bits.shape[1] % 64)))
     syndromes = np.packbits(bits, axis=1, bitorder="little").view(np.uint64)
-    effects, bounds = (
-        np.hstack([syndromes, model.pack_observables()]).T,
-        np.cumsum(model.probabilities),
-    )
+    effects = np.hstack([syndromes, model.pack_observables()]).T
+    bounds = np.cumsum(model.probabilities)
     shot_s = estimate_decoder_cost(decoder).shot_s + _SAMPLER_SHOT_S
     chunk_size = math.ceil(_DECODER_SECONDS * effort / shot_s / _CHUNK_COUNT)
     generator, error_count, shot_count = np.random.PCG64(0), 0, 0

@@ -199,10 +199,8 @@ def choose_plan(
     for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
         variant = _update_section(configuration, "plan", objective=objective)
         for plan in _list_plans(circuit, variant, hardware, cache):
-            ebits, duration_s = (
-                plan.evaluation.pilot.ebits_per_shot,
-                plan.evaluation.pilot.mean_duration_s,
-            )
+            ebits = plan.evaluation.pilot.ebits_per_shot
+            duration_s = plan.evaluation.pilot.mean_duration_s
             if (violation := check_budget(ebits, duration_s, budget)) is None:
                 return plan
             excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)

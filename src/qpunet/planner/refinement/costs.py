@@ -121,11 +121,9 @@ class CostModel:
 
     def linearize(self, resources: Array) -> float:
         """Return the objective, and set the prices to its derivatives in units of a mean pair."""
-        amounts, prices, load = (
-            resources["amount"],
-            resources["price"],
-            self.compute_load(resources),
-        )
+        amounts = resources["amount"]
+        prices = resources["price"]
+        load = self.compute_load(resources)
         waiting_s = self._timing.load_factor * load
         prices[:], duration_s = 0, self._timing.local_s + waiting_s
         value, time_price, pair_total = 0.0, 0.0, 0.0

@@ -91,10 +91,8 @@ class Problem:
             is_fine: whether to include the levels within a phase.
         """
         interactions, layers, gate_phases = self.interactions, self.layers, phases.gate_phases
-        qubits, gate_bins = (
-            np.arange(len(interactions.first_pins)),
-            gate_phases + is_fixed * may_move,
-        )
+        qubits = np.arange(len(interactions.first_pins))
+        gate_bins = gate_phases + is_fixed * may_move
         binnings: dict[object, Callable[[], Binning]] = {}
         if gate_phases.any():
             groups = np.unique(phases.placements, axis=1, return_inverse=True)[1]

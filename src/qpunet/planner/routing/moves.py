@@ -178,11 +178,9 @@ def _build_chain(
 
     The first takes `qubit` to its next QPU. The last ends at a free slot or at the QPU of `qubit`.
     """
-    pin, source, qpu = (
-        lookahead.next_pins[qubit],
-        slots.locations[qubit],
-        lookahead.next_qpus[qubit],
-    )
+    pin = lookahead.next_pins[qubit]
+    source = slots.locations[qubit]
+    qpu = lookahead.next_qpus[qubit]
     length = 0
     while network.spare_slots[slots.locations[qubit], qpu] >= 0:
         lookahead.chain[length, 0], lookahead.chain[length, 1] = qubit, qpu
