@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from qpunet import Client
+from tests.support.barriers import Barriers
 from tests.support.cluster import is_alive, wait_until
 from tests.support.commands import read_json_output
 
@@ -32,7 +33,10 @@ def start_command(*arguments):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
-def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
+def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, monkeypatch, signal_number):
+    barriers = Barriers(tmp_path)
+    barriers.install_site_module(monkeypatch)
+    barriers.last_batch.close()
     (tmp_path / "sweep.toml").write_text(SWEEP)
     command = ["run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--cores", 2]
     with start_command(*command) as process:
@@ -46,6 +50,7 @@ def test_interrupted_run_leaves_no_process_and_resumes(tmp_path, signal_number):
     assert len(descendants) > 9
     assert [*filter(is_alive, descendants)] == []
 
+    barriers.last_batch.open()
     results = read_json_output(*command)
     assert results == json.loads((tmp_path / "out" / "results.json").read_text())
     assert results["sweep_id"] == sweep_id

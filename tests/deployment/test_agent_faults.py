@@ -10,6 +10,7 @@ import pytest
 
 from qpunet import Client
 from qpunet.deployment.client_file import ClientSettings
+from tests.support.barriers import Barriers
 from tests.support.cluster import (
     RunningCluster,
     compute_outcomes,
@@ -23,29 +24,40 @@ pytestmark = pytest.mark.xdist_group("agent_faults")
 
 SEEDS = itertools.count()
 """Each sweep gets new seeds, or the cluster would reuse the batches of an earlier one."""
-SLOW_TO_COMPILE = {
-    "circuit": {"generator": "surface_code:rotated_memory_x", "distance": 15, "noise": 0.001},
-    "network": {"qpu_count": 16},
-    "plan": {},
-    "shots": 64,
-}
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def barriers(tmp_path_factory):
+    barriers = Barriers(tmp_path_factory.mktemp("barriers"))
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        barriers.install_site_module(monkeypatch)
+        yield barriers
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, barriers):
     with RunningCluster(tmp_path_factory.mktemp("faults")) as running_cluster:
         yield running_cluster
 
 
+@pytest.fixture(autouse=True)
+def open_barriers(barriers):
+    """The previous test may have left a barrier closed."""
+    barriers.compilation.open()
+    barriers.last_batch.open()
+
+
 @pytest.fixture
-def sweep_id(cluster):
+def sweep_id(cluster, barriers):
     """A sweep that has begun on a whole cluster. After the test it must finish as expected."""
     cluster.start()
+    barriers.last_batch.close()
     seeds = [next(SEEDS), next(SEEDS)]
     sweep = create_sweep(shots=3_000_000, batch_size=8192, sweep={"seed": seeds})
     sweep_id = cluster.client.submit(sweep)
     assert cluster.wait_for_shots(sweep_id)["state"] == "running"
     yield sweep_id
+    barriers.last_batch.open()
     assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
 
 
@@ -68,11 +80,12 @@ def test_a_killed_leader_returns_with_an_empty_disk(cluster, sweep_id):
     wait_until(lambda: cluster.list_processes(host=leader_name, role="agent", state="running"))
 
 
-def test_the_leases_of_a_paused_host_move_to_the_others(cluster, sweep_id):
+def test_the_leases_of_a_paused_host_move_to_the_others(cluster, barriers, sweep_id):
     index = 1 if cluster.get_leader_name() == "host-0" else 0
     endpoints = cluster.settings.endpoints
     [agent] = cluster.list_processes(host=f"host-{index}", role="agent")
     agent.suspend()
+    barriers.last_batch.open()
     try:
         with Client(ClientSettings(endpoints[index + 1 :], cluster.settings.token)) as client:
             assert client.wait_for_results(sweep_id).state == "completed"
@@ -90,33 +103,32 @@ def test_a_full_restart_resumes_the_sweep(cluster, sweep_id, stop_signal):
     assert cluster.client.get_progress(sweep_id)["committed_shots"] >= committed_shots
 
 
-def list_workers(cluster):
-    """The fork servers of the compiler are children of agents, and workers are their children."""
-    workers = []
-    for process in cluster.list_process_tree():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if "qpunet.server.worker_main" in process.cmdline():
-                workers += process.children()
-    return workers
+def start_blocked_compilation(cluster, barriers):
+    """Return a new sweep, its ID and the worker that waits at `barriers.compilation`."""
+    cluster.start()
+    barriers.compilation.close()
+    sweep = create_sweep(seed=next(SEEDS), plan={})
+    sweep_id = cluster.client.submit(sweep)
+    [worker] = wait_until(barriers.compilation.list_blocked_processes)
+    return sweep, sweep_id, worker
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 @pytest.mark.parametrize("is_fork_server", [False, True], ids=["worker", "fork_server"])
-def test_a_compilation_outlives_its_process(cluster, fault, is_fork_server):
-    cluster.start()
-    link = {"fidelity": 0.9 + (fault + is_fork_server) / 1000}
-    sweep_id = cluster.client.submit(create_sweep(**SLOW_TO_COMPILE, link=link))
-    [worker] = wait_until(lambda: list_workers(cluster))
-    (worker.parent() if is_fork_server else worker).send_signal(fault)
-    assert cluster.client.wait_for_results(sweep_id).state == "completed"
+def test_a_compilation_outlives_its_process(cluster, barriers, fault, is_fork_server):
+    sweep, sweep_id, worker = start_blocked_compilation(cluster, barriers)
+    target = worker.parent() if is_fork_server else worker
+    target.send_signal(fault)
+    wait_until(lambda: not is_alive(target) and not is_alive(worker))
+    barriers.compilation.open()
+    assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
 
 
-def test_a_configuration_that_keeps_crashing_its_worker_fails(cluster):
-    cluster.start()
-    sweep_id = cluster.client.submit(create_sweep(**SLOW_TO_COMPILE))
+def test_a_configuration_that_keeps_crashing_its_worker_fails(cluster, barriers):
+    sweep, sweep_id, _ = start_blocked_compilation(cluster, barriers)
 
     def crash_workers():
-        for worker in list_workers(cluster):
+        for worker in barriers.compilation.list_blocked_processes():
             with contextlib.suppress(psutil.NoSuchProcess):
                 worker.send_signal(signal.SIGSEGV)
         return cluster.client.get_progress(sweep_id)["state"] == "failed"
@@ -124,15 +136,12 @@ def test_a_configuration_that_keeps_crashing_its_worker_fails(cluster):
     wait_until(crash_workers)
     [result] = cluster.client.get_results(sweep_id).configurations
     assert "died repeatedly (Segmentation fault)" in result["reason"]
-    assert cluster.client.run(create_sweep()).state == "completed"
+    barriers.compilation.open()
+    assert cluster.client.run(sweep).state == "completed"
 
 
-def test_cancelling_ends_a_compilation(cluster):
-    cluster.start()
-    circuit = SLOW_TO_COMPILE["circuit"] | {"distance": 31}
-    sweep = create_sweep(circuit=circuit, network={"qpu_count": 48}, plan={})
-    sweep_id = cluster.client.submit(sweep)
-    [worker] = wait_until(lambda: list_workers(cluster))
+def test_cancelling_ends_a_compilation(cluster, barriers):
+    _, sweep_id, worker = start_blocked_compilation(cluster, barriers)
     wait_until(
         lambda: cluster.client.get_progress(sweep_id)["configurations"][0]["reason"] == "compiling"
     )
