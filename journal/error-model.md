@@ -31,8 +31,8 @@ The first version is the commit "Add readout, tallying, the native error model a
 Only correlated matching and plug-ins need whole mechanisms. They now get Stim's model, which is also
 what they get from sinter, and their decoding costs far more than Stim's analysis.
 
-Compile time: Numba passes an array as seven words, so forced inlining of helpers that take tuples of
-arrays multiplies the code. On the first version, dropping the helpers' Python wrappers took 18.5 s to
+Compile time: Numba passes an array as seven words, so forced inlining of subroutines that take tuples of
+arrays multiplies the code. On the first version, dropping their Python wrappers took 18.5 s to
 15.1 s, and then not forcing inlining to 10.9 s. The final kernels compile in 3.9 s.
 
 Ten times the reference size (distance 99, uncut) took 5.8 s and 0.85 GB. A mirrored random circuit of
