@@ -17,7 +17,6 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import psutil
 from msgspec.structs import replace
@@ -34,6 +33,7 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
 from qpunet.pipeline.compilation import compile_configuration
+from qpunet.server.worker_operations import build_ledger_plan
 from qpunet.spec.batches import BatchResult, Tally
 from qpunet.spec.configuration import Configuration
 from tests.support.ledger_cluster import LedgerCluster
@@ -80,16 +80,7 @@ def build_workload(directory: Path, plan_options: dict[str, str]) -> Workload:
     _, qpu_records, link_statistics = run_batch(directory, 0, shot_count)
     events = [random.randrange(10**6) for _ in qpu_records]
     tally = Tally(shot_count, qpu_detection_events=events)
-    plan = Plan(
-        compiled.serialized_plan,
-        msgspec.json.encode(compiled.summary).decode(),
-        compiled.program_digest,
-        compiled.engine_version,
-        compiled.stream_key,
-        shot_count,
-        compiled.qpu_count,
-        compute_digest(model),
-    )
+    plan = build_ledger_plan(compiled, compute_digest(model))
     spec = ConfigurationSpec(configuration.model_dump_json(), configuration.shots)
     return Workload(spec, plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally))
 

@@ -38,7 +38,11 @@ from qpunet.gangs.worker_tasks import (
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.model import Plan
 from qpunet.paths import get_cache_directory
-from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
+from qpunet.pipeline.compilation import (
+    CompiledConfiguration,
+    compile_configuration,
+    write_decoder_file,
+)
 from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.server.submissions import parse_submission
@@ -98,6 +102,20 @@ def build_manifest(directory: Path, qpu_count: int) -> Manifest:
     return Manifest(tuple(record_counts), tuple(peers), shot_bytes)
 
 
+def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | None) -> Plan:
+    """Return the plan of `compiled` as the ledger stores it."""
+    return Plan(
+        compiled.serialized_plan,
+        msgspec.json.encode(compiled.summary).decode(),
+        compiled.program_digest,
+        compiled.engine_version,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_count,
+        decoder_digest,
+    )
+
+
 def _compile_programs(task: CompileTask) -> Compilation:
     directory = Path(task.output_directory)
     compiled = compile_configuration(
@@ -124,16 +142,7 @@ def _compile_programs(task: CompileTask) -> Compilation:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
     if task.serialized_plan:
         return Compilation(compiled.program_digest, decoder_digest)
-    plan = Plan(
-        compiled.serialized_plan,
-        msgspec.json.encode(compiled.summary).decode(),
-        compiled.program_digest,
-        compiled.engine_version,
-        compiled.stream_key,
-        compiled.batch_size,
-        compiled.qpu_count,
-        decoder_digest,
-    )
+    plan = build_ledger_plan(compiled, decoder_digest)
     return Compilation(compiled.program_digest, decoder_digest, plan)
 
 
