@@ -68,3 +68,25 @@ suggest about 2, and a code that loses half of its distance far more.
 
 The finalists of small circuits with hyperedges are then sampled, for 0.4 s each by the decoder's cost formula.
 That gave 3 to 78 errors a finalist in the cases examined, so it catches factors of 2 and not of 1.15.
+The best two challengers and the objective's choice are therefore sampled again, four times as long. The trial with
+the fewest expected faults is a finalist too: refinements of full packing ignore compound faults, so the objective
+ranked them below their own start, and they were never sampled.
+
+### No count of faults suits every code
+
+Correlation of the logarithms of a count and of the sampled rate, over 11 to 16 plans a case.
+`experiments/fault_count_objectives.py` repeats this on two other networks.
+
+| Count | Four bicycle cases | Two transversal CNOTs, d = 5 | Colour code, d = 7 |
+|---|---|---|---|
+| Expected faults | 0.78 to 0.97 | 0.02, -0.88 | -0.76 |
+| Compound ones times 4 | 0.58 to 0.92 | -0.01, -0.28 | -0.78 |
+| Times 8 | -0.17 to 0.89 | 0.00, 0.52 | -0.78 |
+| The sum of p^0.6 | 0.84 to 0.98 | -0.33, -0.87 | -0.70 |
+| The same over chains of two faults | 0.75 to 0.88 | 0.49, -0.84 | -0.66 |
+
+Chains of two looked like a replacement without a constant on the first three cases, and failed on those drawn
+afterwards. What matters is whether a compound fault lies along a logical error, which no count sees.
+
+Sampling the planning circuit is not exact either. On one bicycle case it gave 1.7e-3 (43 errors) for a plan whose X and
+Z memory sum to 5.8e-3. The cause was not found.

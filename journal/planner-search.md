@@ -78,6 +78,54 @@ A periodic circuit is planned on its last 8 repetitions. A new reference plan, b
 21da57e reached 18,954 with a schedule chosen on that circuit, and 19,062 to 19,278 with its neighbours. Sixteen
 tilings with 146 million units of work each gave 19,170 to 19,764. No general change that was tried reaches 19,000.
 
+Equal tiles cut through rows of the lattice, and all 79 spare slots go to the last QPUs. Spreading them over all
+40 QPUs gave 19,492. Choosing the sizes by dynamic programming (`experiments/unequal_tiles.py`) starts at 19,818
+instead of 20,358, but refines only to 19,386 instead of 19,439. That does not pay for its code. In both, the
+first rung makes nearly all the gain: annealing straightens borders, and cannot change the tiles' arrangement.
+
+## Restricted options that beat the default
+
+On seed 3 of the `random` benchmark, a restricted search won 11 of 60 cases. Traces of every pilot showed:
+
+| Cases | Cause | State |
+|---|---|---|
+| Lattice surgery, toric | The final refinement gains up to 2.5x and varies as much, but only one candidate got it | It has rungs of 4 and 2, where their pilots are affordable |
+| Lattice surgery | Annealing sees Pauli products sorted for the old placement. Sorting them again can leave a child worse than its parent: 0.0125 from 0.0097 | Open |
+| Colour, d = 3 | From the fixed hypergraph partition the search reaches 0.0073. `auto` stays at 0.0076 to 0.0085 with up to 10 times the effort, so work is not the cause | Open |
+| Bicycle, transversal | The objective misjudges compound faults (`planner-objective.md`) | Longer samples |
+
+Eight of that seed's cases, by their mean log objective and their CPU seconds together:
+
+| Coarse rungs | Final rungs before the last | Work a pin | Objective | Seconds |
+|---|---|---|---|---|
+| 8, 4, 2 | None | 24,000 | -5.83 | 53 |
+| 8, 4, 2 | None | 8,000 | -5.82 | 43 |
+| 8 | 4, 2, without equal trials | 24,000 | -5.86 | 60 |
+| 8, 4 | 8, 4, 2, without equal trials | 8,000 | -5.84 | 65 |
+| 8, 4, 2 | 4, 2, without equal trials | 8,000 | -5.87 | 57 |
+| **8, 4, 2** | **4, 2** | **8,000** | -5.91 | 57 |
+| 8, 4, 2 | 8, 2 | 8,000 | -5.91 | 61 |
+| 8, 4, 2 | 8, 4, 2 | 8,000 | -5.88 | 68 |
+| 8, 4, 2 | 4, 2, keeping the initial placement (27f140f) | 8,000 | -5.88 | 70 |
+
+The last row tested a wrong guess: that an explicit partition wins because its qubits can be guests from the start.
+
+## State teleportation on nearly full QPUs
+
+With the reference circuit on 40 QPUs and `remote_gate = "state"`, `auto` ends at 1.5e-5 and `graph` at 5.0e-6.
+`auto` does pilot the graph partition, and no refinement beats it. The estimate that annealing minimises is wrong here:
+
+| Candidate | Estimate | Pilot | Pairs | Seconds a shot |
+|---|---|---|---|---|
+| Graph, unrefined | 2.1e-4 | 1.5e-5 | 41,364 | 24.5 |
+| After a coarse rung | 1.4e-5 | 2.0e-4 | 40,858 | 34.9 |
+| After the final refinement | 9.7e-8 | 2.0e-5 | 37,881 | 27.7 |
+| The two final refinements of `graph` | 2.6e-7, 2.3e-5 | 5.6e-6, 7.6e-5 | 39,427, 41,566 | 23.0, 31.6 |
+
+In the estimate, the busiest QPU has 1.2 to 1.4 times the mean load in every candidate of `auto`, so loads do not
+explain the durations. Probably moves wait in chains for each other's data slots, which the estimate has no term for.
+Scaling each generator's estimates by its last pilot gained nothing. This is open.
+
 ## Size
 
 The package has about 4,600 lines without plan files, against 4,221. Selection and weights shrank, but logical
