@@ -8,7 +8,6 @@ import stim
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.pipeline.compilation import compile_configuration
-from qpunet.planner.candidates import CandidateBuilder
 from qpunet.planner.generators import list_generators
 from tests.support.simulation import build_configuration, compile_text
 
@@ -118,15 +117,3 @@ def test_plan_of_over_50000_gates_repeats_its_gain_in_every_round():
     )
     default, baseline = compile_text(text, sections), compile_text(text, sections, BASELINE)
     assert 1.5 * default.summary["predicted_error_rate"] < baseline.summary["predicted_error_rate"]
-
-
-def test_several_generators_get_the_final_refinement(monkeypatch):
-    refine_candidate, generators = CandidateBuilder.refine_candidate, set()
-
-    def record_generator(builder, candidate, temperature, work, *, is_final):
-        generators.update([candidate.generator] * is_final)
-        return refine_candidate(builder, candidate, temperature, work, is_final=is_final)
-
-    monkeypatch.setattr(CandidateBuilder, "refine_candidate", record_generator)
-    compile_text(generate_memory(5, 5), {"network": {"qpu_count": 3}})
-    assert len(generators) >= 4

@@ -36,18 +36,3 @@ def test_sampling_overrules_an_objective_that_ranks_backwards(monkeypatch):
     sampled_rate = compute_rate()
     monkeypatch.setattr("qpunet.planner.selection.find_best_sample", lambda _: 0)
     assert 1.5 * sampled_rate < compute_rate()
-
-
-def test_long_samples_overrule_a_short_one_that_was_low_by_chance(monkeypatch):
-    short_counts, long_counts = iter([50, 40, 1]), iter([200, 200, 100])
-
-    def sample_errors(_, effort):
-        return (next(short_counts, 60), 1000) if effort == 0.3 else (next(long_counts), 4000)
-
-    monkeypatch.setattr("qpunet.planner.selection.sample_errors", sample_errors)
-    text = codes.generate_code_memory(codes.build_color_code(3), 2, 1e-4, basis="X")
-    rows = compile_text(
-        text, {"network": {"qpu_count": 3}, "plan": {"effort": 0.3}}
-    ).plan.alternatives
-    objectives = [row["objective"] for row in rows]
-    assert objectives[1] < objectives[0] < objectives[2]  # The second by objective is selected.

@@ -117,9 +117,9 @@ class CandidateBuilder:
     ) -> Candidate:
         """Anneal at each level, with `work` for all together.
 
-        The first refinement keeps the generator's mode, and only a final one mixes gate and state
+        The first refinement keeps the generator's mode, and only the final one mixes gate and state
         teleportation. Until then, a generator's candidates are those of restricted options.
-        Where gates repeat, a final one is also the first to move qubits within a phase, because
+        Where gates repeat, the final one is also the first to move qubits within a phase, because
         the coarser levels gain more and cannot start from such a solution.
         """
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode

@@ -56,7 +56,7 @@ class Search:
         max_work = max(_MAX_RUNG_WORK, _MAX_RUNG_WORK_PER_QUBIT * planning.circuit.qubit_count)
         self._rung_work = int(min(_RUNG_WORK_PER_PIN * pin_count, max_work) * self._effort)
         max_size = max(self._rung_work // (_MIN_WORK_PER_PIN * pin_count), 1)
-        self.rung_sizes = [size for size in _RUNG_SIZES if size <= max_size]
+        self.rung_sizes = tuple(size for size in _RUNG_SIZES if size <= max_size)
         operation_count = len(planning.circuit.operations)
         self._estimate_objective = functools.cache(self.builder.estimate_objective)
         self.max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
@@ -97,7 +97,7 @@ class Search:
         return self.rank_candidates(candidates, len(candidates))
 
     def run_rungs(
-        self, ranked: list[Candidate], sizes: list[int], work_share: float = 1, *, is_final: bool
+        self, ranked: list[Candidate], sizes: tuple[int, ...], work_share: float = 1
     ) -> list[Candidate]:
         """Refine the best generators' candidates, and return all candidates, ranked."""
         for size in sizes:
@@ -108,7 +108,7 @@ class Search:
                 # Unrefined ranks say little about how much refinement gains with each mode.
                 survivors = _alternate_modes(ranked)[:size]
             work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
-            refine = functools.partial(self.builder.refine_candidate, work=work, is_final=is_final)
+            refine = functools.partial(self.builder.refine_candidate, work=work, is_final=size == 1)
             refined = [refine(*item) for item in itertools.product(survivors, _TEMPERATURES)]
             refined = (
                 list_best_of_generators(sorted(refined, key=self._estimate_objective))
@@ -175,28 +175,23 @@ def search_candidates(
     searches = [first, *(Search(problem, configuration, cache) for configuration in others)]
     ranked = unrefined = first.start_candidates()
     finalists: list[Candidate] = []
-    sizes = first.rung_sizes if _has_choices(configurations[0]) else []
-    # The coarse ranks do not predict the gain of the final refinement, so that has rungs too. Its
-    # estimates are the least reliable, so each of its results must be piloted.
-    final_sizes = [x for x in sizes[-3:-1] if x * len(_TEMPERATURES) <= first.max_trial_count]
+    sizes = first.rung_sizes if _has_choices(configurations[0]) else ()
     # Purification changes which cut is best, so the two best values have rungs of their own.
     starts: list[Candidate] = []
     for rounds in list(dict.fromkeys(item.generator.purification_rounds for item in ranked))[:2]:
         group = [item for item in ranked if item.generator.purification_rounds == rounds]
-        group = first.run_rungs(group, sizes[:-1], is_final=False)
-        starts += list_best_of_generators(first.run_rungs(group, final_sizes, is_final=True))
+        starts += list_best_of_generators(first.run_rungs(group, sizes[:-1]))
     for search in searches:
         if starts and not search.trials:
             search.run_trial(starts[0])
-        ranked, work_share = search.rank_candidates(starts, 2), _FINAL_WORK_SHARE / len(searches)
-        ranked = search.run_rungs(ranked, sizes[-1:], work_share, is_final=True)
+        ranked = search.run_rungs(
+            search.rank_candidates(starts, 2), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
+        )
         if ranked and ranked[0].generator.purification_rounds is not None:
             mixed = search.choose_purification(search.trials[ranked[0]])
             ranked = search.rank_candidates([ranked[0], mixed], 1)
         finalists += ranked[:1]
     if problem.needs_sampling:
-        # The objective is unreliable: compound faults may be harmless, and refinement harmful.
-        trials = sorted(first.list_trials(), key=lambda trial: trial.expected_faults)
-        finalists += [trial.candidate for trial in trials[:1]]
+        # Without a reliable objective, refinement may have made a plan worse.
         finalists += _alternate_modes(starts)[: len(MODES)] + _alternate_modes(unrefined)[:2]
     return _remove_duplicates(finalists + starts[:2])[: first.max_trial_count], first.refusals

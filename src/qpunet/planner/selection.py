@@ -31,7 +31,6 @@ _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
 the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
 _MIN_SAMPLED_ERRORS = 8
-_LONG_SAMPLE_FACTOR = 4
 _PLANNED_SECTIONS = {"network", "link", "qpu", "plan", "budget"}
 
 _Ranking = tuple[list[Candidate], list[Document]]
@@ -97,24 +96,17 @@ def _get_ranking(
 
 
 def _sample_trials(builder: CandidateBuilder, trials: list[Trial]) -> int:
-    """Return the index of the trial to select. If the first has few errors, none can beat it.
-
-    Short samples choose two others, and longer ones compare those with the first.
-    """
-
-    def sample_trial(index: int, factor: int = 1) -> tuple[int, int]:
-        evaluation = builder.evaluate_candidate(trials[index].candidate, trials[index].options)
-        effort = builder.configuration.plan.effort * factor
-        return sample_errors(evaluation.distributed.circuit, effort)
-
-    indices = [index for index, trial in enumerate(trials) if index and not trial.violation]
-    try:
-        if not indices or sample_trial(0)[0] * _LONG_SAMPLE_FACTOR < _MIN_SAMPLED_ERRORS:
-            return 0
-        indices = [0, *sorted(indices, key=lambda index: np.divide(*sample_trial(index)))[:2]]
-        return indices[find_best_sample([sample_trial(x, _LONG_SAMPLE_FACTOR) for x in indices])]
-    except RefusalError:
-        return 0  # No decoder takes the circuit, which can still be planned and sampled.
+    """Return the index of the trial to select. If the first has few errors, none can beat it."""
+    counts: list[tuple[int, int]] = []
+    for trial in trials:
+        if counts and (trial.violation or counts[0][0] < _MIN_SAMPLED_ERRORS):
+            break
+        circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
+        try:
+            counts.append(sample_errors(circuit, builder.configuration.plan.effort))
+        except RefusalError:
+            return 0  # No decoder takes the circuit, which can still be planned and sampled.
+    return find_best_sample(counts)
 
 
 def _rank_finalists(problem: Problem, configuration: Configuration, cache: StageCache) -> _Ranking:
@@ -137,7 +129,7 @@ def _rank_finalists(problem: Problem, configuration: Configuration, cache: Stage
     for finalist in finalists:
         search.run_trial(finalist, is_final=True)
     trials = search.list_trials()
-    if trials and problem.needs_sampling:
+    if len(trials) > 1 and problem.needs_sampling:
         trials.insert(0, trials.pop(_sample_trials(search.builder, trials)))
     rows = [_describe_outcome(x.candidate.generator, x.violation or "piloted", x) for x in trials]
     rows += [_describe_outcome(*item) for item in search.refusals.items()]
