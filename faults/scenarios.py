@@ -209,6 +209,7 @@ def shrink_under_faults(run: Run) -> None:
         run.wait_for_recovery()
         with run.injector.damage_disks("wipe", [deployment.find_leader()]):
             run.workload.wait_for_new_sweep()
+    run.workload.settings = deployment.settings
 
 
 def restart_with_old_disk(run: Run) -> None:
