@@ -68,9 +68,9 @@ suggest about 2, and a code that loses half of its distance far more.
 
 The finalists of small circuits with hyperedges are then sampled, for 0.4 s each by the decoder's cost formula.
 That gave 3 to 78 errors a finalist in the cases examined, so it catches factors of 2 and not of 1.15.
-The best two challengers and the objective's choice are therefore sampled again, four times as long. The trial with
-the fewest expected faults is a finalist too: refinements of full packing ignore compound faults, so the objective
-ranked them below their own start, and they were never sampled.
+Commit 2092a36 sampled the best two challengers and the objective's choice again, four times as long. It also added
+the trial with the fewest expected faults: refinements of full packing ignore compound faults, so the objective
+can rank them below their own start. On 25 unseen cases with hyperedges, that commit had 0.98 times the errors, and it was reverted.
 
 ### No count of faults suits every code
 

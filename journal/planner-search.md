@@ -89,26 +89,39 @@ On seed 3 of the `random` benchmark, a restricted search won 11 of 60 cases. Tra
 
 | Cases | Cause | State |
 |---|---|---|
-| Lattice surgery, toric | The final refinement gains up to 2.5x and varies as much, but only one candidate got it | It has rungs of 4 and 2, where their pilots are affordable |
+| Lattice surgery, toric | The final refinement gains up to 2.5x and varies as much, but only one candidate got it | More rungs: rejected below |
 | Lattice surgery | Annealing sees Pauli products sorted for the old placement. Sorting them again can leave a child worse than its parent: 0.0125 from 0.0097 | Open |
 | Colour, d = 3 | From the fixed hypergraph partition the search reaches 0.0073. `auto` stays at 0.0076 to 0.0085 with up to 10 times the effort, so work is not the cause | Open |
-| Bicycle, transversal | The objective misjudges compound faults (`planner-objective.md`) | Longer samples |
+| Bicycle, transversal | The objective misjudges compound faults (`planner-objective.md`) | Longer samples: rejected below |
 
 Eight of that seed's cases, by their mean log objective and their CPU seconds together:
 
 | Coarse rungs | Final rungs before the last | Work a pin | Objective | Seconds |
 |---|---|---|---|---|
 | 8, 4, 2 | None | 24,000 | -5.83 | 53 |
-| 8, 4, 2 | None | 8,000 | -5.82 | 43 |
+| **8, 4, 2** | **None** | **8,000** | -5.82 | 43 |
 | 8 | 4, 2, without equal trials | 24,000 | -5.86 | 60 |
 | 8, 4 | 8, 4, 2, without equal trials | 8,000 | -5.84 | 65 |
 | 8, 4, 2 | 4, 2, without equal trials | 8,000 | -5.87 | 57 |
-| **8, 4, 2** | **4, 2** | **8,000** | -5.91 | 57 |
+| 8, 4, 2 | 4, 2 (2092a36) | 8,000 | -5.91 | 57 |
 | 8, 4, 2 | 8, 2 | 8,000 | -5.91 | 61 |
 | 8, 4, 2 | 8, 4, 2 | 8,000 | -5.88 | 68 |
 | 8, 4, 2 | 4, 2, keeping the initial placement (27f140f) | 8,000 | -5.88 | 70 |
 
 The last row tested a wrong guess: that an explicit partition wins because its qubits can be guests from the start.
+
+The gain of 2092a36 was largely regression to the mean: those cases were chosen because the default had been
+unlucky on them. On the 60 cases of seed 30572, drawn afterwards, with sampled rates in geometric mean:
+
+| Version | Errors | Range over the cases | Mean seconds | d = 11 on 6 QPUs, seconds |
+|---|---|---|---|---|
+| 24,000 a pin | 1 | | 8.0 | 5.5 to 7.3 |
+| 8,000, final rungs and longer samples (2092a36) | 0.99 | 0.62 to 2.17 | 9.6 | 4.6 to 5.2 |
+| **8,000 alone** | 1.01 | 0.65 to 2.10 | 6.7 | 3.1 to 4.3 |
+
+21da57e plans d = 11 in 1.8 to 2.4 s. Pilots take over half of what remains. The range shows the main obstacle:
+two equally good searches differ by up to 2x on one case, so the best of 16 others often beats any one of them
+by 1.15x. Running them all would meet the target as far as the objective is right, at several times the cost.
 
 ## State teleportation on nearly full QPUs
 
@@ -128,5 +141,5 @@ Scaling each generator's estimates by its last pilot gained nothing. This is ope
 
 ## Size
 
-The package has about 4,600 lines without plan files, against 4,221. Selection and weights shrank, but logical
+The package has 4,580 lines without plan files, against 4,221. Selection and weights shrank, but logical
 flows, listed errors, sampling, phases and tiles are new.
