@@ -122,6 +122,7 @@ unlucky on them. On the 60 cases of seed 30572, drawn afterwards, with sampled r
 21da57e plans d = 11 in 1.8 to 2.4 s. Pilots take over half of what remains. The range shows the main obstacle:
 two equally good searches differ by up to 2x on one case, so the best of 16 others often beats any one of them
 by 1.15x. Running them all would meet the target as far as the objective is right, at several times the cost.
+2092a36 missed the target in 10 of 58 cases of that seed, and the final version in 11 of 56 of seed 8841.
 
 ## State teleportation on nearly full QPUs
 
