@@ -1,88 +1,96 @@
-# Audit by a reader who wrote none of the code
+# Audit of 0.2.0
 
-## Method
+Since 21da57e the replication protocol, scheduler, fork servers, framing and HTTP layer were rewritten, and reuse,
+estimates and ledger 3 were added. This audit was done by a model that wrote none of that code.
+[Fault testing](../docs/fault-testing.md#results) has the final figures.
 
-A wheel was installed outside the checkout, as a user without privileges on Python 3.11.2, and driven
-through the command line, the Python client and HTTP. An install from a git URL ran the example too.
-The machine was overloaded, so times are single runs and only indicative.
+## Promises, and what checks each
 
-## Defects
+*Rule* is a rule of the history checker, applied to what clients recorded under faults. Tests are under `tests/`.
 
-| Defect | Found by | Fix |
+| Promise | Rule | Otherwise |
 |---|---|---|
-| `auto` chose matching for Steane, color and product codes: 4 to 11 times the errors. | Known; measured on 25 circuits | [A test on single faults](decoder-choice.md#the-rule-of-auto) |
-| `C[t]X 0 1` was accepted and the gate dropped. The syntax check joined the line without its tag. | Fuzzing against Stim | The scanner refuses it. |
-| Without observables, memory was quadratic in the largest qubit *index*. Index 16,777,215 crashed the worker. | Unusual valid circuits | Stim's reference sample gets dense indices. |
-| `success_probability = 1e-320` crashed the planner with NaN costs. | Fuzzing sweep values | Times and probabilities have bounds. |
-| Half of all random frame headers, and closing an unknown gang, ended a node. | Fuzzing a node's socket | The connection closes, or the request is ignored. |
-| An array bundle could declare object arrays, which are raw pointers. | Fuzzing bundles | Refused. |
-| Under a 1 GiB address-space limit every command that loads NumPy died, because OpenBLAS starts a thread per core. | Oversized input | One thread in the command line. |
-| Slow or failed refusals: 12,000,000 short lines (21 s), 8,000,000 qubits (6 s), gates on whole OpenQASM registers (17 s), all out of memory; large generators (4 s); 300,000 configurations over HTTP (16 s). | Oversized input | Counted before the expensive step: 0.9 to 2.0 s. |
-| `cluster up --port P` also needed P + 1 and P + 2. | A port from `bind(0)` | Other hosts fall back to free ports. |
-| `samples` with a bad index exited with 1; `cluster down` and `user revoke` rejected `--format`. | Conformance script | Exit code 2; accepted. |
+| P1: acknowledged sweeps, cancellations, estimate requests and accounts survive | `lost_acknowledgement`, `wrong_state` | |
+| P1: visible batches survive, with their circuits and plans | `stale_read`; the final replays on every host | |
+| P1: service continues without nodes, etcd or a minority, and resumes after a cold start | `liveness` | |
+| P1: an empty, old or corrupt disk catches up before it answers | `stale_read`, from clients without a position | |
+| P1: one idempotency key is one sweep | `duplicate_sweep` | |
+| P1: `fsync`, and full disks lose nothing | All, on real machines only | `replication/test_replication.py` |
+| P1: hosts join and leave safely | All, in `growth` and `removal` | |
+| P1: a backup holds every earlier commit; a removed host's certificate is refused | None | `deployment/test_backup.py`, `replication/test_revocation.py` |
+| P2: a batch counts once and whole; `max_errors` shows a prefix | `wrong_count`, `wrong_digest` | |
+| P2: a cancelled configuration keeps its batches and takes no more | `stale_read` | |
+| P2: a batch with other shots fails its configuration | None: no fault causes it | `ledger/test_transitions.py` |
+| Reuse equals a fresh run, across users, whoever cancels | `wrong_digest`, `wrong_state`, `false_reuse` | That it saves work: `deployment/test_reuse.py` |
+| An estimate covers exactly its first `run_count` runs, and never regresses | `wrong_estimate`, `stale_read` | Resuming, other precisions: `ledger/test_estimates.py` |
+| P3: equal bits on any node, host, retry or user | `wrong_digest` | Other processors: `physics/test_reproducibility.py` |
+| P4: reads are linearizable; every figure covers `committed_shots` | `stale_read`, `wrong_count` | After a restore: `deployment/test_commands.py` |
+| P5: refused or queued with a reason; no pair below `min_pair_fidelity` | `wrong_state`, `missing_reason`, `budget` | `cutoff` and the other budgets: ordinary tests |
+| F1, F3: no stall, whichever node is paused | `liveness` | Throughput: `python -m faults stragglers` |
+| F2: no coordinator sees gates or shots | None | The scaling benchmarks |
+| Users' shares are within 10% | None | `scheduler/test_scheduler.py` |
 
-## The physics tests
+The expected results come from the product's own engine, run without a cluster. So the checker shows that faults
+change no answer, and `tests/physics/` that the answers are right.
 
-The exact comparisons and closed forms are as strict as they should be. Later edits to them only select
-a prefetching plan or build the matcher's tables, and change no assertion.
+Two gaps were closed. Every sweep of the workload was the administrator's, so no history had reuse across users:
+each writer now has an account. No recorded scenario removed a host: `removal` does.
 
-The comparison with the export was too weak. To measure that, every exported probability was scaled:
+## Failures
 
-| Scale | Failing cases of 40, before | After |
-|---|---|---|
-| 1.10 | 8 | 36 |
-| 1.03 | 0 | 11 |
+The first campaign (e41ee9e, 7 clusters at once on 14 cores, load average 110 to 230 on 32) had 994 faults and no
+wrong or lost answer. `relays-12` was stopped after 1,071 s, and its history checked as far as it went.
 
-It now takes 500,000 shots instead of 50,000, compares the mean number of events in a shot, and checks
-the tally of packed plans in both directions. The run time is the same, because compilation dominates.
+- **Network scenarios were slow.** `network-3` finished 15 sweeps where `random-3` finished 81. libfaketime 0.9.10
+  makes timed waits return at once, so threads spun on the GIL: three contending threads took 8.4 CPU seconds, 0.76
+  without the library, and 0.69 with `FAKETIME_FORCE_MONOTONIC_FIX=0`, which the harness now sets.
+- **`busy-user` missed `liveness`, in both campaigns, and is not fixed.** The busy user's first 32 replays did not end
+  in 120 s while five or six other clusters shared its cores. The guess was a lost replay slot, but they end in
+  9.2 s on three hosts with free cores, and the scenario passes alone on 8 cores, where they take 47 s. A replay costs
+  1.35 CPU seconds, 0.9 of them sampling. A user has two slots on a host, at the nodes' priority, so the limit needs
+  18% of a core for each. Too little CPU time is the likely cause, but the runs did not record how many replays ended.
+  Giving replays the priority of urgent tasks took 23 s against 76 s, but the machine's load fell between the two runs
+  and their other figures improved as much. That shows nothing, so the priority stays.
+- **`cluster leave` failed in the first run of `removal`.** One host was paused, and another lost the leader for
+  over 1.25 s under that load, so the leader found no running majority of the remaining four and rejected the change.
+  That is safe, but the host was running. The command now asks up to four times.
+- **`removal` itself was wrong** in the second campaign: its final read waited for the host that it had stopped. It now
+  reads the remaining hosts. Another model checked that change.
+- **A paused leader once stopped commits for 5.5 s**, against a target of 5 s. The next term began after 1.85 s. But
+  the paused host's nodes were found stalled in three successive rounds of 1.8 s, because each retry picked another of
+  them. Nine pauses took 1.9 s six times, 3.7 s twice and 5.5 s once. Probing all nodes of a host once one stalls
+  should remove the later rounds. That is not built.
+- **One submission and read took 5.7 s** while the leader stopped, although the next term began after 0.6 s. The other
+  seven took at most 1.3 s. The cause is unknown.
 
-## What held
+Left as it is: an agent that stops under load can log a traceback for a request that it abandons (8 in 42 restarts).
+No client saw an error.
 
-- 822 random plans over 2 to 9 unequal QPUs, with every style, named topology and objective, and with
-  purification. On an ideal network they matched Stim's support exactly. On a noisy one they kept the
-  cutoff and the fidelity budget, and their predictions were within 12% (duration) and 6% (ebits). All
-  rebuilt from their recipes to equal digests.
-- Five distance-7 plans on a cluster agreed with Stim and PyMatching on their exports, within 0.15% in
-  detection events and within sampling error in logical errors.
-- All three kinds of samples in all six formats were read back by Stim, and its converter gave the same
-  detectors from the measurements.
-- Ctrl-C and SIGTERM left no process. A resumed run and two simultaneous clusters of different shapes
-  gave the same digests.
-- In the last fuzzing runs, 38,000 mutated circuits, 7,400 sweep files, 61,000 partition files and 800
-  HTTP bodies gave only valid results or input errors.
-- The uses of SQLite (WAL with full sync, one writer, bounded parameter counts) and of etcd's transactions
-  showed no wrong assumption on reading. The duplicate search found only imports and signatures.
+## Scheduler tests
 
-## Second audit: the workflow
+Five tests accepted half a share, 0.8 of one, or spreads of 20% to 50%, and two of them looked at one user only. All now
+require the highest CPU time to be under 1.1 times the lowest, over all users, in the same simulated intervals. The
+scheduler passed unchanged. The closest is ten users on 32 machines, at 0.96 to 1.05 of the mean.
 
-Bacon-Shor codes and the five-qubit code went through a running cluster on two busy cores: from the
-command line, a script without a main guard, Jupyter, HTTP and Chromium. Times are single runs.
+## Data and examples of 21da57e
 
-| Defect | Fix |
-|---|---|
-| `pymatching-correlated` and PyMatching plug-ins made 19 times the errors of `matching`. | [The likeliest faults come first](decoder-choice.md#parallel-edges-in-pymatching) |
-| `auto` made 42 times the errors of `bposd` on the five-qubit code. | [A test on whole faults](decoder-choice.md#y-errors-of-a-non-css-code) |
-| A slow decoder showed no progress. | [Decoded shots are reported](decoder-choice.md#progress-of-a-slow-decoder) |
-| 41,000 statements of OpenQASM 3 took 217 s. | [2.4 s](circuit-parser.md#openqasm-3) |
-| Oversized input was slow, or ran out of memory. | [Measured as bytes](circuit-parser.md#refusing-oversized-text) |
-| `Sweep` expanded any `range`, and exports lost coordinates and tags. | Refused; [kept](export.md#coordinates-and-tags) |
-| Posting 240 MB took up to 43 s: httpcore copies the unsent rest after each write, and `Client.request` timed out and retried. | Chunks, and a timeout by size: 3.4 to 3.8 s |
-| Jupyter showed a warning about ipywidgets instead of progress. | Lines of text |
-| The dashboard's queue dropped a running sweep behind 200 newer ones. | It lists every unfinished sweep. |
-| The queue waited for Plotly (2.4 s), and selecting one of 300 rows redrew every chart (0.9 to 1.4 s). | 0.9 s and 0.3 s |
+That commit's own `qpunet` wrote a three-host data directory, its backup, a `run` directory, six `results.json` and a
+`plan` document. They held refusals, partition files, link overrides, purification, `max_errors` and four decoders.
 
-With 302 configurations, `results` took 0.7 to 1.4 s, `report` 2.0 s and an HTTP read at most 0.09 s.
-The report opened in 3.4 s, and the dashboard's sweep page in 1.5 to 4.4 s. The four input formats of one
-GHZ circuit gave one digest, and so did seven decoders. Postselection discarded 25,873 of 200,000 shots,
-against 25,981 in Stim. 106 altered copies of circuit, sweep and partition files gave the clean file's
-result or an error that names the cause.
+- The directory and the restored backup returned every stored value of all 24 configurations, and both accounts.
+- Each file loaded unchanged, and printed, compared, merged and converted to CSV, HTML and frames. Merging results of
+  engines 1 and 2 keeps them apart as variants.
+- Engine 1's shots cannot be replayed or estimated, and its unfinished configurations fail with their counts. P3 and the
+  upgrade steps say so.
+- Its tutorial, Python API, matcher and HTTP examples, its sweep files, and its commands for one machine's accounts,
+  drain, leave, backup and restore all ran. Of the reference sweep, one configuration was planned. Its
+  `python -m benchmarks.NAME` commands have moved into groups.
 
-## Open
+`tests/stored_data/format-2.tar.xz` already held a data directory and a backup. `results-1.tar.xz` adds five sweep files
+with their results.
 
-- `auto` is not always the best plan. On lattice surgery with `MPP` between two distance-3 patches on 2
-  QPUs, it chose gate teleportation with 1.11% errors, where `state` gave 0.76% (200,000 shots each).
-- Planning for a line of 400 QPUs took 26 s, nearly all in pilot runs of long routes. A line of 1,000 had
-  not finished after 45 s.
-- `plan` builds no error model. It refuses a random detector or observable as `run` does, but not a model
-  that the chosen decoder cannot represent.
-- etcd 3.5 and later were not available to test.
+## Installation
+
+As `nobody`, with an empty home, Python 3.11, no etcd and no extras, at 11cbd50: `make run`, the README's study, the
+tutorial and the Python API page ran. In new environments outside the checkout, `pip install` of a wheel and of a
+`git+file://` URL each gave working `plan`, `run`, `estimate` and `report` commands, and the wheel served the dashboard.
