@@ -75,7 +75,7 @@ A first soak on 3 cores ran small sweeps, and read and cancelled large ones. In 
 
 Small sweeps fell from 111 to 69 a minute meanwhile. etcd's database, the descriptors and the nodes were flat.
 
-The [one-hour soak](../docs/scaling.md#one-hour-soak) after these changes still has three agents growing by 1.8 MiB a
+The [one-hour soak](measurements-0.1.md#one-hour-soak) after these changes still has three agents growing by 1.8 MiB a
 minute after the first ten, against 20. The cause was not found. One guess is that the result cache, whose limit
 counts 2 KiB an entry, holds more real bytes as completed results replace queued ones; that would end at 64 MiB an
 agent. The other is heap fragmentation. A soak of several hours with `tracemalloc` would tell them apart.

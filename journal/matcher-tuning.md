@@ -69,7 +69,7 @@ alternations of the whole kernel gave 511 / 169, 423 / 262 and 537 / 301 ns a de
 the remaining factor of 2 is the graph: 4.0 candidates a vertex against 3.4, and 30% more blossoms.
 
 On a cluster the large circuit still costs 21 times the reference's decoder time for 12.6 times the defects, and
-23 times its link time for 13.6 times the pairs ([scaling](../docs/scaling.md#ten-times-the-circuit)). Ordering
+23 times its link time for 13.6 times the pairs ([measurements](measurements-0.1.md#ten-times-the-circuit)). Ordering
 link requests in tiles across waves would keep their clocks in the cache, but changes the bits, and was not built.
 
 Running the trees directly behind the candidate scan would fetch the state once instead of three times.

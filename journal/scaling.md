@@ -4,7 +4,7 @@
 
 The control plane had run on one machine and on five. The targets at 128 hosts of 8 cores are 85% of one
 host's throughput per core, a leader under half a core, and recovery within 30 s from losing a tenth of the
-hosts. [docs/scaling.md](../docs/scaling.md) has the results. Figures here are single runs.
+hosts. [The measurements of 0.1](measurements-0.1.md) have the results. Figures here are single runs.
 
 ## Idle machines copied the same configuration
 
