@@ -276,7 +276,7 @@ class Deployment:
                     processes.append(process)
         return processes
 
-    def list_workers(self, host: Host) -> list[psutil.Process]:
+    def list_subprocesses(self, host: Host) -> list[psutil.Process]:
         """Return the processes of `host` that the status omits: fork servers and compilers."""
         pids = {row["pid"] for row in self.get_status()["processes"]}
         return [process for process in host.list_processes() if process.pid not in pids]

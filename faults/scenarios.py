@@ -74,11 +74,11 @@ def stall_every_role(run: Run) -> None:
     deployment, generator = run.deployment, run.create_generator("stalls")
 
     def list_processes(role: str, host: Host) -> list[psutil.Process]:
-        if role == "worker":
-            return deployment.list_workers(host)
+        if role == "subprocess":
+            return deployment.list_subprocesses(host)
         return deployment.list_role_processes(role, [host])
 
-    for role in (*NODE_ROLES, "etcd", "agent", "worker"):
+    for role in (*NODE_ROLES, "etcd", "agent", "subprocess"):
         run.wait_for_recovery()
         host = generator.choice(deployment.hosts)
         with run.injector.disturb_processes("pause", role, list_processes(role, host)):

@@ -11,7 +11,7 @@ replication, scheduling and deployment. Several mechanisms existed two to four t
 | Mechanism | Copies before | Now |
 |---|---|---|
 | Frame reader | Nodes, coordinators, RPC | `network/framing.py`, without I/O. The wire formats are unchanged. |
-| Fork server | Nodes, workers | `processes/fork_server.py` |
+| Fork server | Nodes, subprocesses | `processes/fork_server.py` |
 | Restart loop | Watchdog, nodes, and one for each fork server | `processes/supervisor.py` |
 | Moving average of CPU cost | Scheduler, gangs | `scheduler/cpu_costs.py` |
 | Chunked download | Blobs, programs | `network/transfer.py` |
@@ -75,4 +75,4 @@ import-linter holds one exhaustive list of layers, without exceptions. Three dec
 - `pipeline/` calls both the planner and the compiler, and the planner calls the compiler. It is a package above both.
 - `Member`, `UnavailableError` and the durable file functions left `ledger/`, so that `network/` is below
   the nodes, which use its frame reader.
-- Workers run analyses, so their entry point is in `server/`, beside the agent's.
+- Subprocesses run analyses, so their entry point is in `server/`, beside the agent's.

@@ -19,5 +19,5 @@ answered no. While one is unreachable it returns the lease, and compiles again a
 wasteful, but it keeps a fault from changing a result.
 
 The decoder and the reference sample do not depend on the programs, so the mismatched build's copies stay, and the
-agent needs no worker to finish the directory. Programs of another engine version are not fetched, because this
+agent needs no subprocess to finish the directory. Programs of another engine version are not fetched, because this
 host's nodes could not run them.

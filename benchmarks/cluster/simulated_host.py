@@ -16,8 +16,8 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.gangs.executor import Executor
-from qpunet.gangs.worker_tasks import MANIFEST_FILE_NAME, Manifest
-from qpunet.gangs.workers import CpuAccount
+from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
+from qpunet.gangs.subprocesses import CpuAccount
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.network.methods import Method
 from qpunet.replication.host import LedgerHost
@@ -53,7 +53,7 @@ def perturb_result(result: BatchResult) -> BatchResult:
 
 
 class SimulatedMachine:
-    """Stands in for an executor's node pool, workers and program builder."""
+    """Stands in for an executor's node pool, subprocesses and program builder."""
 
     core_count = CORE_COUNT
     can_run_batches = is_ready = True

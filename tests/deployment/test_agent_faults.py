@@ -104,36 +104,36 @@ def test_a_full_restart_resumes_the_sweep(cluster, sweep_id, stop_signal):
 
 
 def start_blocked_compilation(cluster, barriers):
-    """Return a new sweep, its ID and the worker that waits at `barriers.compilation`."""
+    """Return a new sweep, its ID and the subprocess that waits at `barriers.compilation`."""
     cluster.start()
     barriers.compilation.close()
     sweep = create_sweep(seed=next(SEEDS), plan={})
     sweep_id = cluster.client.submit(sweep)
-    [worker] = wait_until(barriers.compilation.list_blocked_processes)
-    return sweep, sweep_id, worker
+    [subprocess] = wait_until(barriers.compilation.list_blocked_processes)
+    return sweep, sweep_id, subprocess
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-@pytest.mark.parametrize("is_fork_server", [False, True], ids=["worker", "fork_server"])
+@pytest.mark.parametrize("is_fork_server", [False, True], ids=["subprocess", "fork_server"])
 def test_a_compilation_outlives_its_process(cluster, barriers, fault, is_fork_server):
-    sweep, sweep_id, worker = start_blocked_compilation(cluster, barriers)
-    target = worker.parent() if is_fork_server else worker
+    sweep, sweep_id, subprocess = start_blocked_compilation(cluster, barriers)
+    target = subprocess.parent() if is_fork_server else subprocess
     target.send_signal(fault)
-    wait_until(lambda: not is_alive(target) and not is_alive(worker))
+    wait_until(lambda: not is_alive(target) and not is_alive(subprocess))
     barriers.compilation.open()
     assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
 
 
-def test_a_configuration_that_keeps_crashing_its_worker_fails(cluster, barriers):
+def test_a_configuration_that_keeps_crashing_its_subprocess_fails(cluster, barriers):
     sweep, sweep_id, _ = start_blocked_compilation(cluster, barriers)
 
-    def crash_workers():
-        for worker in barriers.compilation.list_blocked_processes():
+    def crash_subprocesses():
+        for subprocess in barriers.compilation.list_blocked_processes():
             with contextlib.suppress(psutil.NoSuchProcess):
-                worker.send_signal(signal.SIGSEGV)
+                subprocess.send_signal(signal.SIGSEGV)
         return cluster.client.get_progress(sweep_id)["state"] == "failed"
 
-    wait_until(crash_workers)
+    wait_until(crash_subprocesses)
     [result] = cluster.client.get_results(sweep_id).configurations
     assert "died repeatedly (Segmentation fault)" in result["reason"]
     barriers.compilation.open()
@@ -141,10 +141,10 @@ def test_a_configuration_that_keeps_crashing_its_worker_fails(cluster, barriers)
 
 
 def test_cancelling_ends_a_compilation(cluster, barriers):
-    _, sweep_id, worker = start_blocked_compilation(cluster, barriers)
+    _, sweep_id, subprocess = start_blocked_compilation(cluster, barriers)
     wait_until(
         lambda: cluster.client.get_progress(sweep_id)["configurations"][0]["reason"] == "compiling"
     )
     cluster.client.cancel(sweep_id)
-    wait_until(lambda: not is_alive(worker))
+    wait_until(lambda: not is_alive(subprocess))
     assert cluster.client.get_results(sweep_id).configurations[0]["plan"] is None

@@ -1,4 +1,4 @@
-"""The workers of a machine's hosts share compiler stages."""
+"""The subprocesses of a machine's hosts share compiler stages."""
 
 import subprocess
 import sys
@@ -36,14 +36,14 @@ def get_builder_number(directory):
     return cache.get_arrays(("stage",), lambda: {"builder": np.array([2])})["builder"][0]
 
 
-def test_a_worker_waits_for_a_running_builder(tmp_path):
+def test_a_subprocess_waits_for_a_running_builder(tmp_path):
     with ThreadPoolExecutor() as pool, start_builder(tmp_path) as builder:
         number = pool.submit(get_builder_number, tmp_path)
         builder.communicate()
         assert number.result() == 1
 
 
-def test_a_worker_does_not_wait_for_a_paused_builder(tmp_path):
+def test_a_subprocess_does_not_wait_for_a_paused_builder(tmp_path):
     with start_builder(tmp_path) as builder:
         psutil.Process(builder.pid).suspend()
         try:

@@ -17,7 +17,7 @@ OPTIONS = ("--cores", "1", "--qpu-nodes", "2")
 OTHER_COMPILER = """
 import sys
 
-if "qpunet.server.worker_main" in sys.orig_argv:
+if "qpunet.server.subprocess_main" in sys.orig_argv:
     from qpunet.pipeline import compilation
 
     pack_arrays = compilation.pack_arrays

@@ -3,7 +3,7 @@ import json
 import pytest
 
 from qpunet.errors import InvalidInputError
-from qpunet.gangs.worker_tasks import ParseTask
+from qpunet.gangs.subprocess_tasks import ParseTask
 from qpunet.server.submissions import parse_submission
 from qpunet.spec.configuration import hash_circuit_text
 

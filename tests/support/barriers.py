@@ -45,7 +45,7 @@ class Barriers:
     """The barriers of one cluster. Both start open.
 
     Attributes:
-        compilation: blocks a worker that has written the programs, but not their manifest.
+        compilation: blocks a subprocess that has written the programs, but not their manifest.
         last_batch: blocks an agent before the last batch of each configuration.
     """
 
@@ -62,7 +62,7 @@ class Barriers:
             monkeypatch.setenv("PYTHONPATH", str(path), prepend=os.pathsep)
 
     def add_hooks(self):
-        if "qpunet.server.worker_main" in sys.orig_argv:
+        if "qpunet.server.subprocess_main" in sys.orig_argv:
             # The fork server compiles examples at its start, and must not block.
             os.register_at_fork(after_in_child=lambda: sys.addaudithook(self._block_compilation))
         elif "qpunet.server.main" in sys.orig_argv:

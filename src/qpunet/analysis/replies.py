@@ -1,4 +1,4 @@
-"""Builds the bodies of the HTTP API's analysis routes. A worker process calls it."""
+"""Builds the bodies of the HTTP API's analysis routes. A subprocess calls it."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from qpunet.client.workers import run_in_workers
+from qpunet.client.subprocesses import run_in_subprocesses
 from qpunet.pipeline.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
 
 _KERNEL_MODULES = (
@@ -59,4 +59,4 @@ def prepare_installation(*, show_progress: bool) -> None:
         *(functools.partial(_compile_plan, settings) for settings in EXAMPLE_SETTINGS),
         _install_etcd,
     ]
-    run_in_workers(tasks, "Compiling kernels", worker_count=None, show_progress=show_progress)
+    run_in_subprocesses(tasks, "Compiling kernels", process_count=None, show_progress=show_progress)

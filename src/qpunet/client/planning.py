@@ -8,7 +8,7 @@ from pathlib import Path
 from qpunet.analysis.output_files import write_output_file
 from qpunet.analysis.results import Results
 from qpunet.circuit.model import Circuit
-from qpunet.client.workers import run_in_workers
+from qpunet.client.subprocesses import run_in_subprocesses
 from qpunet.decoding.models import get_decoder_name
 from qpunet.error_model.distance import compute_graphlike_distance
 from qpunet.errors import InvalidInputError, RefusalError
@@ -66,7 +66,7 @@ def plan_sweep(
     *,
     with_distance: bool,
     write_plan: Path | None,
-    worker_count: int | None,
+    process_count: int | None,
     show_progress: bool,
 ) -> Results:
     """Return the plans of the configurations at `indices`. See `Sweep.plan`."""
@@ -84,7 +84,7 @@ def plan_sweep(
             )
             for index in indices
         ]
-        plans = run_in_workers(
-            tasks, "Planning", worker_count=worker_count, show_progress=show_progress
+        plans = run_in_subprocesses(
+            tasks, "Planning", process_count=process_count, show_progress=show_progress
         )
     return Results(build_sweep_results(None, submission.name, submission.swept_keys, plans))

@@ -133,7 +133,7 @@ class Sweep:
             indices,
             with_distance=with_distance,
             write_plan=Path(write_plan).absolute() if write_plan else None,
-            worker_count=worker_count,
+            process_count=worker_count,
             show_progress=show_progress,
         )
 

@@ -1,4 +1,4 @@
-"""A cache of compiler stages on disk, which the workers of a sweep share."""
+"""A cache of compiler stages on disk, which the subprocesses of a sweep share."""
 
 import contextlib
 import fcntl

@@ -1,4 +1,4 @@
-"""The agent: one host's ledger replica, nodes, workers and part in scheduling."""
+"""The agent: one host's ledger replica, nodes, subprocesses and part in scheduling."""
 
 import asyncio
 import math
@@ -17,7 +17,7 @@ from qpunet.gangs.node_options import NodeCounts, NodeOptions, get_memory_bytes
 from qpunet.gangs.node_pool import NodePool, NodeProcess
 from qpunet.gangs.program_cache import ProgramCache
 from qpunet.gangs.programs import ProgramBuilder
-from qpunet.gangs.workers import WorkerPool
+from qpunet.gangs.subprocesses import SubprocessPool
 from qpunet.network.identity import load_identity
 from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
@@ -84,17 +84,17 @@ class Agent:
         self._cache = ProgramCache(directory.cache_directory)
         machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
         slot_count = math.ceil(max(machine_slot_count, 1) / host_count)
-        self.workers = WorkerPool(
+        self.subprocesses = SubprocessPool(
             directory.cache_directory,
             memory_limit_bytes,
             math.ceil(slot_count / _SLOTS_PER_URGENT_TASK),
         )
-        self.programs = ProgramBuilder(self.host, self.workers, self._cache)
+        self.programs = ProgramBuilder(self.host, self.subprocesses, self._cache)
         self._dispatcher = Dispatcher(self.host)
         self.executor = Executor(
             self.host,
             self._nodes,
-            self.workers,
+            self.subprocesses,
             self.programs,
             settings.machine_id,
             compile_slot_count=slot_count,
@@ -109,7 +109,7 @@ class Agent:
         """
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.workers.serve())
+                tasks.create_task(self.subprocesses.serve())
                 await self._nodes.start()
                 await self.host.start()
                 tasks.create_task(serve_clients())
@@ -128,7 +128,7 @@ class Agent:
         """Return why this host cannot run a sweep yet or is degraded, or None."""
         if not (status := self.host.get_status()).is_ready:
             return status.reason or "the ledger is starting"
-        if not (self._are_nodes_ready and self.workers.is_ready):
+        if not (self._are_nodes_ready and self.subprocesses.is_ready):
             return LOADING_KERNELS
         return status.reason
 

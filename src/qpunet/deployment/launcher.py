@@ -55,7 +55,7 @@ class ClusterSize:
 
     Attributes:
         hosts: by default 3 in a new directory. An existing one never shrinks.
-        cores: sets the numbers of link nodes, decoder nodes and compile workers.
+        cores: sets the numbers of link nodes, decoder nodes and compile subprocesses.
         memory_limit_bytes: for one compilation or one batch.
         request_rate: the requests a second that each host accepts from one user.
     """

@@ -1,1 +1,1 @@
-"""Runs a host's leases: programs, workers, node pools, attempts and stragglers."""
+"""Runs a host's leases: programs, subprocesses, node pools, attempts and stragglers."""

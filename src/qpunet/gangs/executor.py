@@ -11,9 +11,9 @@ from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.gangs.lease_runner import LeaseRunner
 from qpunet.gangs.node_pool import NodePool
 from qpunet.gangs.programs import ProgramBuilder
-from qpunet.gangs.workers import (
-    WorkerPool,
-    WorkerUnavailableError,
+from qpunet.gangs.subprocesses import (
+    SubprocessPool,
+    SubprocessUnavailableError,
     get_available_memory_fraction,
 )
 from qpunet.ledger.model import ConfigurationKey, Phase, Position
@@ -24,7 +24,7 @@ from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease
 
 _logger = logging.getLogger(__name__)
 
-_HOST_FAULTS = (OSError, ProgramUnavailableError, UnavailableError, WorkerUnavailableError)
+_HOST_FAULTS = (OSError, ProgramUnavailableError, UnavailableError, SubprocessUnavailableError)
 _RETRY_DELAY_S = 0.1
 _FAULT_DELAY_S = 1.0
 """After a fault of its own a host asks for no lease for this long, so that others get the work."""
@@ -43,15 +43,15 @@ class Executor:
         self,
         host: LedgerHost,
         nodes: NodePool,
-        workers: WorkerPool,
+        subprocesses: SubprocessPool,
         builder: ProgramBuilder,
         machine: str,
         compile_slot_count: int,
     ) -> None:
         self._host = host
         self._nodes = nodes
-        self._workers = workers
-        self._runner = LeaseRunner(host, nodes, workers, builder)
+        self._subprocesses = subprocesses
+        self._runner = LeaseRunner(host, nodes, subprocesses, builder)
         self._machine = machine
         self._compile_slot_count = compile_slot_count
         self._tasks: dict[Lease, asyncio.Task[None]] = {}
@@ -162,7 +162,7 @@ class Executor:
         return {key: count for key, count in counts.items() if count}
 
     def _count_free_compile_slots(self) -> int | None:
-        if not self._workers.is_ready:
+        if not self._subprocesses.is_ready:
             return None
         used_count = sum(lease.kind == "compile" for lease in self._tasks)
         if used_count and get_available_memory_fraction() < _MIN_MEMORY_FRACTION_TO_COMPILE:

@@ -12,8 +12,8 @@ from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
 from qpunet.gangs.prepared_programs import Prepared, PreparedPrograms
 from qpunet.gangs.programs import EngineVersionError, ProgramBuilder
-from qpunet.gangs.worker_tasks import EstimateRun, EstimateTask
-from qpunet.gangs.workers import CpuAccount, TaskFailedError, WorkerPool
+from qpunet.gangs.subprocess_tasks import EstimateRun, EstimateTask
+from qpunet.gangs.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
 from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
@@ -55,13 +55,17 @@ class LeaseRunner:
     """
 
     def __init__(
-        self, host: LedgerHost, nodes: NodePool, workers: WorkerPool, builder: ProgramBuilder
+        self,
+        host: LedgerHost,
+        nodes: NodePool,
+        subprocesses: SubprocessPool,
+        builder: ProgramBuilder,
     ) -> None:
         self.prepared = PreparedPrograms()
         self.usage: list[Usage] = []
         self._host = host
         self._nodes = nodes
-        self._workers = workers
+        self._subprocesses = subprocesses
         self._builder = builder
         self._compilations: set[_Compilation] = set()
         self._prepare_locks = weakref.WeakValueDictionary[ConfigurationKey, asyncio.Lock]()
@@ -191,7 +195,7 @@ class LeaseRunner:
         if not program.directory.is_dir():
             raise ProgramUnavailableError(f"{program.directory} was deleted")
         task = EstimateTask(str(program.directory), program.stream_key, index)
-        run = await self._workers.run(task, EstimateRun, account)
+        run = await self._subprocesses.run(task, EstimateRun, account)
         return CommitEstimateRun(key, prepared.runs_key, index, run.result)
 
     async def _end_phase(

@@ -8,7 +8,7 @@ import msgspec
 
 from qpunet.gangs.batch_program import BatchProgram
 from qpunet.gangs.program_cache import ProgramDirectory, list_directory_names
-from qpunet.gangs.worker_tasks import MANIFEST_FILE_NAME, Manifest
+from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.ledger.model import ConfigurationKey, Phase, Plan
 from qpunet.scheduler.reuse_keys import format_runs_key
 

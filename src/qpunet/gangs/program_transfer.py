@@ -16,8 +16,8 @@ import msgspec
 from qpunet.compiler.program_files import list_program_files, read_program_digest
 from qpunet.errors import RefusalError, UnavailableError
 from qpunet.gangs.program_cache import ProgramCache, ProgramDirectory, list_directory_names
-from qpunet.gangs.worker_tasks import MANIFEST_FILE_NAME
-from qpunet.gangs.workers import TaskFailedError
+from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME
+from qpunet.gangs.subprocesses import TaskFailedError
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.methods import Method

@@ -8,7 +8,7 @@ from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.gangs.program_transfer import ProgramTransfer
-from qpunet.gangs.worker_tasks import (
+from qpunet.gangs.subprocess_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
@@ -18,7 +18,7 @@ from qpunet.gangs.worker_tasks import (
     Samples,
     SampleTask,
 )
-from qpunet.gangs.workers import CpuAccount, TaskFailedError, WorkerPool
+from qpunet.gangs.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
 from qpunet.ledger.model import ConfigurationKey, Phase, Plan
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.reuse_keys import add_reuse_keys, compute_input_digest
@@ -39,11 +39,11 @@ def _check_engine_version(plan: Plan) -> None:
 
 
 class ProgramBuilder:
-    """Compiles in `workers`, into `cache`. Every method may raise what `WorkerPool.run` does."""
+    """Compiles into `cache`. Every method may raise what `SubprocessPool.run` does."""
 
-    def __init__(self, host: LedgerHost, workers: WorkerPool, cache: ProgramCache) -> None:
+    def __init__(self, host: LedgerHost, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
         self._host = host
-        self._workers = workers
+        self._subprocesses = subprocesses
         self._cache = cache
         self._transfer = ProgramTransfer(host, cache, self._rebuild_for_peer)
 
@@ -122,14 +122,14 @@ class ProgramBuilder:
             task = SampleTask(
                 str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
             )
-            return await self._workers.run(task, Samples, CpuAccount(is_urgent=False))
+            return await self._subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
 
     async def export_plan(self, key: ConfigurationKey, plan: Plan) -> PlanExport:
         """Return the plan file of a committed plan, whatever its engine version."""
         spec = self._host.state.get_spec(key)
         circuit = await self._host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
         task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
-        return await self._workers.run(task, PlanExport, CpuAccount(is_urgent=False))
+        return await self._subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))
 
     async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
         with self._cache.create_directory() as directory:
@@ -184,4 +184,4 @@ class ProgramBuilder:
             tuple(extra_files),
             await self._host.get_blob(spec.plan_file_digest) if spec.plan_file_digest else None,
         )
-        return await self._workers.run(task, Compilation, account)
+        return await self._subprocesses.run(task, Compilation, account)

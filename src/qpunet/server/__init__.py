@@ -1,1 +1,1 @@
-"""The HTTP API, the dashboard, and the entry points of agents and their workers."""
+"""The HTTP API, the dashboard, and the entry points of agents and their subprocesses."""

@@ -9,7 +9,7 @@ import msgspec
 from fastapi import APIRouter, Depends, Query, Response
 
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.gangs.worker_tasks import Analysis, AnalysisTask
+from qpunet.gangs.subprocess_tasks import Analysis, AnalysisTask
 from qpunet.ledger.model import StoredSweep
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user
 from qpunet.server.sweep_routes import SweepDependency, get_sweep
@@ -18,7 +18,7 @@ from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
 
 router = APIRouter(prefix="/v1", tags=["analysis"], dependencies=[require_user])
 
-_worker_slots = asyncio.Semaphore(8)
+_subprocess_slots = asyncio.Semaphore(8)
 
 _FileFormat = Annotated[Literal["json", "csv", "html"], Query(alias="format")]
 _MEDIA_TYPES = {"json": "application/json", "csv": "text/csv", "html": "text/html"}
@@ -42,7 +42,7 @@ _Sweeps = Annotated[list[StoredSweep], Depends(_get_sweeps)]
 
 @dataclass
 class _Analyzer:
-    """An analysis may take seconds, so it runs in a worker process."""
+    """An analysis may take seconds, so it runs in a subprocess."""
 
     agent: AgentDependency
     views: ViewsDependency
@@ -56,14 +56,14 @@ class _Analyzer:
         **fit_options: str | int | None,
     ) -> Response:
         is_detailed = output in ("json", "html")
-        async with _worker_slots:
+        async with _subprocess_slots:
             documents = [
                 msgspec.json.encode(await self.views.build_results(sweep.sweep_id, is_detailed))
                 for sweep in sweeps
             ]
             task = AnalysisTask(documents, output, is_merged, fit_options)
             try:
-                analysis = await self.agent.workers.run(task, Analysis)
+                analysis = await self.agent.subprocesses.run(task, Analysis)
             except RefusalError as error:
                 raise InvalidInputError(str(error)) from error
         return Response(analysis.content, media_type=_MEDIA_TYPES.get(output, _MEDIA_TYPES["json"]))

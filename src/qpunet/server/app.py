@@ -12,7 +12,7 @@ from starlette.requests import ClientDisconnect
 
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, QpunetError, StorageFullError, UnavailableError
-from qpunet.gangs.workers import WorkerUnavailableError
+from qpunet.gangs.subprocesses import SubprocessUnavailableError
 from qpunet.server import (
     analysis_routes,
     cluster_routes,
@@ -33,7 +33,7 @@ _MAX_CONCURRENT_REPLAYS = 4
 _STATUS_CODES: dict[type[Exception], int] = {
     StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
     UnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
-    WorkerUnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
+    SubprocessUnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
     InvalidInputError: status.HTTP_422_UNPROCESSABLE_CONTENT,
     ClientDisconnect: status.HTTP_400_BAD_REQUEST,
     QpunetError: status.HTTP_409_CONFLICT,

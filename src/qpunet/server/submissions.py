@@ -7,7 +7,7 @@ import msgspec
 
 from qpunet.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.errors import InvalidInputError
-from qpunet.gangs.worker_tasks import ParsedSubmission, ParseTask
+from qpunet.gangs.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationSpec
 from qpunet.spec.configuration import Configuration, StoredCircuit

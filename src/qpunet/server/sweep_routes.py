@@ -7,7 +7,7 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Res
 
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.gangs.worker_tasks import ParsedSubmission, ParseTask
+from qpunet.gangs.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.ledger.entries import CancelSweep, RequestEstimates
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
@@ -75,7 +75,7 @@ async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
     if len(task.body) <= _MAX_INLINE_BODY_BYTES:
         return await asyncio.to_thread(parse_submission, task)
     try:
-        return await agent.workers.run(task, ParsedSubmission)
+        return await agent.subprocesses.run(task, ParsedSubmission)
     except RefusalError as error:
         raise InvalidInputError(str(error)) from error
 

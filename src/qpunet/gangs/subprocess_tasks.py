@@ -1,4 +1,4 @@
-"""The tasks that an agent gives to worker processes, and their results."""
+"""The tasks that an agent gives to subprocesses, and their results."""
 
 from typing import Literal
 
@@ -10,7 +10,7 @@ from qpunet.spec.aliases import SampleKind
 from qpunet.spec.estimates import RunResult
 
 MODEL_FILE_NAME = "model.bin"
-"""The decoder model, from which a worker builds `decoder.bin`."""
+"""The decoder model, from which a subprocess builds `decoder.bin`."""
 MANIFEST_FILE_NAME = "manifest.json"
 
 URGENT_MARKER = b"!"
@@ -142,8 +142,8 @@ Task = AnalysisTask | CompileTask | SampleTask | ParseTask | EstimateTask | Plan
 Result = Analysis | Compilation | Samples | ParsedSubmission | EstimateRun | PlanExport
 
 
-class WorkerReply(msgspec.Struct, frozen=True):
-    """What a worker leaves in its task's memory file before it exits with status 0."""
+class SubprocessReply(msgspec.Struct, frozen=True):
+    """What a subprocess leaves in its task's memory file before it exits with status 0."""
 
     result: Result | Failure
     cpu_seconds: float

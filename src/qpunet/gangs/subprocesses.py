@@ -1,4 +1,4 @@
-"""Runs slow tasks in worker processes, off the agent's event loop."""
+"""Runs slow tasks in subprocesses, off the agent's event loop."""
 
 import asyncio
 import contextlib
@@ -17,7 +17,7 @@ import msgspec
 import psutil
 
 from qpunet.errors import QpunetError, RefusalError
-from qpunet.gangs.worker_tasks import URGENT_MARKER, Failure, Result, Task, WorkerReply
+from qpunet.gangs.subprocess_tasks import URGENT_MARKER, Failure, Result, SubprocessReply, Task
 from qpunet.processes import supervisor
 from qpunet.processes.linux import create_memory_file
 
@@ -38,7 +38,7 @@ _MAX_KILL_COUNT = 10
 _MIN_AVAILABLE_MEMORY_FRACTION = 0.05
 
 
-class WorkerUnavailableError(Exception):
+class SubprocessUnavailableError(Exception):
     """This host cannot run the task now. The task itself may be fine."""
 
 
@@ -59,7 +59,7 @@ class CpuAccount:
 
 
 @dataclass(eq=False)
-class _Worker:
+class _Subprocess:
     exit_code: asyncio.Future[int]
     account: CpuAccount = field(default_factory=CpuAccount)
     cpu_seconds: float = 0.0
@@ -100,13 +100,13 @@ class _Worker:
 @dataclass
 class _ForkServer:
     control: socket.socket
-    process: _Worker
-    starting: deque[_Worker] = field(default_factory=deque)
-    running: dict[int, _Worker] = field(default_factory=dict)
+    process: _Subprocess
+    starting: deque[_Subprocess] = field(default_factory=deque)
+    running: dict[int, _Subprocess] = field(default_factory=dict)
 
 
-class WorkerPool:
-    """Supervises the fork server of `worker_main` and the workers that it forks.
+class SubprocessPool:
+    """Supervises the fork server of `subprocess_main` and the subprocesses that it forks.
 
     Args:
         max_urgent_count: how many long tasks may run at the agent's priority.
@@ -135,63 +135,65 @@ class WorkerPool:
     async def run(
         self, task: Task, result_type: type[_Result], account: CpuAccount | None = None
     ) -> _Result:
-        """Return the result of `task`, and charge `account`. Cancellation kills the worker.
+        """Return the result of `task`, and charge `account`. Cancellation kills the subprocess.
 
         Raises:
             RefusalError: the task's input is invalid or cannot run as specified.
             TaskFailedError: it raised, kept crashing or exceeded the memory limit.
-            WorkerUnavailableError: it may succeed later or on another host.
+            SubprocessUnavailableError: it may succeed later or on another host.
         """
         match await self._run_until_reply(task, account or CpuAccount()):
-            case WorkerReply(Failure("refusal", message)):
+            case SubprocessReply(Failure("refusal", message)):
                 raise RefusalError(message)
-            case WorkerReply(Failure("host", message)):
-                raise WorkerUnavailableError(message)
-            case WorkerReply(Failure(_, message)):
+            case SubprocessReply(Failure("host", message)):
+                raise SubprocessUnavailableError(message)
+            case SubprocessReply(Failure(_, message)):
                 raise TaskFailedError(message)
             case reply:
                 assert isinstance(reply.result, result_type)
                 return reply.result
 
-    async def _run_until_reply(self, task: Task, account: CpuAccount) -> WorkerReply:
+    async def _run_until_reply(self, task: Task, account: CpuAccount) -> SubprocessReply:
         crash_count = 0
         for _ in range(_MAX_KILL_COUNT):
             with open(create_memory_file("task"), "r+b") as file:
                 file.write(msgspec.msgpack.encode(task))
                 file.seek(0)
-                worker = _Worker(asyncio.get_running_loop().create_future(), account)
-                if (exit_code := await self._run_worker(worker, file)) == 0:
+                subprocess = _Subprocess(asyncio.get_running_loop().create_future(), account)
+                if (exit_code := await self._run_subprocess(subprocess, file)) == 0:
                     size = os.fstat(file.fileno()).st_size
                     content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
-                    reply = msgspec.msgpack.decode(content, type=WorkerReply)
-                    worker.update_cpu_time(reply.cpu_seconds)
+                    reply = msgspec.msgpack.decode(content, type=SubprocessReply)
+                    subprocess.update_cpu_time(reply.cpu_seconds)
                     return reply
-            _logger.warning("a worker died", extra={"exit_code": exit_code})
+            _logger.warning("a subprocess died", extra={"exit_code": exit_code})
             crash_count += exit_code != -signal.SIGKILL
             if crash_count == _MAX_CRASH_COUNT:
                 break
         cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
-        raise TaskFailedError(f"its worker process died repeatedly ({cause})")
+        raise TaskFailedError(f"its subprocess died repeatedly ({cause})")
 
-    async def _run_worker(self, worker: _Worker, task_file: IO[bytes]) -> int:
+    async def _run_subprocess(self, subprocess: _Subprocess, task_file: IO[bytes]) -> int:
         if (server := self._server) is None:
-            raise WorkerUnavailableError("the compiler process is starting")
+            raise SubprocessUnavailableError("the compiler process is starting")
         try:
-            worker.has_priority_group = worker.account.is_urgent
-            marker = URGENT_MARKER if worker.has_priority_group else b"."
+            subprocess.has_priority_group = subprocess.account.is_urgent
+            marker = URGENT_MARKER if subprocess.has_priority_group else b"."
             socket.send_fds(server.control, [marker], [task_file.fileno()])
         except OSError as error:
-            raise WorkerUnavailableError(f"cannot reach the compiler process: {error}") from error
-        server.starting.append(worker)
+            raise SubprocessUnavailableError(
+                f"cannot reach the compiler process: {error}"
+            ) from error
+        server.starting.append(subprocess)
         try:
-            return await worker.exit_code
+            return await subprocess.exit_code
         finally:
-            if worker.pid in server.running:
-                worker.kill()
+            if subprocess.pid in server.running:
+                subprocess.kill()
 
     async def _run_server(self) -> None:
         command = supervisor.build_module_command(
-            "qpunet.server.worker_main", self._cache_directory, os.getpid()
+            "qpunet.server.subprocess_main", self._cache_directory, os.getpid()
         )
         control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with control, server_end:
@@ -209,8 +211,10 @@ class WorkerPool:
         control.setblocking(False)
         if not await loop.sock_recv(control, 64):
             return False
-        self._server = server = _ForkServer(control, _Worker(loop.create_future(), pid=server_pid))
-        monitor = asyncio.create_task(self._monitor_workers(server))
+        self._server = server = _ForkServer(
+            control, _Subprocess(loop.create_future(), pid=server_pid)
+        )
+        monitor = asyncio.create_task(self._monitor_subprocesses(server))
         try:
             with contextlib.suppress(ConnectionError):
                 while packet := await loop.sock_recv(control, 64):
@@ -218,50 +222,50 @@ class WorkerPool:
         finally:
             self._server = None
             monitor.cancel()
-            for worker in (*server.starting, *server.running.values()):
-                worker.kill(WorkerUnavailableError("the compiler process exited"))
+            for subprocess in (*server.starting, *server.running.values()):
+                subprocess.kill(SubprocessUnavailableError("the compiler process exited"))
         return True
 
-    async def _monitor_workers(self, server: _ForkServer) -> None:
+    async def _monitor_subprocesses(self, server: _ForkServer) -> None:
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_S)
-            workers = list(server.running.values())
-            if server.starting or workers:
+            subprocesses = list(server.running.values())
+            if server.starting or subprocesses:
                 with contextlib.suppress(psutil.Error):
                     server.process.kill_if_paused()
-                    for worker in workers:
-                        worker.kill_if_paused()
-                        self._enforce_limits(worker, workers)
+                    for subprocess in subprocesses:
+                        subprocess.kill_if_paused()
+                        self._enforce_limits(subprocess, subprocesses)
             if (
-                len(workers) > 1
+                len(subprocesses) > 1
                 and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
             ):
-                workers[-1].kill(WorkerUnavailableError("the machine is out of memory"))
+                subprocesses[-1].kill(SubprocessUnavailableError("the machine is out of memory"))
 
-    def _enforce_limits(self, worker: _Worker, workers: list[_Worker]) -> None:
+    def _enforce_limits(self, subprocess: _Subprocess, subprocesses: list[_Subprocess]) -> None:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""
-        process = psutil.Process(worker.pid)
-        worker.update_cpu_time(sum(process.cpu_times()[:2]))
-        if worker.keeps_priority is None and worker.cpu_seconds > _SHORT_TASK_SECONDS:
-            if sum(bool(other.keeps_priority) for other in workers) < self._max_urgent_count:
-                worker.keeps_priority = True
+        process = psutil.Process(subprocess.pid)
+        subprocess.update_cpu_time(sum(process.cpu_times()[:2]))
+        if subprocess.keeps_priority is None and subprocess.cpu_seconds > _SHORT_TASK_SECONDS:
+            if sum(bool(other.keeps_priority) for other in subprocesses) < self._max_urgent_count:
+                subprocess.keeps_priority = True
             else:
-                worker.lower_priority()
-        if worker.has_priority_group and worker.keeps_priority is False:
-            worker.lower_group_priority()
+                subprocess.lower_priority()
+        if subprocess.has_priority_group and subprocess.keeps_priority is False:
+            subprocess.lower_group_priority()
         if process.memory_info().rss > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
-            worker.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
+            subprocess.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
 
 
 def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
     if exit_code is None:
-        server.running[pid] = worker = server.starting.popleft()
-        worker.pid = pid
-        if worker.exit_code.cancelled():
-            worker.kill()
-        elif not worker.account.is_urgent:
-            worker.lower_priority()
+        server.running[pid] = subprocess = server.starting.popleft()
+        subprocess.pid = pid
+        if subprocess.exit_code.cancelled():
+            subprocess.kill()
+        elif not subprocess.account.is_urgent:
+            subprocess.lower_priority()
     elif not (future := server.running.pop(pid).exit_code).done():
         future.set_result(exit_code)
 

@@ -1,4 +1,4 @@
-"""What worker processes do: compile, replay batches, run estimates and parse large submissions."""
+"""What subprocesses do: compile, replay batches, run estimates and parse large submissions."""
 
 import fcntl
 import json
@@ -17,7 +17,7 @@ from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
 from qpunet.estimation.runs import Estimator
-from qpunet.gangs.worker_tasks import (
+from qpunet.gangs.subprocess_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
     Analysis,

@@ -1,4 +1,4 @@
-"""The workers' fork server: it loads the compiler once, then forks a process for each task.
+"""The subprocesses' fork server: it loads the compiler once, then forks a process for each task.
 
 A fork starts in milliseconds with every kernel loaded, and can be killed to cancel its task.
 
@@ -20,16 +20,16 @@ from pathlib import Path
 import msgspec
 
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
-from qpunet.gangs.worker_tasks import URGENT_MARKER, Failure, Task, WorkerReply
+from qpunet.gangs.subprocess_tasks import URGENT_MARKER, Failure, SubprocessReply, Task
 from qpunet.processes.fork_server import fork_child, run_fork_server
 from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import ChildExit, ChildReaper
-from qpunet.server import worker_operations
+from qpunet.server import subprocess_operations
 
 
-def _run_task(task: Task) -> WorkerReply:
+def _run_task(task: Task) -> SubprocessReply:
     try:
-        return WorkerReply(worker_operations.run_task(task), time.process_time())
+        return SubprocessReply(subprocess_operations.run_task(task), time.process_time())
     except (RefusalError, InvalidInputError) as error:
         failure = Failure("refusal", str(error))
     except QpunetError as error:
@@ -39,10 +39,10 @@ def _run_task(task: Task) -> WorkerReply:
     except Exception as error:
         traceback.print_exc()
         failure = Failure("error", f"{type(error).__name__}: {error}")
-    return WorkerReply(failure, time.process_time())
+    return SubprocessReply(failure, time.process_time())
 
 
-def _run_worker(control: socket.socket, task_descriptor: int, is_urgent: bool) -> None:
+def _run_subprocess(control: socket.socket, task_descriptor: int, is_urgent: bool) -> None:
     control.close()
     if is_urgent:
         os.setsid()
@@ -54,33 +54,35 @@ def _run_worker(control: socket.socket, task_descriptor: int, is_urgent: bool) -
 
 
 async def serve_tasks(control: socket.socket, reaper: ChildReaper) -> None:
-    """Fork a worker for each task on `control`, until the agent closes it."""
+    """Fork a subprocess for each task on `control`, until the agent closes it."""
     closed_event = asyncio.Event()
 
     def report_exit(pid: int, child_exit: asyncio.Future[ChildExit]) -> None:
         with contextlib.suppress(ConnectionError):
             control.send(json.dumps([pid, child_exit.result().exit_code]).encode())
 
-    def start_worker() -> None:
+    def start_subprocess() -> None:
         try:
             marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
             if not descriptors:
                 closed_event.set()
                 return
-            pid = fork_child(partial(_run_worker, control, descriptors[0], marker == URGENT_MARKER))
+            pid = fork_child(
+                partial(_run_subprocess, control, descriptors[0], marker == URGENT_MARKER)
+            )
             os.close(descriptors[0])
             reaper.watch_child(pid).add_done_callback(partial(report_exit, pid))
             control.send(json.dumps([pid, None]).encode())
         except OSError as error:
             # The agent matches PIDs to tasks by their order, so no task may be skipped.
-            sys.exit(f"cannot start a worker: {error}")
+            sys.exit(f"cannot start a subprocess: {error}")
 
-    asyncio.get_running_loop().add_reader(control, start_worker)
+    asyncio.get_running_loop().add_reader(control, start_subprocess)
     control.send(b"null")
     await closed_event.wait()
 
 
 if __name__ == "__main__":
     exit_with_parent(int(sys.argv[2]))
-    worker_operations.load_kernels(Path(sys.argv[1]))
+    subprocess_operations.load_kernels(Path(sys.argv[1]))
     run_fork_server(partial(serve_tasks, socket.socket(fileno=sys.stdin.fileno())))

@@ -1,4 +1,4 @@
-# Compile workers and process supervision
+# Compile subprocesses and process supervision
 
 ## Problem
 
@@ -11,7 +11,7 @@ also be cancellable, and bounded in memory.
 
 | Option | Verdict |
 |---|---|
-| A pool of long-lived workers | Not built. 32 warm workers would hold about 7 GB while idle, cold ones cost 2 s, and cancelling one means paying that again. |
+| A pool of long-lived subprocesses | Not built. 32 warm subprocesses would hold about 7 GB while idle, cold ones cost 2 s, and cancelling one means paying that again. |
 | `multiprocessing`'s fork server | Not built. Its children keep it alive after the agent is killed, and it adds a tracker process and a socket in `/tmp`. |
 | One fork server a host, one fork a task | Chosen. Idle cost is one process, cancelling is SIGKILL, and memory returns after every task. |
 
@@ -24,9 +24,9 @@ between tasks; the stage cache on disk covers that.
 - The fork servers took a lock while they loaded kernels, so that only one would compile them. With a warm
   cache that serialized 1.1 s per host. A marker file now says that the cache is warm.
 - Submissions were parsed in a thread. Pydantic holds the GIL while it parses JSON, and 1.25 s of silence
-  deposes a leader, so bodies over 1 MiB now go to a worker.
+  deposes a leader, so bodies over 1 MiB now go to a subprocess.
 - With 58 compilations at normal priority on a saturated machine, a follower lost its leader and small
-  jobs waited up to 10 s. Workers now drop to the nodes' priority after 0.5 s of CPU time.
+  jobs waited up to 10 s. Subprocesses now drop to the nodes' priority after 0.5 s of CPU time.
   [Later](load.md#latency) a backlog's compilations got it from the start, and a few first ones not at all.
 - The launcher waited its whole timeout for an agent that died on import, and for a cluster that needed
   `cluster recover`. Both are now reported within seconds.
