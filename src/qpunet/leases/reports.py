@@ -1,0 +1,147 @@
+"""The messages from an executor to its host. Each states one change, and none is acknowledged."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import ConfigurationKey, Phase, Plan
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 60)]
+_PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 16)]
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+class ExecutorInfo(msgspec.Struct, frozen=True):
+    """What an executor states when it opens a session.
+
+    Attributes:
+        name: for display. Two sessions may have the same one.
+        machine: executors with equal values share cores, nodes and cached programs.
+        core_count: of the whole machine, as far as its executors may use it.
+        compile_slot_count: how many compilations this executor runs at once.
+        memory_bytes: the most that one compilation or batch may use.
+        decoders: the installed ones among the values of `decoder` that need another package.
+    """
+
+    name: str
+    machine: str
+    core_count: _PositiveCount
+    compile_slot_count: _PositiveCount
+    memory_bytes: _Count
+    decoders: frozenset[str] = frozenset()
+
+
+class _Report(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Availability(_Report, frozen=True):
+    """Which new leases the executor accepts. A session starts with neither kind."""
+
+    accepts_compilations: bool
+    accepts_runs: bool
+
+
+class Prepared(_Report, frozen=True):
+    """The programs of `key` are open. It is sent again in a new session, and after a change.
+
+    Attributes:
+        target_count: how many of their batches or runs in flight fill this executor.
+    """
+
+    key: ConfigurationKey
+    phase: Phase
+    target_count: _PositiveCount
+
+
+class Released(_Report, frozen=True):
+    """The executor has closed the programs of `key` by its own decision."""
+
+    key: ConfigurationKey
+
+
+class Progress(_Report, frozen=True):
+    """Sent about once a second for each member of a running lease, and before `LeaseEnded`.
+
+    Attributes:
+        cpu_seconds: the member's total in this lease so far, with its part of any shared work.
+        decoded_shots: in its unfinished batch.
+    """
+
+    lease_id: int
+    key: ConfigurationKey
+    cpu_seconds: _Seconds
+    decoded_shots: _Count = 0
+
+
+class SearchFinished(_Report, frozen=True):
+    """The search of a `PlanLease` has ended. Other configurations wait for `content`."""
+
+    lease_id: int
+    content: bytes
+
+
+class PlanFound(_Report, frozen=True):
+    """The result of a `PlanLease`, after `LeaseChannel.store_file` of the decoder model.
+
+    The host sets the reuse keys of `plan`, and a `PrepareLease` follows if batches remain.
+    """
+
+    lease_id: int
+    plan: Plan
+
+
+class BatchFinished(_Report, frozen=True):
+    """One batch of one member of a `RunLease`."""
+
+    lease_id: int
+    key: ConfigurationKey
+    index: int
+    result: BatchResult
+
+
+class RunFinished(_Report, frozen=True):
+    """One estimate run of a `RunLease`."""
+
+    lease_id: int
+    key: ConfigurationKey
+    index: int
+    result: RunResult
+
+
+class MemberFailed(_Report, frozen=True):
+    """The work for `key` in a lease has stopped. The host decides whether the configuration ends.
+
+    Attributes:
+        cause: `refused` or `failed` if any machine should give the same outcome, `unsupported` if
+            this machine lacks memory or a decoder, and `transient` for any other local fault.
+        required_memory_bytes: a lower bound, if memory was the cause.
+    """
+
+    lease_id: int
+    key: ConfigurationKey
+    cause: Literal["refused", "failed", "unsupported", "transient"]
+    reason: str
+    required_memory_bytes: _Count = 0
+
+
+class LeaseEnded(_Report, frozen=True):
+    """The last report of every lease, however it ends. Work without a result is leased again."""
+
+    lease_id: int
+
+
+Report = (
+    Availability
+    | Prepared
+    | Released
+    | Progress
+    | SearchFinished
+    | PlanFound
+    | BatchFinished
+    | RunFinished
+    | MemberFailed
+    | LeaseEnded
+)

@@ -1,0 +1,38 @@
+"""A configuration's key and its committed plan, which the ledger stores and leases name."""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+
+Phase = Literal["sample", "estimate"]
+
+
+class ConfigurationKey(NamedTuple):
+    """Identifies one configuration of one sweep."""
+
+    sweep_id: str
+    configuration_index: int
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """A configuration's committed plan.
+
+    Attributes:
+        qpu_count: number of QPU records in every batch.
+        decoder_digest: the blob with the decoder model, kept until the configuration ends.
+        input_digest: equal for configurations that compile to this plan; None disables its reuse.
+        reuse_key: equal for plans whose batches have equal results; None disables their reuse.
+        timeline_digest: equal for plans whose batches can run together on one timeline.
+    """
+
+    serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
+    summary_json: str
+    program_digest: str
+    engine_version: int
+    stream_key: int
+    batch_size: int
+    qpu_count: int
+    decoder_digest: str | None = None
+    input_digest: str | None = None
+    reuse_key: str | None = None
+    timeline_digest: str | None = None
