@@ -3,6 +3,7 @@
 import pytest
 import stim
 
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.cluster import create_sweep, get_outcomes
@@ -22,9 +23,10 @@ def assert_local_estimate(result, configuration, precision, directory):
 def test_a_sweep_ends_after_its_estimates(shared_cluster, tmp_path):
     cases = [{}, {"circuit": stim.Circuit("H 0\nCX 0 1\nM 0 1")}, {"budget.max_ebits": 1}]
     sweep = create_sweep(seed=1301, estimate={"precision": 1.2}, sweep={"case": cases})
-    results = shared_cluster.client.run(sweep)
+    *_, results = shared_cluster.client.stream_results(shared_cluster.client.submit(sweep))
     estimated, without_observables, refused = results.configurations
     assert results.state == without_observables["state"] == "completed"
+    assert (estimated["engine_version"], refused["engine_version"]) == (ENGINE_VERSION, None)
     assert_local_estimate(estimated, sweep.configurations[0], 1.2, tmp_path)
     assert without_observables["estimate"]["state"] == refused["estimate"]["state"] == "refused"
     assert "observable" in without_observables["estimate"]["reason"]
@@ -56,6 +58,7 @@ def test_cancelling_keeps_a_partial_estimate(shared_cluster):
         if run_count := progress["configurations"][0]["estimate"]["run_count"]:
             break
     assert (progress["state"], progress["active_estimate_count"]) == ("running", 1)
+    assert client.get_results(sweep_id).state == "running"
     assert client.cancel(sweep_id)["active_estimate_count"] == 0
     estimate = client.get_results(sweep_id).configurations[0]["estimate"]
     assert estimate["state"] == "cancelled"

@@ -7,7 +7,7 @@ from scipy import stats
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
-from qpunet.spec.results import CommittedTotals, build_configuration_result
+from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
 from qpunet.spec.states import get_sweep_state
 from tests.support.results import SURFACE_CODE, build_plan
 
@@ -116,4 +116,10 @@ def test_outcomes_list_the_first_measurement_first():
     ],
 )
 def test_sweep_state(states, expected):
-    assert get_sweep_state(states) == expected
+    assert get_sweep_state(states, has_active_estimate=False) == expected
+
+
+@pytest.mark.parametrize(("state", "expected"), [("running", "running"), ("refused", "completed")])
+def test_results_are_running_until_their_estimates_end(state, expected):
+    configurations = [{"state": "completed", "estimate": {"state": state}}]
+    assert build_sweep_results(None, "name", [], configurations)["state"] == expected

@@ -10,6 +10,7 @@ from qpunet.analysis.results import Results
 from qpunet.circuit.model import Circuit
 from qpunet.client.subprocesses import run_in_subprocesses
 from qpunet.decoding.models import get_decoder_name
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.error_model.distance import compute_graphlike_distance
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
@@ -55,7 +56,7 @@ def _plan_configuration(
             "after": _find_distance(compiled.plan.evaluation.distributed.circuit),
         }
     result = build_configuration_result(
-        index, configuration, "completed", plan=plan, decoder=decoder
+        index, configuration, "completed", plan=plan, decoder=decoder, engine_version=ENGINE_VERSION
     )
     return result | {key: value for key, value in plan["predicted"].items() if key in result}
 

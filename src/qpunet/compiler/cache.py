@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import functools
 import hashlib
 import os
 import time
@@ -12,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from qpunet.arrays import Array, map_arrays, pack_arrays
+from qpunet.spec.code_digest import hash_installation
 
 MAX_CACHE_BYTES = 2 << 30
 MAX_ENTRY_COUNT = 1024
@@ -21,27 +21,6 @@ _SMALL_ENTRY_BYTES = 1 << 20
 """Only one in 16 entries up to this size triggers an eviction, which takes longer than they do."""
 
 _LOCK_POLL_INTERVAL_S = 0.01
-_HASHED_PACKAGES = (
-    "circuit",
-    "compiler",
-    "decoding",
-    "engine",
-    "error_model",
-    "estimation",
-    "kernels",
-    "pipeline",
-    "planner",
-)
-
-
-@functools.cache
-def hash_source_code() -> str:
-    """Identify the code that fills the cache, so that an upgrade never reads older stages."""
-    digest, root = hashlib.sha256(), Path(__file__).parent.parent
-    for package in _HASHED_PACKAGES:
-        for path in sorted((root / package).rglob("*.py")):
-            digest.update(path.read_bytes())
-    return digest.hexdigest()
 
 
 class StageCache:
@@ -68,7 +47,7 @@ class StageCache:
 
         A part is an array, or a value with an exact `repr`. Callers must not modify the result.
         """
-        digest = hashlib.sha256(f"{hash_source_code()} {self._circuit_digest}".encode())
+        digest = hashlib.sha256(f"{hash_installation()} {self._circuit_digest}".encode())
         for part in key_parts:
             exact = (part.shape, part.tobytes()) if hasattr(part, "shape") else part  # type: ignore[attr-defined]
             digest.update(f"{exact!r}\n".encode())

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.counters import PackedCounters
 from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
+from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
 ConfigurationState = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
-ACTIVE_STATES = ("queued", "running")
 Phase = Literal["sample", "estimate"]
 SKIPPED = "skipped"
 """The state of a conditional estimate that was not needed. Results show no estimate."""
@@ -120,6 +120,12 @@ class StoredSweep(msgspec.Struct, frozen=True):
     def is_active(self) -> bool:
         """Whether any configuration or estimate is queued or running."""
         return self.is_sampling or self.active_estimate_count > 0
+
+    @property
+    def state(self) -> str:
+        """The state that every reply shows."""
+        is_estimating = self.active_estimate_count > 0
+        return get_sweep_state(self.state_counts, has_active_estimate=is_estimating)
 
 
 class Plan(msgspec.Struct, frozen=True):

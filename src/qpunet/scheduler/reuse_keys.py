@@ -1,24 +1,25 @@
 """The digests under which the ledger shares plans, batches and runs between configurations.
 
-They include the source code's hash, so no result is reused across an upgrade that may alter it.
+They cover the source code and the libraries' versions, so that no result is reused across an
+upgrade that may alter it.
 """
 
 import hashlib
 
 import msgspec
 
-from qpunet.compiler.cache import hash_source_code
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.ledger.state import format_row_key
+from qpunet.spec.code_digest import hash_installation
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.estimates import ESTIMATOR_VERSION
 
-_SOURCE_DIGEST = hash_source_code()
+_INSTALLATION_DIGEST = hash_installation()
 _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
 
 
 def _hash_values(*values: object) -> str:
-    return hashlib.sha256(msgspec.json.encode([_SOURCE_DIGEST, *values])).hexdigest()[:32]
+    return hashlib.sha256(msgspec.json.encode([_INSTALLATION_DIGEST, *values])).hexdigest()[:32]
 
 
 def compute_input_digest(configuration_json: str) -> str | None:

@@ -58,6 +58,7 @@ def _encode_result(
         status.state,
         decoder=summary.pop("decoder", None),
         plan=summary,
+        engine_version=plan.engine_version if plan else None,
         totals=totals,
         estimate=_build_estimate(row.estimate) if row.estimate else None,
         is_detailed=is_detailed,

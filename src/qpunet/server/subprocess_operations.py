@@ -10,7 +10,6 @@ import numpy as np
 
 from qpunet.analysis.replies import build_reply
 from qpunet.arrays import map_arrays
-from qpunet.compiler.cache import hash_source_code
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
@@ -47,6 +46,7 @@ from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.server.submissions import parse_submission
 from qpunet.spec.batches import combine_digests
+from qpunet.spec.code_digest import hash_installation
 from qpunet.spec.configuration import Configuration
 
 _REFERENCE_FILE_NAME = "reference.npy"
@@ -76,7 +76,7 @@ def load_kernels(cache_directory: Path) -> None:
 
     Until a marker file says that the kernels are cached, one process compiles and the others wait.
     """
-    marker_path = get_cache_directory() / "kernels" / f"compiler-{hash_source_code()[:16]}"
+    marker_path = get_cache_directory() / "kernels" / f"compiler-{hash_installation()[:16]}"
     marker_path.parent.mkdir(parents=True, exist_ok=True)
     with marker_path.open("a") as marker, tempfile.TemporaryDirectory(dir=cache_directory) as path:
         if not marker_path.stat().st_size:

@@ -20,7 +20,6 @@ from qpunet.server.shot_rates import ShotRates
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
-from qpunet.spec.states import get_sweep_state
 
 _SCHEDULER_STATUS_AGE_S = 0.25
 _SCHEDULER_STATUS_WAIT_S = 0.025
@@ -29,12 +28,6 @@ _MIN_POLL_S = 0.05
 """A long poll on a running sweep lasts at least this long, however often batches commit."""
 
 _MIN_POLL_S_PER_CONFIGURATION = 1e-4
-
-
-def _get_state(sweep: StoredSweep) -> str:
-    """A sweep runs until its estimates have ended too."""
-    is_estimating = sweep.is_active and not sweep.is_sampling
-    return "running" if is_estimating else get_sweep_state(sweep.state_counts)
 
 
 def _summarize_estimate(estimate: EstimateStatus) -> Document:
@@ -63,7 +56,7 @@ class SweepViews:
             "name": sweep.name,
             "user": sweep.owner,
             "submitted_at": sweep.submitted_at,
-            "state": _get_state(sweep),
+            "state": sweep.state,
             "configuration_count": sweep.configuration_count,
             "state_counts": sweep.state_counts,
             "requested_shots": sweep.requested_shots,
@@ -157,10 +150,9 @@ class SweepViews:
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
         sweep, rows, explanations = await self._read_sweep(sweep_id)
-        states = [{"state": state} for state in sweep.state_counts]
-        document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, states)
+        document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])
         results = await self._encode_results(rows, explanations, is_detailed)
-        return document | {"configurations": results}
+        return document | {"state": sweep.state, "configurations": results}
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
         """Return one configuration's detailed result."""

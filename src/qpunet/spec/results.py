@@ -12,7 +12,7 @@ from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
-from qpunet.spec.states import get_sweep_state
+from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
 RESULTS_VERSION = 1
 
@@ -182,6 +182,7 @@ def build_configuration_result(
     *,
     plan: Mapping[str, Any] | None = None,
     decoder: str | None = None,
+    engine_version: int | None = None,
     totals: CommittedTotals | None = None,
     estimate: Mapping[str, Any] | None = None,
     is_detailed: bool = True,
@@ -192,6 +193,7 @@ def build_configuration_result(
         configuration: as for `get_parameters`.
         plan: the compiler's summary, once there is one.
         decoder: the decoder that `configuration.decoder` resolved to, once that is known.
+        engine_version: of the engine that made `plan`, which also samples all of its shots.
         estimate: the result's `estimate`, without its figures per round.
         is_detailed: whether to include the parts that grow with the network and the circuit.
     """
@@ -211,6 +213,7 @@ def build_configuration_result(
         "reused_shots": totals.reused_shots,
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
+        "engine_version": engine_version,
         **build_accuracy(totals.tally, observable_count, round_count),
         "predicted_error_rate": plan.get("predicted_error_rate") if is_predictable else None,
         "estimate": estimate and _add_round_figures(estimate, observable_count, round_count),
@@ -241,11 +244,16 @@ def build_sweep_results(
     sweep_id: str | None, name: str, swept_keys: Sequence[str], configurations: list[Document]
 ) -> Document:
     """Return the results document, from the results of `build_configuration_result`."""
+    estimates = filter(None, (result.get("estimate") for result in configurations))
+    state = get_sweep_state(
+        (result["state"] for result in configurations),
+        has_active_estimate=any(estimate["state"] in ACTIVE_STATES for estimate in estimates),
+    )
     return {
         "version": RESULTS_VERSION,
         "sweep_id": sweep_id,
         "name": name,
-        "state": get_sweep_state(configuration["state"] for configuration in configurations),
+        "state": state,
         "swept_keys": list(swept_keys),
         "configurations": configurations,
     }
