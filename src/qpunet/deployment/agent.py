@@ -13,7 +13,7 @@ from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.executor import Executor
-from qpunet.gangs.node_options import NodeCounts, NodeOptions, get_memory_bytes
+from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool, NodeProcess
 from qpunet.gangs.program_cache import ProgramCache
 from qpunet.gangs.programs import ProgramBuilder
@@ -21,6 +21,7 @@ from qpunet.gangs.subprocesses import SubprocessPool
 from qpunet.network.identity import load_identity
 from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
+from qpunet.processes.resources import get_memory_bytes
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import Dispatcher, Empty

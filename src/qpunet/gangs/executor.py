@@ -14,10 +14,10 @@ from qpunet.gangs.programs import ProgramBuilder
 from qpunet.gangs.subprocesses import (
     SubprocessPool,
     SubprocessUnavailableError,
-    get_available_memory_fraction,
 )
 from qpunet.ledger.model import ConfigurationKey, Phase, Position
 from qpunet.ledger.state import LedgerState
+from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import REPORT, WAKE, Empty
 from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease

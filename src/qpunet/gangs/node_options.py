@@ -1,28 +1,12 @@
 """How many nodes a host runs, and how they are configured."""
 
-import contextlib
-import os
-from pathlib import Path
-
 import msgspec
 
 from qpunet.nodes.messages import Role, TlsFiles
+from qpunet.processes.resources import count_cores, get_memory_bytes
 
 _QPU_NODES_PER_CORE = 2
 _MAX_DEFAULT_QPU_NODES = 64
-
-
-def count_cores() -> int:
-    """Return the number of cores that this process may use."""
-    return len(os.sched_getaffinity(0))
-
-
-def get_memory_bytes() -> int:
-    """Return the machine's memory, or its container's limit if that is lower."""
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    with contextlib.suppress(OSError, ValueError):  # No cgroup, or the limit is "max".
-        memory_bytes = min(memory_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return memory_bytes
 
 
 class NodeCounts(msgspec.Struct, frozen=True):

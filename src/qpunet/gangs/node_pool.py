@@ -19,12 +19,13 @@ from qpunet.gangs.batch_program import BatchProgram
 from qpunet.gangs.node_blocking import choose_nodes, resolve_long_steps
 from qpunet.gangs.node_directory import HostNameLister, NodeDirectory, RemoteNodeLister
 from qpunet.gangs.node_handle import NodeHandle
-from qpunet.gangs.node_options import NodeOptions, count_cores, get_memory_bytes
+from qpunet.gangs.node_options import NodeOptions
 from qpunet.gangs.node_supervisor import NodeSupervisor
 from qpunet.gangs.placement import GangRegistry
 from qpunet.gangs.stragglers import TICK_S
 from qpunet.nodes.messages import ROLES, Crash, NodeAddress
 from qpunet.nodes.sockets import raise_descriptor_limit
+from qpunet.processes.resources import count_cores, get_memory_bytes
 from qpunet.spec.batches import BatchResult
 
 _POLL_INTERVAL_S = 0.05

@@ -20,6 +20,7 @@ from qpunet.errors import QpunetError, RefusalError
 from qpunet.gangs.subprocess_tasks import URGENT_MARKER, Failure, Result, SubprocessReply, Task
 from qpunet.processes import supervisor
 from qpunet.processes.linux import create_memory_file
+from qpunet.processes.resources import get_available_memory_fraction
 
 _logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result", bound=Result)
@@ -268,9 +269,3 @@ def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
             subprocess.lower_priority()
     elif not (future := server.running.pop(pid).exit_code).done():
         future.set_result(exit_code)
-
-
-def get_available_memory_fraction() -> float:
-    """Return the fraction of the machine's memory that processes can still allocate."""
-    memory = psutil.virtual_memory()
-    return memory.available / memory.total

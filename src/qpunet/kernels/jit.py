@@ -7,14 +7,17 @@ of every module of this package that it imports, directly or not.
 `fastmath` stays off: it would let results differ between processors.
 """
 
+import contextlib
 import functools
 import hashlib
+import pickle
 import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+import xxhash
 
 from qpunet.paths import get_cache_directory
 
@@ -50,6 +53,40 @@ def _widen_integers(kind: Any) -> Any:
     return numba.types.int64 if is_integer else numba.types.unliteral(kind)
 
 
+def get_kernel_directory() -> Path:
+    """Return the root of the cache. Machines of any processor types may share it."""
+    return Path(numba.config.CACHE_DIR or get_cache_directory() / "kernels")
+
+
+class _CacheFiles:
+    """Stores a function's machine code in one file for each signature and processor type.
+
+    Numba's `IndexDataCacheFile` numbers its files through an index that it does not lock. Two
+    writers can thus leave an index that names the code for another processor or signature.
+    """
+
+    def __init__(self, indexed_files: Any) -> None:
+        self._files = indexed_files
+
+    def _get_path(self, key: object) -> Path:
+        identity = repr((key, self._files._version, self._files._source_stamp))
+        digest = xxhash.xxh3_64_hexdigest(identity.encode())
+        return Path(self._files._index_path).with_suffix(f".{digest}.nbc")
+
+    def save(self, key: object, data: object) -> None:
+        content = self._files._dump(data)
+        with contextlib.suppress(OSError), self._files._open_for_write(self._get_path(key)) as file:
+            file.write(xxhash.xxh3_64_digest(content) + content)
+
+    def load(self, key: object) -> object:
+        """Return None if the file is missing, or damaged as by a power loss."""
+        with contextlib.suppress(OSError), self._get_path(key).open("rb") as file:
+            checksum, content = file.read(8), file.read()
+            if checksum == xxhash.xxh3_64_digest(content):
+                return pickle.loads(content)
+        return None
+
+
 class _Kernel:
     """A function with two lazily created dispatchers, one for Python and one for other kernels.
 
@@ -72,12 +109,13 @@ class _Kernel:
     def dispatcher(self) -> Any:
         """The cached dispatcher that Python calls."""
         original_directory = numba.config.CACHE_DIR
-        root = Path(original_directory or get_cache_directory() / "kernels")
-        numba.config.CACHE_DIR = str(root / self._source_digest)
+        numba.config.CACHE_DIR = str(get_kernel_directory() / self._source_digest)
         try:
-            return numba.njit(cache=True, nogil=True, **self._options)(self._function)
+            dispatcher = numba.njit(cache=True, nogil=True, **self._options)(self._function)
         finally:
             numba.config.CACHE_DIR = original_directory
+        dispatcher._cache._cache_file = _CacheFiles(dispatcher._cache._cache_file)
+        return dispatcher
 
     @functools.cached_property
     def _numba_type_(self) -> Any:

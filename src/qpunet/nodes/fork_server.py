@@ -1,7 +1,6 @@
 """The nodes' fork server: it loads the kernels once, forks one host's nodes and restarts them."""
 
 import asyncio
-import fcntl
 import functools
 import logging
 import os
@@ -15,13 +14,13 @@ from qpunet.decoding import tally
 from qpunet.engine import frames, links
 from qpunet.logs import configure_logging
 from qpunet.nodes import process
+from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.nodes.messages import Crash
 from qpunet.nodes.node import Node, NodeIdentity
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
-from qpunet.paths import get_cache_directory
 from qpunet.processes.fork_server import fork_child, run_fork_server
 from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import ChildReaper, supervise_process
@@ -38,13 +37,8 @@ _logger = logging.getLogger(__name__)
 
 def _load_kernels() -> None:
     """Load every kernel. On a cold cache one host compiles, in parallel, and the others wait."""
-    get_cache_directory().mkdir(parents=True, exist_ok=True)
-    with (get_cache_directory() / "node-kernels.lock").open("w") as lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            fcntl.flock(lock_file, fcntl.LOCK_SH)
-        else:
+    with lock_kernel_compilation("nodes") as must_compile:
+        if must_compile:
             for pid in [fork_child(load_kernels) for load_kernels in _KERNEL_LOADERS]:
                 os.waitpid(pid, 0)
     for load_kernels in _KERNEL_LOADERS:

@@ -1,6 +1,5 @@
 """What subprocesses do: compile, replay batches, run estimates and parse large submissions."""
 
-import fcntl
 import json
 import tempfile
 from pathlib import Path
@@ -36,7 +35,7 @@ from qpunet.gangs.subprocess_tasks import (
 )
 from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.model import Plan
-from qpunet.paths import get_cache_directory
+from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
@@ -46,7 +45,6 @@ from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.server.submissions import parse_submission
 from qpunet.spec.batches import combine_digests
-from qpunet.spec.code_digest import hash_installation
 from qpunet.spec.configuration import Configuration
 
 _REFERENCE_FILE_NAME = "reference.npy"
@@ -72,20 +70,13 @@ def run_task(task: Task) -> Result:
 
 
 def load_kernels(cache_directory: Path) -> None:
-    """Compile tiny configurations, which loads the compiler's kernels and lazy imports.
-
-    Until a marker file says that the kernels are cached, one process compiles and the others wait.
-    """
-    marker_path = get_cache_directory() / "kernels" / f"compiler-{hash_installation()[:16]}"
-    marker_path.parent.mkdir(parents=True, exist_ok=True)
-    with marker_path.open("a") as marker, tempfile.TemporaryDirectory(dir=cache_directory) as path:
-        if not marker_path.stat().st_size:
-            fcntl.flock(marker, fcntl.LOCK_EX)
-        if marker_path.stat().st_size:
-            fcntl.flock(marker, fcntl.LOCK_UN)
+    """Compile tiny configurations, which loads the compiler's kernels and lazy imports."""
+    with (
+        lock_kernel_compilation("compiler"),
+        tempfile.TemporaryDirectory(dir=cache_directory) as path,
+    ):
         for settings in EXAMPLE_SETTINGS:
             _compile_programs(CompileTask(json.dumps(settings), None, path, path))
-        marker.truncate(1)
 
 
 def build_manifest(directory: Path, qpu_count: int) -> Manifest:

@@ -1,0 +1,85 @@
+"""The cores and memory that this process may use, under cgroup and Slurm limits."""
+
+import contextlib
+import functools
+import math
+import os
+from pathlib import Path
+
+import psutil
+
+_CGROUP_ROOT = Path("/sys/fs/cgroup")
+_MEMBERSHIP_FILE = Path("/proc/self/cgroup")
+
+
+@functools.cache
+def _list_cgroups(controller: str) -> list[Path]:
+    """Return this process's cgroups of version 1 or 2, and their ancestors, whose limits apply."""
+    directories = []
+    for line in _read_text(_MEMBERSHIP_FILE).splitlines():
+        _, controllers, name = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            path = Path(name.lstrip("/"))
+            directories += [_CGROUP_ROOT / controllers / part for part in (path, *path.parents)]
+    return directories
+
+
+def _read_text(*paths: Path) -> str:
+    """Return the concatenated contents of those of `paths` that exist."""
+    text = ""
+    for path in paths:
+        with contextlib.suppress(OSError):
+            text += path.read_text()
+    return text
+
+
+def _read_slurm_variable(name: str) -> int:
+    """Return the value of `SLURM_<name>`, or 0 for no limit."""
+    value = os.environ.get(f"SLURM_{name}", "")
+    return int(value) if value.isdecimal() else 0
+
+
+def _count_slurm_cores() -> int:
+    return _read_slurm_variable("CPUS_PER_TASK") or _read_slurm_variable("CPUS_ON_NODE")
+
+
+def count_cores() -> int:
+    """Return the lowest of the affinity mask's size, the CPU quotas and the Slurm allocation."""
+    counts = [len(os.sched_getaffinity(0)), _count_slurm_cores()]
+    for cgroup in _list_cgroups("cpu"):
+        names = ("cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us")
+        match _read_text(*(cgroup / name for name in names)).split():
+            case [quota, period] if quota.isdecimal():
+                counts.append(math.ceil(int(quota) / int(period)))
+    return min(filter(None, counts))
+
+
+def _read_memory_limits() -> dict[Path, int]:
+    texts = {
+        cgroup: _read_text(cgroup / "memory.max", cgroup / "memory.limit_in_bytes").strip()
+        for cgroup in _list_cgroups("memory")
+    }
+    return {cgroup: int(text) for cgroup, text in texts.items() if text.isdecimal()}
+
+
+def get_memory_bytes() -> int:
+    """Return the lowest of the machine's memory, the cgroups' limits and the Slurm allocation."""
+    limits = [
+        os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"),
+        _read_slurm_variable("MEM_PER_NODE") << 20,
+        _read_slurm_variable("MEM_PER_CPU") * _count_slurm_cores() << 20,
+        *_read_memory_limits().values(),
+    ]
+    return min(filter(None, limits))
+
+
+def get_available_memory_fraction() -> float:
+    """Return the lowest fraction of the machine's or a cgroup's memory that can be allocated."""
+    memory = psutil.virtual_memory()
+    fractions = [memory.available / memory.total]
+    for cgroup, limit_bytes in _read_memory_limits().items():
+        if limit_bytes < memory.total:
+            sizes = dict(map(str.split, _read_text(cgroup / "memory.stat").splitlines()))
+            names = ("anon", "shmem") if "anon" in sizes else ("total_rss", "total_shmem")
+            fractions.append(1 - sum(int(sizes.get(name, 0)) for name in names) / limit_bytes)
+    return min(fractions)

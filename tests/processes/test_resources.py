@@ -1,0 +1,59 @@
+import os
+
+import pytest
+
+from qpunet.processes import resources
+
+MIB = 1 << 20
+VERSION_2 = {
+    "membership": "0::/job/step\n",
+    "job/memory.max": f"{200 * MIB}\n",
+    "job/memory.stat": f"anon {100 * MIB}\nfile {90 * MIB}\nshmem {50 * MIB}\n",
+    "job/cpu.max": "250000 100000\n",
+    "job/step/memory.max": "max\n",
+    "job/step/cpu.max": "max 100000\n",
+}
+VERSION_1 = {
+    "membership": "4:memory:/job/step\n2:cpu,cpuacct:/job/step\n0::/\n",
+    "memory/job/memory.limit_in_bytes": f"{200 * MIB}\n",
+    "memory/job/memory.stat": f"rss 0\ntotal_rss {100 * MIB}\ntotal_shmem {50 * MIB}\n",
+    "memory/job/step/memory.limit_in_bytes": "9223372036854771712\n",
+    "cpu,cpuacct/job/cpu.cfs_quota_us": "250000\n",
+    "cpu,cpuacct/job/cpu.cfs_period_us": "100000\n",
+    "cpu,cpuacct/job/step/cpu.cfs_quota_us": "-1\n",
+    "cpu,cpuacct/job/step/cpu.cfs_period_us": "100000\n",
+}
+
+
+@pytest.fixture(autouse=True)
+def isolate_machine(tmp_path, monkeypatch):
+    monkeypatch.setattr(resources, "_CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr(resources, "_MEMBERSHIP_FILE", tmp_path / "membership")
+    monkeypatch.setattr(resources, "_list_cgroups", resources._list_cgroups.__wrapped__)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(64))
+    for name in [name for name in os.environ if name.startswith("SLURM_")]:
+        monkeypatch.delenv(name)
+
+
+@pytest.mark.parametrize("files", [VERSION_1, VERSION_2], ids=["v1", "v2"])
+def test_the_limits_of_an_ancestor_cgroup_apply(tmp_path, files):
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert resources.count_cores() == 3
+    assert resources.get_memory_bytes() == 200 * MIB
+    assert resources.get_available_memory_fraction() <= 0.25
+
+
+@pytest.mark.parametrize(
+    ("variables", "core_count", "memory_mib"),
+    [
+        ({"CPUS_ON_NODE": 8, "CPUS_PER_TASK": 2, "MEM_PER_CPU": 100}, 2, 200),
+        ({"CPUS_ON_NODE": 8, "MEM_PER_NODE": 300}, 8, 300),
+        ({"CPUS_ON_NODE": 128, "MEM_PER_NODE": 0, "MEM_PER_CPU": 1}, 64, 128),
+    ],
+)
+def test_a_slurm_allocation_applies_without_cgroups(monkeypatch, variables, core_count, memory_mib):
+    for name, value in variables.items():
+        monkeypatch.setenv(f"SLURM_{name}", str(value))
+    assert (resources.count_cores(), resources.get_memory_bytes()) == (core_count, memory_mib * MIB)
