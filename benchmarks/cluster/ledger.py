@@ -33,9 +33,9 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
 from qpunet.pipeline.compilation import compile_configuration
-from qpunet.server.subprocess_operations import build_ledger_plan
 from qpunet.spec.batches import BatchResult, Tally
 from qpunet.spec.configuration import Configuration
+from qpunet.worker.subprocess_operations import build_ledger_plan
 from tests.support.ledger_cluster import LedgerCluster
 
 SWEEP_SIZE = 300

@@ -15,14 +15,14 @@ from types import NoneType, SimpleNamespace
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.gangs.executor import Executor
-from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
-from qpunet.gangs.subprocesses import CpuAccount
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.network.methods import Method
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import Dispatcher
 from qpunet.spec.batches import BatchResult
+from qpunet.worker.executor import Executor
+from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
+from qpunet.worker.subprocesses import CpuAccount
 from tests.support import ledger_host_main
 
 CORE_COUNT = 8

@@ -25,7 +25,7 @@ from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.nodes.messages import ROLES
 from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
-from qpunet.server.subprocess_operations import build_manifest
+from qpunet.worker.subprocess_operations import build_manifest
 
 _PERIOD_S = 0.1
 _RUNNING_FRACTIONS = {"healthy": 1.0, "paused": 0.0, "10x slower": 0.1}

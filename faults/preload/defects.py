@@ -106,7 +106,7 @@ def _plant_wrong_reuse() -> None:
     """All plans with one batch size share their batches, whatever their programs."""
     from msgspec.structs import replace
 
-    from qpunet.gangs import programs
+    from qpunet.worker import programs
 
     def add_reuse_keys(_: Any, plan: Any, *args: Any) -> Any:
         return replace(plan, reuse_key=str(plan.batch_size))
@@ -116,7 +116,7 @@ def _plant_wrong_reuse() -> None:
 
 def _plant_repeated_run() -> None:
     """Every other run of an estimate repeats the previous one."""
-    from qpunet.gangs import lease_runner
+    from qpunet.worker import lease_runner
 
     def create_task(original: Any, directory: str, stream_key: int, index: int) -> Any:
         return original(directory, stream_key, index // 2)

@@ -3,8 +3,8 @@ import json
 import pytest
 
 from qpunet.errors import InvalidInputError
-from qpunet.gangs.subprocess_tasks import ParseTask
 from qpunet.server.submissions import parse_submission
+from qpunet.server.subprocess_tasks import ParseTask
 from qpunet.spec.configuration import hash_circuit_text
 
 

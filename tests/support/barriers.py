@@ -74,7 +74,7 @@ class Barriers:
                 time.sleep(0.05)
 
     def _patch_lease_runner(self):
-        from qpunet.gangs.lease_runner import LeaseRunner
+        from qpunet.worker.lease_runner import LeaseRunner
 
         sample_batch = LeaseRunner._sample_batch
 

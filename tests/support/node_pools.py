@@ -14,9 +14,9 @@ from qpunet.gangs.batch_program import BatchProgram
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
-from qpunet.server.subprocess_operations import build_manifest
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
+from qpunet.worker.subprocess_operations import build_manifest
 
 
 def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):

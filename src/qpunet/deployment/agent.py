@@ -12,12 +12,8 @@ import msgspec
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
 from qpunet.errors import QpunetError, UnavailableError
-from qpunet.gangs.executor import Executor
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool, NodeProcess
-from qpunet.gangs.program_cache import ProgramCache
-from qpunet.gangs.programs import ProgramBuilder
-from qpunet.gangs.subprocesses import SubprocessPool
 from qpunet.network.identity import load_identity
 from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
@@ -25,6 +21,10 @@ from qpunet.processes.resources import get_memory_bytes
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import Dispatcher, Empty
+from qpunet.worker.executor import Executor
+from qpunet.worker.program_cache import ProgramCache
+from qpunet.worker.programs import ProgramBuilder
+from qpunet.worker.subprocesses import SubprocessPool
 
 _Response = TypeVar("_Response")
 _BYTES_PER_COMPILE_SLOT = 1536 << 20
@@ -86,6 +86,7 @@ class Agent:
         machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
         slot_count = math.ceil(max(machine_slot_count, 1) / host_count)
         self.subprocesses = SubprocessPool(
+            "qpunet.server.subprocess_main",
             directory.cache_directory,
             memory_limit_bytes,
             math.ceil(slot_count / _SLOTS_PER_URGENT_TASK),

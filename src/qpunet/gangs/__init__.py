@@ -1,1 +1,1 @@
-"""Runs a host's leases: programs, subprocesses, node pools, attempts and stragglers."""
+"""Runs batches on nodes: node pools, attempts and stragglers."""

@@ -1,7 +1,6 @@
 """A host's content-addressed, compressed blobs."""
 
 import asyncio
-import hashlib
 import logging
 import os
 import re
@@ -9,55 +8,15 @@ import time
 from collections.abc import Set
 from pathlib import Path
 
-import numpy as np
 import xxhash
-import zstandard
 
 from qpunet.durable_files import create_private_directory, sync_path, write_durably
+from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 
 BLOB_DIRECTORY_NAME = "blobs"
 _SCRUB_INTERVAL_S = 3600.0
-_COMPRESSION_LEVEL = 3
-_SHUFFLE_MARKER = bytes.fromhex("502a4d18 00000000")
-"""An empty skippable Zstandard frame. It starts a file whose data was transposed."""
-
-_WORD_BYTES = 4
-_SAMPLE_BYTES = 256 << 10
 
 _logger = logging.getLogger(__name__)
-
-
-def compute_digest(data: bytes) -> str:
-    """Return the digest that names the blob `data`."""
-    return hashlib.sha256(data).hexdigest()
-
-
-def _transpose_bytes(data: bytes, shape: tuple[int, int]) -> bytes:
-    """Transpose the whole words of `data` as a byte matrix of `shape`, and keep the remainder."""
-    size = len(data) - len(data) % _WORD_BYTES
-    return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
-
-
-def _compress_blob(data: bytes) -> bytes:
-    """Group the words' bytes by significance if a sample gains: a decoder model shrinks 5 times."""
-    sample = data[:_SAMPLE_BYTES]
-    plain_size = len(zstandard.compress(sample, 1))
-    if len(zstandard.compress(_transpose_bytes(sample, (-1, _WORD_BYTES)), 1)) >= plain_size:
-        return zstandard.compress(data, _COMPRESSION_LEVEL)
-    shuffled = _transpose_bytes(data, (-1, _WORD_BYTES))
-    return _SHUFFLE_MARKER + zstandard.compress(shuffled, _COMPRESSION_LEVEL)
-
-
-def _decompress_verified(digest: str, compressed: bytes) -> bytes | None:
-    frame = compressed.removeprefix(_SHUFFLE_MARKER)
-    try:
-        # The streaming call does not allocate the size that a corrupt header claims.
-        data = zstandard.ZstdDecompressor().decompressobj().decompress(frame)
-    except zstandard.ZstdError:
-        return None
-    if compressed.startswith(_SHUFFLE_MARKER):
-        data = _transpose_bytes(data, (_WORD_BYTES, -1))
-    return data if compute_digest(data) == digest else None
 
 
 class BlobStore:
@@ -92,7 +51,7 @@ class BlobStore:
         """Store `data` durably, and return its digest."""
         digest = await asyncio.to_thread(compute_digest, data)
         if not self.retain(digest):
-            await self._write(digest, await asyncio.to_thread(_compress_blob, data))
+            await self._write(digest, await asyncio.to_thread(compress_blob, data))
         return digest
 
     async def put_compressed(
@@ -104,7 +63,7 @@ class BlobStore:
         """
         if (
             xxhash.xxh3_64_intdigest(compressed) != checksum
-            and await asyncio.to_thread(_decompress_verified, digest, compressed) is None
+            and await asyncio.to_thread(decompress_blob, digest, compressed) is None
         ):
             return False
         await self._write(digest, compressed)
@@ -120,7 +79,7 @@ class BlobStore:
 
         def read_checksum() -> int | None:
             compressed = self.get_path(digest).read_bytes()
-            is_correct = _decompress_verified(digest, compressed) is not None
+            is_correct = decompress_blob(digest, compressed) is not None
             return xxhash.xxh3_64_intdigest(compressed) if is_correct else None
 
         try:
@@ -134,7 +93,7 @@ class BlobStore:
             return None
         path = self.get_path(digest)
         try:
-            data = await asyncio.to_thread(lambda: _decompress_verified(digest, path.read_bytes()))
+            data = await asyncio.to_thread(lambda: decompress_blob(digest, path.read_bytes()))
         except FileNotFoundError:
             data = None
         if data is None and digest in self:

@@ -8,8 +8,8 @@ from collections.abc import Iterator
 import xxhash
 from numba.core.registry import cpu_target
 
-from qpunet.compiler.cache import hash_source_code
 from qpunet.kernels.jit import get_kernel_directory
+from qpunet.spec.code_digest import hash_installation
 
 _POLL_INTERVAL_S = 0.1
 _LOCK_TIMEOUT_S = 600.0
@@ -25,7 +25,7 @@ def lock_kernel_compilation(group_name: str) -> Iterator[bool]:
     """
     target = cpu_target.target_context.codegen().magic_tuple()
     directory = get_kernel_directory()
-    digest = xxhash.xxh3_64_hexdigest(f"{directory} {target} {hash_source_code()}".encode())
+    digest = xxhash.xxh3_64_hexdigest(f"{directory} {target} {hash_installation()}".encode())
     marker = directory / f"{group_name}-{digest}"
     deadline = time.monotonic() + _LOCK_TIMEOUT_S
     with socket.socket(socket.AF_UNIX) as lock:

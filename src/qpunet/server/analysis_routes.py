@@ -9,9 +9,9 @@ import msgspec
 from fastapi import APIRouter, Depends, Query, Response
 
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.gangs.subprocess_tasks import Analysis, AnalysisTask
 from qpunet.ledger.model import StoredSweep
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user
+from qpunet.server.subprocess_tasks import Analysis, AnalysisTask
 from qpunet.server.sweep_routes import SweepDependency, get_sweep
 from qpunet.spec.aliases import Document
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT

@@ -12,7 +12,6 @@ from starlette.requests import ClientDisconnect
 
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, QpunetError, StorageFullError, UnavailableError
-from qpunet.gangs.subprocesses import SubprocessUnavailableError
 from qpunet.server import (
     analysis_routes,
     cluster_routes,
@@ -27,6 +26,7 @@ from qpunet.server.views import SweepViews
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
+from qpunet.worker.subprocesses import SubprocessUnavailableError
 
 _MAX_CONCURRENT_REPLAYS = 4
 

@@ -7,9 +7,9 @@ import msgspec
 
 from qpunet.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.errors import InvalidInputError
-from qpunet.gangs.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationSpec
+from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.configuration import Configuration, StoredCircuit
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission
 from qpunet.spec.validation import parse_json

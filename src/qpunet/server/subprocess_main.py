@@ -1,88 +1,21 @@
-"""The subprocesses' fork server: it loads the compiler once, then forks a process for each task.
-
-A fork starts in milliseconds with every kernel loaded, and can be killed to cancel its task.
-
-The control socket carries one packet per event. The agent sends a memory file with a task. The
-server sends `null` once it is ready, `[pid, null]` for each task in order, and `[pid, exit_code]`.
-"""
-
-import asyncio
-import contextlib
-import json
-import os
-import socket
-import sys
-import time
-import traceback
-from functools import partial
-from pathlib import Path
+"""A host's fork server for subprocesses: the executor's tasks, and those of the HTTP API."""
 
 import msgspec
 
-from qpunet.errors import InvalidInputError, QpunetError, RefusalError
-from qpunet.gangs.subprocess_tasks import URGENT_MARKER, Failure, SubprocessReply, Task
-from qpunet.processes.fork_server import fork_child, run_fork_server
-from qpunet.processes.linux import exit_with_parent
-from qpunet.processes.supervisor import ChildExit, ChildReaper
-from qpunet.server import subprocess_operations
+from qpunet.analysis.replies import build_reply
+from qpunet.server.submissions import parse_submission
+from qpunet.server.subprocess_tasks import Analysis, AnalysisTask, ParseTask
+from qpunet.worker.subprocess_main import run_task_server
+from qpunet.worker.subprocess_operations import run_task
+from qpunet.worker.subprocess_tasks import Task
 
 
-def _run_task(task: Task) -> SubprocessReply:
-    try:
-        return SubprocessReply(subprocess_operations.run_task(task), time.process_time())
-    except (RefusalError, InvalidInputError) as error:
-        failure = Failure("refusal", str(error))
-    except QpunetError as error:
-        failure = Failure("error", str(error))
-    except OSError as error:
-        failure = Failure("host", str(error))
-    except Exception as error:
-        traceback.print_exc()
-        failure = Failure("error", f"{type(error).__name__}: {error}")
-    return SubprocessReply(failure, time.process_time())
-
-
-def _run_subprocess(control: socket.socket, task_descriptor: int, is_urgent: bool) -> None:
-    control.close()
-    if is_urgent:
-        os.setsid()
-    with open(task_descriptor, "r+b") as file:
-        reply = _run_task(msgspec.msgpack.decode(file.read(), type=Task))
-        file.seek(0)
-        file.write(msgspec.msgpack.encode(reply))
-        file.truncate()
-
-
-async def serve_tasks(control: socket.socket, reaper: ChildReaper) -> None:
-    """Fork a subprocess for each task on `control`, until the agent closes it."""
-    closed_event = asyncio.Event()
-
-    def report_exit(pid: int, child_exit: asyncio.Future[ChildExit]) -> None:
-        with contextlib.suppress(ConnectionError):
-            control.send(json.dumps([pid, child_exit.result().exit_code]).encode())
-
-    def start_subprocess() -> None:
-        try:
-            marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
-            if not descriptors:
-                closed_event.set()
-                return
-            pid = fork_child(
-                partial(_run_subprocess, control, descriptors[0], marker == URGENT_MARKER)
-            )
-            os.close(descriptors[0])
-            reaper.watch_child(pid).add_done_callback(partial(report_exit, pid))
-            control.send(json.dumps([pid, None]).encode())
-        except OSError as error:
-            # The agent matches PIDs to tasks by their order, so no task may be skipped.
-            sys.exit(f"cannot start a subprocess: {error}")
-
-    asyncio.get_running_loop().add_reader(control, start_subprocess)
-    control.send(b"null")
-    await closed_event.wait()
+def _handle_task(encoded_task: bytes) -> msgspec.Struct:
+    task = msgspec.msgpack.decode(encoded_task, type=Task | AnalysisTask | ParseTask)
+    if isinstance(task, AnalysisTask):
+        return Analysis(memoryview(build_reply(**msgspec.structs.asdict(task))))
+    return parse_submission(task) if isinstance(task, ParseTask) else run_task(task)
 
 
 if __name__ == "__main__":
-    exit_with_parent(int(sys.argv[2]))
-    subprocess_operations.load_kernels(Path(sys.argv[1]))
-    run_fork_server(partial(serve_tasks, socket.socket(fileno=sys.stdin.fileno())))
+    run_task_server(_handle_task)

@@ -7,7 +7,6 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Res
 
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.gangs.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.ledger.entries import CancelSweep, RequestEstimates
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
@@ -17,6 +16,7 @@ from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
 from qpunet.server.submissions import parse_submission
+from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.estimates import needs_estimate

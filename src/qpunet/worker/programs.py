@@ -6,9 +6,13 @@ from collections.abc import AsyncIterator
 
 from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError, UnavailableError
-from qpunet.gangs.program_cache import ProgramCache, ProgramDirectory, list_directory_names
-from qpunet.gangs.program_transfer import ProgramTransfer
-from qpunet.gangs.subprocess_tasks import (
+from qpunet.ledger.model import ConfigurationKey, Phase, Plan
+from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.reuse_keys import add_reuse_keys, compute_input_digest
+from qpunet.spec.aliases import SampleKind
+from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
+from qpunet.worker.program_transfer import ProgramTransfer
+from qpunet.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
@@ -18,11 +22,7 @@ from qpunet.gangs.subprocess_tasks import (
     Samples,
     SampleTask,
 )
-from qpunet.gangs.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
-from qpunet.ledger.model import ConfigurationKey, Phase, Plan
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.reuse_keys import add_reuse_keys, compute_input_digest
-from qpunet.spec.aliases import SampleKind
+from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
 
 
 class EngineVersionError(QpunetError):

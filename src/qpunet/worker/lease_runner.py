@@ -10,10 +10,6 @@ from typing import Literal
 from qpunet.errors import RefusalError, StorageFullError, UnavailableError
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
-from qpunet.gangs.prepared_programs import Prepared, PreparedPrograms
-from qpunet.gangs.programs import EngineVersionError, ProgramBuilder
-from qpunet.gangs.subprocess_tasks import EstimateRun, EstimateTask
-from qpunet.gangs.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
 from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
@@ -27,6 +23,10 @@ from qpunet.ledger.model import ConfigurationKey, Phase
 from qpunet.ledger.reuse import can_complete
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.leases import SHOTS_PER_RUN, Lease, Usage
+from qpunet.worker.prepared_programs import Prepared, PreparedPrograms
+from qpunet.worker.programs import EngineVersionError, ProgramBuilder
+from qpunet.worker.subprocess_tasks import EstimateRun, EstimateTask
+from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
 
 _RETRY_DELAY_S = 0.1
 

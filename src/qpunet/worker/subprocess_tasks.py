@@ -1,10 +1,9 @@
 """The tasks that an agent gives to subprocesses, and their results."""
 
-from typing import Literal
+from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import Plan
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.estimates import RunResult
@@ -16,6 +15,7 @@ MANIFEST_FILE_NAME = "manifest.json"
 URGENT_MARKER = b"!"
 """The packet of a task that gets its own session, and so its own scheduling autogroup."""
 
+AnyResult = TypeVar("AnyResult", bound=msgspec.Struct)
 ExtraFile = Literal["decoder_model", "reference_sample", "estimation"]
 
 
@@ -83,20 +83,6 @@ class PlanExport(msgspec.Struct, frozen=True, tag=True):
     content: memoryview
 
 
-class ParseTask(msgspec.Struct, frozen=True, tag=True):
-    """Validates the JSON `body` that the user `owner` has submitted."""
-
-    body: bytes
-    owner: str
-
-
-class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `ParseTask`: the entry, and the blobs that it refers to."""
-
-    entry: SubmitSweep
-    blobs: list[bytes]
-
-
 class Compilation(msgspec.Struct, frozen=True, tag=True):
     """The result of a `CompileTask`, with the digest of a new decoder model and a search's plan."""
 
@@ -116,21 +102,6 @@ class Samples(msgspec.Struct, frozen=True, tag=True):
     bit_count: int
 
 
-class AnalysisTask(msgspec.Struct, frozen=True, tag=True):
-    """Analyzes encoded results documents. The fields are the arguments of `build_reply`."""
-
-    documents: list[bytes]
-    output: str
-    is_merged: bool
-    fit_options: dict[str, str | int | None]
-
-
-class Analysis(msgspec.Struct, frozen=True, tag=True):
-    """The result of an `AnalysisTask`: the body of an HTTP reply."""
-
-    content: memoryview
-
-
 class Failure(msgspec.Struct, frozen=True, tag=True):
     """A task's exception: a refusal of the input, a fault of this host, or any other error."""
 
@@ -138,12 +109,12 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = AnalysisTask | CompileTask | SampleTask | ParseTask | EstimateTask | PlanExportTask
-Result = Analysis | Compilation | Samples | ParsedSubmission | EstimateRun | PlanExport
+Task = CompileTask | SampleTask | EstimateTask | PlanExportTask
+Result = Compilation | Samples | EstimateRun | PlanExport
 
 
-class SubprocessReply(msgspec.Struct, frozen=True):
+class SubprocessReply(msgspec.Struct, Generic[AnyResult], frozen=True):
     """What a subprocess leaves in its task's memory file before it exits with status 0."""
 
-    result: Result | Failure
+    result: AnyResult | Failure
     cpu_seconds: float

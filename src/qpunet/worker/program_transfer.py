@@ -15,14 +15,14 @@ import msgspec
 
 from qpunet.compiler.program_files import list_program_files, read_program_digest
 from qpunet.errors import RefusalError, UnavailableError
-from qpunet.gangs.program_cache import ProgramCache, ProgramDirectory, list_directory_names
-from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME
-from qpunet.gangs.subprocesses import TaskFailedError
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.network.concurrency import TaskSet
 from qpunet.network.methods import Method
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_file, read_chunk
 from qpunet.replication.host import LedgerHost
+from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
+from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME
+from qpunet.worker.subprocesses import TaskFailedError
 
 _POLL_INTERVAL_S = 0.25
 _REMEMBERED_MISMATCH_COUNT = 1024

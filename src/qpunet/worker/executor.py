@@ -8,19 +8,19 @@ import time
 
 from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import ProgramUnavailableError
-from qpunet.gangs.lease_runner import LeaseRunner
 from qpunet.gangs.node_pool import NodePool
-from qpunet.gangs.programs import ProgramBuilder
-from qpunet.gangs.subprocesses import (
-    SubprocessPool,
-    SubprocessUnavailableError,
-)
 from qpunet.ledger.model import ConfigurationKey, Phase, Position
 from qpunet.ledger.state import LedgerState
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import REPORT, WAKE, Empty
 from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease
+from qpunet.worker.lease_runner import LeaseRunner
+from qpunet.worker.programs import ProgramBuilder
+from qpunet.worker.subprocesses import (
+    SubprocessPool,
+    SubprocessUnavailableError,
+)
 
 _logger = logging.getLogger(__name__)
 

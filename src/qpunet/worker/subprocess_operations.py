@@ -1,4 +1,4 @@
-"""What subprocesses do: compile, replay batches, run estimates and parse large submissions."""
+"""What subprocesses do: compile, replay batches and run estimates."""
 
 import json
 import tempfile
@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from qpunet.analysis.replies import build_reply
 from qpunet.arrays import map_arrays
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.engine.frames import FrameProgram
@@ -15,26 +14,8 @@ from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
 from qpunet.estimation.runs import Estimator
-from qpunet.gangs.subprocess_tasks import (
-    MANIFEST_FILE_NAME,
-    MODEL_FILE_NAME,
-    Analysis,
-    AnalysisTask,
-    Compilation,
-    CompileTask,
-    EstimateRun,
-    EstimateTask,
-    Manifest,
-    ParseTask,
-    PlanExport,
-    PlanExportTask,
-    Result,
-    Samples,
-    SampleTask,
-    Task,
-)
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.model import Plan
+from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
     CompiledConfiguration,
@@ -43,9 +24,23 @@ from qpunet.pipeline.compilation import (
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
-from qpunet.server.submissions import parse_submission
 from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import Configuration
+from qpunet.worker.subprocess_tasks import (
+    MANIFEST_FILE_NAME,
+    MODEL_FILE_NAME,
+    Compilation,
+    CompileTask,
+    EstimateRun,
+    EstimateTask,
+    Manifest,
+    PlanExport,
+    PlanExportTask,
+    Result,
+    Samples,
+    SampleTask,
+    Task,
+)
 
 _REFERENCE_FILE_NAME = "reference.npy"
 _EVENT_BYTES = 2
@@ -53,10 +48,6 @@ _EVENT_BYTES = 2
 
 def run_task(task: Task) -> Result:
     """Run `task` in this process."""
-    if isinstance(task, AnalysisTask):
-        return Analysis(memoryview(build_reply(**msgspec.structs.asdict(task))))
-    if isinstance(task, ParseTask):
-        return parse_submission(task)
     if isinstance(task, EstimateTask):
         estimator = Estimator(Path(task.program_directory))
         return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))

@@ -1,4 +1,4 @@
-from qpunet.gangs.program_cache import ProgramCache
+from qpunet.worker.program_cache import ProgramCache
 
 
 def publish(cache, name, content="program"):

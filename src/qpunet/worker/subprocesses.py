@@ -11,19 +11,23 @@ import socket
 from collections import deque
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import IO, Any
 
 import msgspec
 import psutil
 
 from qpunet.errors import QpunetError, RefusalError
-from qpunet.gangs.subprocess_tasks import URGENT_MARKER, Failure, Result, SubprocessReply, Task
 from qpunet.processes import supervisor
 from qpunet.processes.linux import create_memory_file
 from qpunet.processes.resources import get_available_memory_fraction
+from qpunet.worker.subprocess_tasks import (
+    URGENT_MARKER,
+    AnyResult,
+    Failure,
+    SubprocessReply,
+)
 
 _logger = logging.getLogger(__name__)
-_Result = TypeVar("_Result", bound=Result)
 
 _CHECK_INTERVAL_S = 0.5
 _MAX_PAUSED_CHECKS = 4
@@ -107,15 +111,20 @@ class _ForkServer:
 
 
 class SubprocessPool:
-    """Supervises the fork server of `subprocess_main` and the subprocesses that it forks.
+    """Supervises the fork server in the module `module_name` and the subprocesses that it forks.
 
     Args:
         max_urgent_count: how many long tasks may run at the agent's priority.
     """
 
     def __init__(
-        self, cache_directory: Path, memory_limit_bytes: int, max_urgent_count: int
+        self,
+        module_name: str,
+        cache_directory: Path,
+        memory_limit_bytes: int,
+        max_urgent_count: int,
     ) -> None:
+        self._module_name = module_name
         self._max_urgent_count = max_urgent_count
         self._cache_directory = cache_directory
         self._memory_limit_bytes = memory_limit_bytes
@@ -134,8 +143,8 @@ class SubprocessPool:
         )
 
     async def run(
-        self, task: Task, result_type: type[_Result], account: CpuAccount | None = None
-    ) -> _Result:
+        self, task: msgspec.Struct, result_type: type[AnyResult], account: CpuAccount | None = None
+    ) -> AnyResult:
         """Return the result of `task`, and charge `account`. Cancellation kills the subprocess.
 
         Raises:
@@ -143,7 +152,7 @@ class SubprocessPool:
             TaskFailedError: it raised, kept crashing or exceeded the memory limit.
             SubprocessUnavailableError: it may succeed later or on another host.
         """
-        match await self._run_until_reply(task, account or CpuAccount()):
+        match await self._run_until_reply(task, result_type, account or CpuAccount()):
             case SubprocessReply(Failure("refusal", message)):
                 raise RefusalError(message)
             case SubprocessReply(Failure("host", message)):
@@ -154,7 +163,9 @@ class SubprocessPool:
                 assert isinstance(reply.result, result_type)
                 return reply.result
 
-    async def _run_until_reply(self, task: Task, account: CpuAccount) -> SubprocessReply:
+    async def _run_until_reply(
+        self, task: msgspec.Struct, result_type: Any, account: CpuAccount
+    ) -> SubprocessReply[Any]:
         crash_count = 0
         for _ in range(_MAX_KILL_COUNT):
             with open(create_memory_file("task"), "r+b") as file:
@@ -164,7 +175,7 @@ class SubprocessPool:
                 if (exit_code := await self._run_subprocess(subprocess, file)) == 0:
                     size = os.fstat(file.fileno()).st_size
                     content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
-                    reply = msgspec.msgpack.decode(content, type=SubprocessReply)
+                    reply = msgspec.msgpack.decode(content, type=SubprocessReply[result_type])
                     subprocess.update_cpu_time(reply.cpu_seconds)
                     return reply
             _logger.warning("a subprocess died", extra={"exit_code": exit_code})
@@ -194,7 +205,7 @@ class SubprocessPool:
 
     async def _run_server(self) -> None:
         command = supervisor.build_module_command(
-            "qpunet.server.subprocess_main", self._cache_directory, os.getpid()
+            self._module_name, self._cache_directory, os.getpid()
         )
         control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with control, server_end:

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 import msgspec
 
 from qpunet.gangs.batch_program import BatchProgram
-from qpunet.gangs.program_cache import ProgramDirectory, list_directory_names
-from qpunet.gangs.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.ledger.model import ConfigurationKey, Phase, Plan
 from qpunet.scheduler.reuse_keys import format_runs_key
+from qpunet.worker.program_cache import ProgramDirectory, list_directory_names
+from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 
 MAX_PREPARED_COUNT = 128
 """Bounds a host's descriptors, disk space and reports, however many configurations are running."""

@@ -1,0 +1,47 @@
+"""The digest and the compressed form of a blob, in which it is both stored and transferred."""
+
+import hashlib
+
+import numpy as np
+import zstandard
+
+_COMPRESSION_LEVEL = 3
+_SHUFFLE_MARKER = bytes.fromhex("502a4d18 00000000")
+"""An empty skippable Zstandard frame. It starts a file whose data was transposed."""
+
+_WORD_BYTES = 4
+_SAMPLE_BYTES = 256 << 10
+
+
+def compute_digest(data: bytes) -> str:
+    """Return the digest that names the blob `data`."""
+    return hashlib.sha256(data).hexdigest()
+
+
+def _transpose_bytes(data: bytes, shape: tuple[int, int]) -> bytes:
+    """Transpose the whole words of `data` as a byte matrix of `shape`, and keep the remainder."""
+    size = len(data) - len(data) % _WORD_BYTES
+    return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
+
+
+def compress_blob(data: bytes) -> bytes:
+    """Group the words' bytes by significance if a sample gains: a decoder model shrinks 5 times."""
+    sample = data[:_SAMPLE_BYTES]
+    plain_size = len(zstandard.compress(sample, 1))
+    if len(zstandard.compress(_transpose_bytes(sample, (-1, _WORD_BYTES)), 1)) >= plain_size:
+        return zstandard.compress(data, _COMPRESSION_LEVEL)
+    shuffled = _transpose_bytes(data, (-1, _WORD_BYTES))
+    return _SHUFFLE_MARKER + zstandard.compress(shuffled, _COMPRESSION_LEVEL)
+
+
+def decompress_blob(digest: str, compressed: bytes) -> bytes | None:
+    """Return the blob, or None unless it has `digest`."""
+    frame = compressed.removeprefix(_SHUFFLE_MARKER)
+    try:
+        # The streaming call does not allocate the size that a corrupt header claims.
+        data = zstandard.ZstdDecompressor().decompressobj().decompress(frame)
+    except zstandard.ZstdError:
+        return None
+    if compressed.startswith(_SHUFFLE_MARKER):
+        data = _transpose_bytes(data, (_WORD_BYTES, -1))
+    return data if compute_digest(data) == digest else None
