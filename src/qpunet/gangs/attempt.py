@@ -108,6 +108,10 @@ class Attempt:
     def handle_activity(self) -> None:
         self._idle_ticks = 0
 
+    def add_costs(self, costs: dict[str, int]) -> None:
+        self._costs.update(costs)
+        self._batch.costs.update(costs)
+
     def handle_node_failure(self, node: NodeHandle, cause: str) -> None:
         self._fail(f"node {node.address.id} {cause}")
 
@@ -119,8 +123,7 @@ class Attempt:
 
     def handle_report(self, node: NodeHandle, report: Report) -> None:
         self._idle_ticks = 0
-        self._costs.update(report.costs)
-        self._batch.costs.update(report.costs)
+        self.add_costs(report.costs)
         try:
             self._apply_result(node, report.result)
         except (BatchFailedError, ProgramUnavailableError) as error:

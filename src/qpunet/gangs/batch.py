@@ -1,12 +1,13 @@
 """One batch across its attempts: what is done, and whether to go on after a failure."""
 
+import asyncio
 import secrets
 import time
 from collections import Counter
 
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram
 from qpunet.gangs.slices import subtract_range
-from qpunet.nodes.messages import Crash, DecoderResult, ShotRange, TaskHeader
+from qpunet.nodes.messages import ROLES, Crash, DecoderResult, ShotRange, TaskHeader
 from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 
 _ATTEMPT_BITS = 16
@@ -62,6 +63,10 @@ class Batch:
     @property
     def decoded_shot_count(self) -> int:
         return self._tally.shot_count
+
+    @property
+    def cpu_ns(self) -> int:
+        return sum(self.costs[f"{role}_cpu_ns"] for role in ROLES)
 
     def create_header(self) -> TaskHeader:
         """Return the header of a new attempt."""
@@ -121,3 +126,24 @@ class Batch:
         records = [self._qpu_records[qpu] for qpu in range(self.program.qpu_count)]
         costs = {**self.costs, "attempt_count": self._attempt_count}
         return BatchResult(self.shot_count, records, link_statistics, self._tally, costs)
+
+
+class BatchRun:
+    """A caller's handle on a batch that a `NodePool` runs.
+
+    Attributes:
+        task: cancelling it cancels this batch on its nodes, and no other batch.
+    """
+
+    def __init__(self, batch: Batch, task: asyncio.Task[BatchResult]) -> None:
+        self.task = task
+        self._batch = batch
+
+    @property
+    def cpu_ns(self) -> int:
+        """The CPU time of all attempts so far. It never falls, and stays valid after the end."""
+        return self._batch.cpu_ns
+
+    @property
+    def decoded_shot_count(self) -> int:
+        return self._batch.decoded_shot_count

@@ -25,6 +25,8 @@ class AttemptListener(Protocol):
 
     def handle_activity(self) -> None: ...
 
+    def add_costs(self, costs: dict[str, int]) -> None: ...
+
     def handle_node_failure(self, node: "NodeHandle", cause: str) -> None: ...
 
 
@@ -134,6 +136,9 @@ class NodeHandle(asyncio.Protocol):
                 for attempt_id in reply.active_attempts:
                     if attempt := self.attempts.get(attempt_id):
                         attempt.handle_activity()
+                for attempt_id, costs in reply.attempt_costs.items():
+                    if attempt := self.attempts.get(attempt_id):
+                        attempt.add_costs(costs)
             case messages.Reservation():
                 if (future := self._reservations.get(reply.request)) and not future.done():
                     future.set_result(reply.is_granted)

@@ -6,13 +6,14 @@ import logging
 import math
 import time
 from collections import deque
+from collections.abc import Sequence
 
 import cachetools
 import msgspec
 
 from qpunet.errors import QpunetError
 from qpunet.gangs.attempt import Attempt
-from qpunet.gangs.batch import Batch, get_batch_token
+from qpunet.gangs.batch import Batch, BatchRun, get_batch_token
 from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_memory import MemoryDemand, divide_memory, reserve_memory, spread_gang
 from qpunet.gangs.batch_program import BatchProgram
@@ -152,6 +153,18 @@ class NodePool:
         min_count = min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // batch_bytes)
         return math.ceil(max(machine_count, min_count, 1) / self._directory.count_local_hosts())
 
+    def start_batches(
+        self, batch_index: int, members: Sequence[tuple[BatchProgram, int]], *, user: str = ""
+    ) -> list[BatchRun]:
+        """Start batch `batch_index` of each (program, shot count) of `members`.
+
+        Each run ends, raises and is cancelled by itself, like a call of `run_batch`.
+        """
+        batches = [Batch(program, batch_index, count, user) for program, count in members]
+        return [
+            BatchRun(batch, asyncio.create_task(self._run_attempts(batch))) for batch in batches
+        ]
+
     async def run_batch(
         self, program: BatchProgram, batch_index: int, shot_count: int, *, user: str = ""
     ) -> BatchResult:
@@ -163,10 +176,13 @@ class NodePool:
             BatchFailedError: the batch keeps failing by its own doing, or needs too much memory.
             ProgramUnavailableError: the nodes cannot read `program.directory`.
         """
+        return await self._run_attempts(Batch(program, batch_index, shot_count, user))
+
+    async def _run_attempts(self, batch: Batch) -> BatchResult:
+        program, limit_bytes = batch.program, self._memory_limit_bytes
         model = self._get_cost_model(program)
         can_span = self._directory.can_reach_remote_nodes
-        demand = divide_memory(program, shot_count, self._memory_limit_bytes, can_span=can_span)
-        batch = Batch(program, batch_index, shot_count, user)
+        demand = divide_memory(program, batch.shot_count, limit_bytes, can_span=can_span)
         self._batches[batch.token] = batch
         try:
             while True:

@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 WORD_SHOTS = 64
 RESERVATION_TIMEOUT_S = 10.0
 
@@ -194,12 +194,14 @@ class Status(_Message, frozen=True):
         queued_ns: total time in the kernel's run queue.
         active_attempts: the coordinator's attempts that have progressed since its last probe or
             that are waiting for the CPU.
+        attempt_costs: by attempt, the costs that no earlier `Status` or `Report` had.
     """
 
     busy_ns: int
     cpu_ns: int
     queued_ns: int
     active_attempts: list[int]
+    attempt_costs: dict[int, dict[str, int]]
 
 
 class LinkResult(_Message, frozen=True):

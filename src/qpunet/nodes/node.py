@@ -213,11 +213,10 @@ class Node:
                 report = messages.Report(
                     attempt_id,
                     task.results.pop(0),
-                    dict(task.costs),
+                    task.take_costs(),
                     task.is_finished and not task.results,
                     int(foreign_backlog_ns),
                 )
-                task.costs.clear()
                 self._send_reply(coordinator, report)
             del self._reporting_tasks[task]
             if task.is_finished:
@@ -282,13 +281,15 @@ class Node:
         while time.process_time_ns() < spin_end_ns:
             pass
         self._charged_cpu_ns += probe.spin_ns
-        active_attempts = []
+        active_attempts, attempt_costs = [], {}
         for attempt_id, task in coordinator.tasks.items():
             if task.has_progressed or task in self._queue or task in self._admission:
                 active_attempts.append(attempt_id)
             task.has_progressed = False
+            if task.costs:
+                attempt_costs[attempt_id] = task.take_costs()
         clocks = (self._clock.get_busy_ns(), time.process_time_ns(), get_queued_ns())
-        self._send_reply(coordinator, messages.Status(*clocks, active_attempts))
+        self._send_reply(coordinator, messages.Status(*clocks, active_attempts, attempt_costs))
 
     def _start_task(self, coordinator: _Coordinator, request: messages.TaskRequest) -> None:
         task: Task

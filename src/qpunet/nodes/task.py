@@ -59,6 +59,11 @@ class Task(ABC):
         """Return the CPU time that the task still needs, if coordinators balance it."""
         return 0
 
+    def take_costs(self) -> dict[str, int]:
+        """Return `costs`, and reset them."""
+        costs, self.costs = dict(self.costs), Counter()
+        return costs
+
     def _send(self, node: NodeAddress, label: Label, payload: Array, plane: str) -> None:
         data = payload.reshape(-1).view("u1").data
         self._transport.send(node, self.header.attempt_id, label, data)

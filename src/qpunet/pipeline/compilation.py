@@ -23,6 +23,7 @@ from qpunet.compiler.export import export_circuit, format_circuit
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.lowering.frame_lowering import get_record_rows, lower_frames
 from qpunet.compiler.lowering.link_sites import lower_link_program
+from qpunet.compiler.lowering.timeline_digest import hash_timeline
 from qpunet.compiler.program_files import (
     compute_program_digest,
     hash_sampling_files,
@@ -74,6 +75,7 @@ class CompiledConfiguration:
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
             "batch_size": self.batch_size,
+            "timeline_digest": self.timeline_digest,
             "alternatives": self.plan.alternatives,
             "qubit_coordinates": find_qubit_coordinates(
                 self.circuit_text, self.circuit.qubit_labels
@@ -93,9 +95,14 @@ class CompiledConfiguration:
     @property
     def stream_key(self) -> int:
         """The key of all random streams. Decoder, postselection and shot count do not affect it."""
-        batch_size = self.configuration.batch_size or choose_batch_size(self.circuit)
-        parameters = f"{self.engine_version} {self.configuration.seed} {batch_size}"
-        return xxhash.xxh3_64_intdigest(self._sampling_digest + parameters.encode()) >> 1
+        return xxhash.xxh3_64_intdigest(self._sampling_digest + self._seed_parameters) >> 1
+
+    @cached_property
+    def timeline_digest(self) -> str:
+        """Equal for configurations whose shots have the same waits."""
+        pilot = self.plan.evaluation.pilot
+        digest = hash_timeline(pilot.timeline, pilot.tick)
+        return xxhash.xxh3_128_hexdigest(digest + self._seed_parameters)
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
@@ -151,6 +158,12 @@ class CompiledConfiguration:
             return estimate_decoder_cost(self.decoder_model)
         except RefusalError:
             return None
+
+    @property
+    def _seed_parameters(self) -> bytes:
+        """A decoder that lowers the default batch size does not change the random streams."""
+        batch_size = self.configuration.batch_size or choose_batch_size(self.circuit)
+        return f"{self.engine_version} {self.configuration.seed} {batch_size}".encode()
 
     @property
     def _record_qpus(self) -> Array:
