@@ -6,7 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from qpunet.ledger.blobs import compute_digest
-from qpunet.ledger.entries import AddUser, CancelSweep, EndConfiguration, Entry, RevokeUser
+from qpunet.ledger.entries import (
+    AddUser,
+    CancelSweep,
+    EndConfiguration,
+    Entry,
+    RequestEstimates,
+    RevokeUser,
+)
 from qpunet.ledger.model import ConfigurationKey, hash_token
 from qpunet.spec.batches import Tally, combine_digests
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
@@ -206,3 +213,38 @@ def test_only_active_sweeps_stay_resident_and_the_index_survives_a_reload(ledger
         assert [sweep.name for sweep in table.iterate_newest("a")] == ["2", "0"]
         assert (+table.state_counts, table.committed_shots) == ({"queued": 2, "cancelled": 2}, 100)
         ledger.reload()
+
+
+def test_a_request_takes_effect_at_most_once_whatever_its_outcome(ledger):
+    revocation = RevokeUser("bob", request_id="revoke")
+    addition = AddUser("bob", hash_token("second"), request_id="add")
+    entries = [revocation, AddUser("bob", hash_token("first")), addition]
+    assert [ledger.apply(entry).status for entry in entries] == ["rejected", "applied", "rejected"]
+    ledger.reload()
+    assert ledger.apply(revocation).status == "rejected"
+    assert ledger.apply(RevokeUser("bob")).status == "applied"
+    assert "already exists" in ledger.apply(addition).reason
+    assert ledger.state.list_users() == []
+
+
+def test_concurrent_revocations_keep_one_administrator(ledger):
+    for name in ("ada", "bob"):
+        ledger.apply(AddUser(name, hash_token(name), is_administrator=True))
+    outcomes = [ledger.apply(RevokeUser(name, keeps_administrator=True)) for name in ("ada", "bob")]
+    assert [outcome.reason for outcome in outcomes] == [None, "bob is the last administrator"]
+
+
+@pytest.mark.parametrize("has_request_id", [False, True])
+def test_a_delayed_cancellation_keeps_a_later_estimate(ledger, has_request_id):
+    key = ledger.start_configuration()
+
+    def get_revision():
+        return ledger.state.get_sweep(key.sweep_id).revision
+
+    fields = {"request_id": "cancel"} if has_request_id else {"revision": get_revision()}
+    assert ledger.apply(cancel := CancelSweep(key.sweep_id, **fields)).status == "applied"
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.3, get_revision()))
+    assert ledger.apply(cancel).status == "duplicate"
+    assert ledger.state.get_estimate(key).state == "queued"
+    ledger.apply(CancelSweep(key.sweep_id, revision=get_revision(), request_id="other"))
+    assert ledger.state.get_estimate(key).state == "cancelled"

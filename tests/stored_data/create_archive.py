@@ -4,7 +4,7 @@
 
     cluster/        a data directory of three hosts after SIGKILL, without keys or certificates
     backup/         a backup of that cluster
-    expected.json   what the cluster replied, and the final outcomes of its unfinished sweep
+    expected.json   what the cluster replied, and the bodies of its unfinished sweeps
 
 The last host has every record in its log and none in its checkpoint, so opening it decodes and
 applies each kind of entry. An archive is never regenerated: a new format gets another one.
@@ -26,7 +26,7 @@ from faults.deployment import kill_processes, list_process_tree
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.ledger.database import Database
 from qpunet.ledger.replica import DATABASE_NAME
-from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, get_outcomes
+from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 
 ADMINISTRATOR_TOKEN = "administrator-token-of-the-stored-data-test"
 SAMPLE_KINDS = ("detectors", "observables", "measurements")
@@ -49,7 +49,7 @@ def hash_samples(client, sweep_id):
 
 
 def _run_sweeps(cluster):
-    """Return the expected replies, with one sweep still running."""
+    """Return the expected replies, with one sweep half run and one planned without shots."""
     client = cluster.client
     _, user = cluster.add_user("alice")
     _, revoked_user = cluster.add_user("bob")
@@ -61,21 +61,32 @@ def _run_sweeps(cluster):
         {"plan.remote_gate": "auto", "plan.partition": "auto"},
         {"plan.remote_gate": "state", "max_errors": 20, "batch_size": 1024},
         {"budget.max_ebits": 1},
+        {"plan.remote_gate": "auto", "plan.partition": "auto", "shots": 20_000},
     ]
-    finished = user.run(create_sweep(circuit=circuit, sweep={"case": cases}))
+    sweep = create_sweep(circuit=circuit, sweep={"case": cases}, estimate={"precision": 2})
+    finished, reused = user.run(sweep), user.run(sweep)
     cancelled_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 18))
     cluster.wait_for_shots(cancelled_id)
     client.cancel(cancelled_id)
     expected = {
         "user_token": user.settings.token,
         "revoked_token": revoked_user.settings.token,
-        "results": [dict(finished), dict(client.get_results(cancelled_id))],
+        "results": [dict(finished), dict(reused), dict(client.get_results(cancelled_id))],
         "samples": hash_samples(client, finished["sweep_id"]),
-        "unfinished_id": client.submit(create_sweep(shots=5_000_001, batch_size=1 << 17)),
     }
-    progress = cluster.wait_for_shots(expected["unfinished_id"])
-    expected["committed_shots"] = progress["committed_shots"]
-    return expected
+    half_run = _submit_sweep(user, "half-run", circuit=circuit, shots=4_000_001, batch_size=1 << 15)
+    half_run["committed_shots"] = cluster.wait_for_shots(half_run["sweep_id"])["committed_shots"]
+    for node in cluster.list_processes(role="decoder"):
+        node.suspend()
+    planned = _submit_sweep(user, "planned", sweep={"seed": [1, 2]}, estimate={"precision": 2})
+    wait_until(lambda: "running" in user.get_progress(planned["sweep_id"])["state_counts"])
+    return expected | {"half_run": half_run, "planned": planned}
+
+
+def _submit_sweep(client, idempotency_key, **keys):
+    body = json.loads(create_sweep(**keys).submission.encode_json())
+    body["idempotency_key"] = idempotency_key
+    return client.request("POST", "/v1/sweeps", json=body).json() | {"body": body}
 
 
 def _copy_files(source, target):
@@ -109,15 +120,15 @@ def create_archive(archive_path, directory):
         kill_processes(list_process_tree(agent))
         expected = _run_sweeps(cluster)
         asyncio.run(back_up_cluster(live, stored / "backup"))
-        progress = cluster.client.get_progress(expected["unfinished_id"])
-        assert progress["state"] == "running", "the sweep has ended too early"
+        half_run, planned = (
+            cluster.client.get_progress(expected[name]["sweep_id"])
+            for name in ("half_run", "planned")
+        )
+        assert (half_run["state"], planned["committed_shots"]) == ("running", 0)
         kill_processes(cluster.list_process_tree())
     _copy_files(live, stored / "cluster")
     _copy_log(live / "host-0" / "ledger", stored / "cluster" / "host-2" / "ledger")
     expected["seeds"] = json.loads((live / "join.json").read_text())["seeds"]
-    with RunningCluster(live) as cluster:
-        results = cluster.client.wait_for_results(expected["unfinished_id"])
-    expected["final_outcomes"] = get_outcomes(results)
     (stored / "expected.json").write_text(json.dumps(expected))
     with tarfile.open(archive_path, "w:xz") as archive:
         for path in sorted(stored.iterdir()):

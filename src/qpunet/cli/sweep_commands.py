@@ -1,6 +1,7 @@
 """The commands on sweeps that a cluster holds."""
 
 import enum
+import json
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Any
@@ -97,6 +98,20 @@ def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format
         print_json(summary)
     else:
         _print_summaries([summary])
+
+
+def rerun_sweep(
+    sweep_id: SweepIdArgument,
+    idempotency_key: Annotated[
+        str | None,
+        typer.Option(help="Submissions with one key are one sweep. Default: a new sweep."),
+    ] = None,
+    output_format: FormatOption = Format.JSON,
+) -> None:
+    """Submit a stored sweep again on the current engine, and print the new sweep's ID."""
+    with qpunet.Client() as client:
+        new_id = client.rerun(sweep_id, idempotency_key=idempotency_key)
+    print(json.dumps({"sweep_id": new_id}) if output_format == Format.JSON else new_id)
 
 
 def _select_batches(

@@ -23,6 +23,7 @@ from qpunet.client.connection import (
     find_client_file,
 )
 from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
 from qpunet.spec.states import FINAL_STATES
@@ -105,9 +106,11 @@ class Client:
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
         """Like `submit`, but return the user's earlier sweep with this content and `scope`.
 
-        An earlier sweep is submitted again if it or one of its estimates was cancelled or failed.
+        An earlier sweep is submitted again if it or one of its estimates was cancelled or failed,
+        or if it was submitted for another engine version.
         """
-        content = hashlib.sha256(repr(scope).encode() + sweep.submission.encode_json())
+        prefix = repr((scope, ENGINE_VERSION)).encode()
+        content = hashlib.sha256(prefix + sweep.submission.encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
 
@@ -117,6 +120,14 @@ class Client:
             return any(part and part["state"] in ("cancelled", "failed") for part in parts)
 
         return next(itertools.filterfalse(has_stopped, sweep_ids))
+
+    def rerun(self, sweep_id: str, *, idempotency_key: str | None = None) -> str:
+        """Submit a stored sweep again on the current engine, and return the new sweep's ID.
+
+        The stored sweep stays as it is. `idempotency_key` is as for `submit`.
+        """
+        path, options = f"{_get_sweep_path(sweep_id)}/rerun", {"idempotency_key": idempotency_key}
+        return str(self.request("POST", path, json=options).json()["sweep_id"])
 
     def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
         """Submit `sweep` and return its final results."""

@@ -8,6 +8,7 @@ import random
 import ssl
 import threading
 import time
+import uuid
 from collections.abc import Mapping
 from http import HTTPStatus
 from pathlib import Path
@@ -19,6 +20,7 @@ import msgspec
 from qpunet.deployment.client_file import (
     CLIENT_FILE_NAME,
     HEARTBEAT_HEADER,
+    IDEMPOTENCY_HEADER,
     POSITION_HEADER,
     ClientSettings,
 )
@@ -139,6 +141,7 @@ class ClusterConnection:
     """Sends idempotent requests to whichever host answers. Threads may share one connection.
 
     Every request carries the highest ledger position seen, so no host answers from older state.
+    All attempts of a change carry one idempotency key, so a delayed one has no effect.
     """
 
     def __init__(self, settings: ClientSettings, retry_timeout: float) -> None:
@@ -168,6 +171,9 @@ class ClusterConnection:
             json: the body. `bytes` are sent as already encoded JSON.
         """
         options: dict[str, Any] = {"params": params, **_build_body_options(json)}
+        options["headers"] = {"Content-Type": "application/json"}
+        if method != "GET":
+            options["headers"][IDEMPOTENCY_HEADER] = uuid.uuid4().hex
         failures = _FailureLog()
         for pass_index in itertools.count():
             timeout_s = _RESPONSE_TIMEOUTS_S[min(pass_index, len(_RESPONSE_TIMEOUTS_S) - 1)]
@@ -216,12 +222,12 @@ class ClusterConnection:
         return None
 
     def _send_request(self, method: str, url: str, options: dict[str, Any]) -> httpx.Response:
-        headers = {"Content-Type": "application/json"}
+        headers = options["headers"]
         if "content" in options:
             headers["Content-Length"] = str(sum(map(len, options["content"])))
         if self._position:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
-        response = self._session.request(method, url, headers=headers, **options)
+        response = self._session.request(method, url, **options)
         self._has_reached_host = True
         # A host may be declining this client's position, which a retry must then send again.
         is_declined = response.status_code in _RETRY_STATUSES

@@ -1,6 +1,7 @@
 """The operator's requests. They use a host's certificate, so they work without a quorum."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
@@ -60,7 +61,7 @@ async def change_member(data_directory: Path, action: MemberAction, host_name: s
             raise InvalidInputError(
                 f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
             )
-        change = MemberChange(action, members[host_name])
+        change = MemberChange(action, members[host_name], secrets.token_hex(16))
         for _ in range(_CHANGE_ATTEMPT_COUNT):
             outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
             if outcome.status != "rejected":

@@ -14,6 +14,9 @@ POSITION_HEADER = "Qpunet-Position"
 HEARTBEAT_HEADER = "Qpunet-Heartbeat"
 """A request with this header gets `102 Processing` twice a second until its reply starts."""
 
+IDEMPOTENCY_HEADER = "Idempotency-Key"
+"""Equal in all attempts of one change, which then takes effect at most once."""
+
 _FORMAT_VERSION = 1
 
 

@@ -21,7 +21,7 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Each format only adds to the previous one, but an earlier release would misread it."""
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
@@ -65,14 +65,12 @@ class Metadata(msgspec.Struct, frozen=True):
         row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
         promised_epoch: this host refuses the leaders of lower epochs.
         is_intact: the replica was complete once, as opposed to empty or still catching up.
-        lost_ranges: open intervals of positions that restores skipped before `epoch_ends` existed.
     """
 
     position: Position = Position()
     row_checksum: int = 0
     promised_epoch: int = 0
     is_intact: bool = False
-    lost_ranges: tuple[tuple[Position, Position], ...] = ()
 
 
 def _compute_checksum(table_name: str, key: str, value: bytes) -> int:

@@ -35,6 +35,16 @@ class _Entry(msgspec.Struct, frozen=True, tag=True):
         return self
 
 
+class RequestEntry(_Entry, frozen=True, kw_only=True):
+    """An entry whose delayed copy could undo a later change.
+
+    Attributes:
+        request_id: only the first entry with this ID is applied, whatever its outcome.
+    """
+
+    request_id: str | None = None
+
+
 class SubmitSweep(_Entry, frozen=True):
     """Adds a sweep. Reusing `idempotency_key` for different contents is rejected."""
 
@@ -52,16 +62,26 @@ class SubmitSweep(_Entry, frozen=True):
         return hashlib.sha256(identity).hexdigest()[:16]
 
     @property
+    def fingerprint(self) -> str:
+        """The digest of everything but `submitted_at`."""
+        return hashlib.sha256(msgspec.json.encode(replace(self, submitted_at=0.0))).hexdigest()
+
+    @property
     def blob_digests(self) -> set[str]:
         pairs = ((spec.circuit_digest, spec.plan_file_digest) for spec in self.configurations)
         return {digest for pair in pairs for digest in pair if digest}
 
 
-class CancelSweep(_Entry, frozen=True):
-    """Cancels a sweep's queued and running configurations. Committed batches stay."""
+class CancelSweep(RequestEntry, frozen=True):
+    """Cancels a sweep's queued and running configurations. Committed batches stay.
+
+    Attributes:
+        revision: of the sweep at the request. If it has ended since, later estimates are kept.
+    """
 
     sweep_id: str
     reason: str | None = None
+    revision: int | None = None
 
 
 class CommitPlan(_Entry, frozen=True):
@@ -138,7 +158,7 @@ class EndConfiguration(_Entry, frozen=True):
     reason: str
 
 
-class RequestEstimates(_Entry, frozen=True):
+class RequestEstimates(RequestEntry, frozen=True):
     """Adds conditional estimates to some of a sweep's configurations, or resumes theirs.
 
     Attributes:
@@ -182,7 +202,7 @@ class PublishEstimate(_Entry, frozen=True):
     document_json: str
 
 
-class EndEstimate(_Entry, frozen=True):
+class EndEstimate(RequestEntry, frozen=True):
     """Refuses or fails an estimate that has not ended yet."""
 
     key: ConfigurationKey
@@ -190,7 +210,7 @@ class EndEstimate(_Entry, frozen=True):
     reason: str
 
 
-class AddUser(_Entry, frozen=True):
+class AddUser(RequestEntry, frozen=True):
     """Adds an account. It is rejected if `name` already has another unrevoked token."""
 
     name: str
@@ -198,17 +218,19 @@ class AddUser(_Entry, frozen=True):
     is_administrator: bool = False
 
 
-class RevokeUser(_Entry, frozen=True):
+class RevokeUser(RequestEntry, frozen=True):
     """Revokes the token of `name`.
 
     With `token_hash` it revokes only that token, so that a delayed retry cannot hit a newer one.
+    With `keeps_administrator`, which records before format 4 lack, the last administrator stays.
     """
 
     name: str
     token_hash: str | None = None
+    keeps_administrator: bool = False
 
 
-class SetMembers(_Entry, frozen=True):
+class SetMembers(RequestEntry, frozen=True):
     """Replaces the membership. Only the leader writes it, and changes one host at a time."""
 
     members: dict[str, Member]
@@ -219,6 +241,15 @@ class RegisterCertificate(_Entry, frozen=True):
 
     host_name: str
     serial: str
+
+
+class SetEngineVersion(_Entry, frozen=True):
+    """Settles the unfinished work that another engine planned. Every term starts with it.
+
+    A configuration without shots is planned again. Any other fails, and keeps its counts.
+    """
+
+    version: int
 
 
 Entry = (
@@ -237,6 +268,7 @@ Entry = (
     | RevokeUser
     | SetMembers
     | RegisterCertificate
+    | SetEngineVersion
 )
 
 
@@ -249,3 +281,5 @@ class Outcome(msgspec.Struct, frozen=True):
 
 APPLIED = Outcome("applied")
 DUPLICATE = Outcome("duplicate")
+UNKNOWN_USER = "the user does not exist"
+"""A reason for which `RevokeUser` is rejected."""

@@ -72,6 +72,8 @@ def request_estimates(state: LedgerState, entry: RequestEstimates) -> Outcome:
     if not any(estimates.values()):
         return DUPLICATE
     sweep = state.sweeps[entry.sweep_id]
+    if not sweep.is_active:
+        sweep = replace(sweep, resumption_index=state.position.index)
     state.sweeps[entry.sweep_id] = replace(sweep, estimate_request_index=state.position.index)
     for key, estimate in estimates.items():
         if estimate:

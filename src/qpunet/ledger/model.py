@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.counters import PackedCounters
 from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
+from qpunet.spec.plans import ConfigurationKey as ConfigurationKey
+from qpunet.spec.plans import Phase as Phase
+from qpunet.spec.plans import Plan as Plan
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
 ConfigurationState = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
-Phase = Literal["sample", "estimate"]
 SKIPPED = "skipped"
 """The state of a conditional estimate that was not needed. Results show no estimate."""
 
@@ -34,13 +36,6 @@ class Position(msgspec.Struct, frozen=True, order=True, array_like=True):
             return cls(int(epoch), int(index))
         except ValueError:
             raise InvalidInputError(f"ledger position {token!r} is not EPOCH.INDEX") from None
-
-
-class ConfigurationKey(NamedTuple):
-    """Identifies one configuration of one sweep."""
-
-    sweep_id: str
-    configuration_index: int
 
 
 class Certificate(msgspec.Struct, frozen=True):
@@ -92,6 +87,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
         state_counts: number of configurations in each state; zero counts are absent.
         skipped_shots: the requested shots that ended configurations have not committed.
         estimate_request_index: ledger index of the last `RequestEstimates` that had an effect.
+        resumption_index: that of the last one that made the ended sweep active again.
     """
 
     sweep_id: str
@@ -110,6 +106,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
     skipped_shots: int = 0
     active_estimate_count: int = 0
     estimate_request_index: int = 0
+    resumption_index: int = 0
 
     @property
     def is_sampling(self) -> bool:
@@ -126,28 +123,6 @@ class StoredSweep(msgspec.Struct, frozen=True):
         """The state that every reply shows."""
         is_estimating = self.active_estimate_count > 0
         return get_sweep_state(self.state_counts, has_active_estimate=is_estimating)
-
-
-class Plan(msgspec.Struct, frozen=True):
-    """A configuration's committed plan.
-
-    Attributes:
-        qpu_count: number of QPU records in every batch.
-        decoder_digest: the blob with the decoder model, kept until the configuration ends.
-        input_digest: equal for configurations that compile to this plan; None disables its reuse.
-        reuse_key: equal for plans whose batches have equal results; None disables their reuse.
-    """
-
-    serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
-    summary_json: str
-    program_digest: str
-    engine_version: int
-    stream_key: int
-    batch_size: int
-    qpu_count: int
-    decoder_digest: str | None = None
-    input_digest: str | None = None
-    reuse_key: str | None = None
 
 
 class BatchFormat(NamedTuple):

@@ -30,15 +30,20 @@ from qpunet.ledger.statuses import (
 from qpunet.spec.batches import BatchResult
 
 
+def drop_held_batches(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
+    """Delete the batches that wait for the prefix, and return the status that the caller stores."""
+    if status.max_errors is None:
+        return status
+    for batch_index in status.later_batches:
+        del state.held_results[format_row_key(status.key, batch_index)]
+    return replace(status, later_batches=())
+
+
 def finish_configuration(
     state: LedgerState, key: ConfigurationKey, final_state: ConfigurationState, reason: str | None
 ) -> None:
     """End a configuration, and release its held batches and its decoder blob."""
-    status = require_status(state, key)
-    if status.max_errors is not None:
-        for batch_index in status.later_batches:
-            del state.held_results[format_row_key(key, batch_index)]
-        status = replace(status, later_batches=())
+    status = drop_held_batches(state, require_status(state, key))
     if status.state == "running" and (plan := state.get_plan(key)):
         estimates.retain_decoder(state, key, plan.decoder_digest)
         add_blob_references(state, plan.decoder_digest, -1)

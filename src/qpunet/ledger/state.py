@@ -3,6 +3,7 @@
 from typing import Any
 
 from qpunet.ledger.caches import BoundedCache
+from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import (
     BatchFormat,
     Certificate,
@@ -47,6 +48,8 @@ class LedgerState:
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
         epoch_ends: the last index of each earlier epoch that has a record.
+        versions: under `engine`, that of the last `SetEngineVersion`.
+        request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
         batch_formats: caches `get_batch_format` for running configurations.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
@@ -60,6 +63,8 @@ class LedgerState:
         self.epoch_ends = ResidentTable("epoch_ends", int, source)
         self.certificates = ResidentTable("certificates", Certificate, source)
         self.blob_references = ResidentTable("blob_references", int, source)
+        self.versions = ResidentTable("versions", int, source)
+        self.request_outcomes = Table("request_outcomes", Outcome, source)
         self.specs = Table("specs", ConfigurationSpec, source, cache, expansion=1)
         self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
         self.plans = Table("plans", Plan, source, cache, expansion=1)
@@ -102,6 +107,10 @@ class LedgerState:
             return position.index <= last_index
         # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
         return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
+
+    def has_request(self, request_id: str) -> bool:
+        """Return whether an entry with `request_id` has been applied."""
+        return self.request_outcomes.get(request_id) is not None
 
     def get_sweep(self, sweep_id: str) -> StoredSweep | None:
         """Return a sweep, or None if `sweep_id` is unknown."""

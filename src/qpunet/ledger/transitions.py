@@ -1,15 +1,15 @@
 """The state machine: a deterministic function of state and entry, with no clock and no network."""
 
-import hashlib
 from typing import assert_never
 
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, sampling
+from qpunet.ledger import estimates, sampling, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
+    UNKNOWN_USER,
     AddUser,
     CancelSweep,
     CommitBatch,
@@ -21,10 +21,12 @@ from qpunet.ledger.entries import (
     Outcome,
     PublishEstimate,
     RegisterCertificate,
+    RequestEntry,
     RequestEstimates,
     ReuseBatches,
     ReuseConfiguration,
     RevokeUser,
+    SetEngineVersion,
     SetMembers,
     SubmitSweep,
 )
@@ -48,7 +50,16 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
     if record.position.epoch != state.position.epoch:
         state.epoch_ends[str(state.position.epoch)] = state.position.index
     state.position = record.position
-    return [_apply_entry(state, entry) for entry in record.entries]
+    return [_apply_once(state, entry) for entry in record.entries]
+
+
+def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
+    if not isinstance(entry, RequestEntry) or entry.request_id is None:
+        return _apply_entry(state, entry)
+    if recorded := state.request_outcomes.get(entry.request_id):
+        return recorded if recorded.status == "rejected" else DUPLICATE
+    outcome = state.request_outcomes[entry.request_id] = _apply_entry(state, entry)
+    return outcome
 
 
 def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
@@ -84,6 +95,8 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return _set_members(state, entry)
             case RegisterCertificate():
                 return _register_certificate(state, entry)
+            case SetEngineVersion():
+                return upgrades.set_engine_version(state, entry)
             case _:
                 assert_never(entry)
     except RejectionError as error:
@@ -91,9 +104,7 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
 
 
 def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
-    sweep_id = entry.sweep_id
-    contents = msgspec.json.encode(replace(entry, submitted_at=0.0))
-    fingerprint = hashlib.sha256(contents).hexdigest()
+    sweep_id, fingerprint = entry.sweep_id, entry.fingerprint
     if existing := state.get_sweep(sweep_id):
         if existing.fingerprint == fingerprint:
             return DUPLICATE
@@ -132,7 +143,8 @@ def _cancel_sweep(state: LedgerState, entry: CancelSweep) -> Outcome:
     sweep = state.get_sweep(entry.sweep_id)
     if sweep is None:
         raise RejectionError(f"sweep {entry.sweep_id} does not exist")
-    if not sweep.is_active:
+    has_resumed = entry.revision is not None and entry.revision < sweep.resumption_index
+    if has_resumed or not sweep.is_active:
         return DUPLICATE
     for status in state.list_statuses(entry.sweep_id):
         if status.is_active:
@@ -166,9 +178,12 @@ def _add_user(state: LedgerState, entry: AddUser) -> Outcome:
 def _revoke_user(state: LedgerState, entry: RevokeUser) -> Outcome:
     users = [user for user in state.users.rows.values() if user.name == entry.name]
     if not users:
-        raise RejectionError(f"user {entry.name!r} does not exist")
+        raise RejectionError(UNKNOWN_USER)
+    administrators = [user for user in state.list_users() if user.is_administrator]
     for user in users:
         if not user.is_revoked and entry.token_hash in (None, user.token_hash):
+            if entry.keeps_administrator and administrators == [user]:
+                raise RejectionError(f"{user.name} is the last administrator")
             state.users[user.token_hash] = replace(user, is_revoked=True)
             return APPLIED
     return DUPLICATE

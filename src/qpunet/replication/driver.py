@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.ledger.model import ConfigurationKey
@@ -70,6 +71,7 @@ class Driver:
             read_known_membership(identity).index,
             settings.min_free_bytes,
             settings.log_retention_s,
+            ENGINE_VERSION,
         )
         self.machine = StateMachine(
             host_settings, self.replica, self.blobs, random.SystemRandom(), time.monotonic()

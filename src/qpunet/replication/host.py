@@ -1,6 +1,7 @@
 """The ledger as an agent uses it."""
 
 import asyncio
+import secrets
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -9,7 +10,7 @@ import msgspec
 
 from qpunet.durable_files import create_private_directory
 from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.entries import CommitBatch, Entry, Outcome, SetMembers, SubmitSweep
+from qpunet.ledger.entries import CommitBatch, Entry, Outcome, RequestEntry, SetMembers, SubmitSweep
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
@@ -267,10 +268,7 @@ class LedgerHost:
         if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
             confirmations.append(self._confirm_with_peers())
         position = await run_first(*confirmations)
-        lost_ranges = self._driver.replica.metadata.lost_ranges
-        if minimum and (
-            not self.state.includes(minimum) or any(a < minimum < b for a, b in lost_ranges)
-        ):
+        if minimum and not self.state.includes(minimum):
             raise UnavailableError(
                 f"the client has seen position {minimum}, which this ledger lacks: the cluster was "
                 "replaced, rolled back or restored from an older backup, so its counts may be lower"
@@ -278,13 +276,15 @@ class LedgerHost:
         return position
 
     async def append(
-        self, entry: Entry, blobs: Iterable[bytes] = (), timeout: float = 10
+        self, entry: Entry | RequestEntry, blobs: Iterable[bytes] = (), timeout: float = 10
     ) -> Outcome:
         """Return the outcome of `entry` once it and `blobs` are majority-durable and in `state`.
 
         After an `UnavailableError` the entry may still commit. Repeating it is safe.
         """
         driver = self._driver
+        if isinstance(entry, RequestEntry) and entry.request_id is None:
+            entry = msgspec.structs.replace(entry, request_id=secrets.token_hex(16))
         request = AppendRequest(self._host_state.member, msgspec.json.encode(entry.pack()))
         if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
             return Outcome(

@@ -63,7 +63,10 @@ class _Application(FastAPI):
         """Add the schemas of the bodies that routes read themselves."""
         document = super().openapi()
         _, schemas = models_json_schema(
-            [(model, "validation") for model in (Submission, EstimateOptions, models.NewAccount)],
+            [
+                (model, "validation")
+                for model in (Submission, EstimateOptions, models.RerunOptions, models.NewAccount)
+            ],
             ref_template=SCHEMA_REFERENCE,
         )
         # JSON has no infinity. Submissions spell such a default "inf".

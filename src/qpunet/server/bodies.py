@@ -25,10 +25,11 @@ class JsonResponse(Response):
         return msgspec.json.encode(content)
 
 
-def describe_body(model: type[BaseModel]) -> dict[str, Any]:
+def describe_body(model: type[BaseModel], *, is_required: bool = True) -> dict[str, Any]:
     """Return the `openapi_extra` of a route whose body is `model`."""
     schema = {"$ref": SCHEMA_REFERENCE.format(model=model.__name__)}
-    return {"requestBody": {"required": True, "content": {"application/json": {"schema": schema}}}}
+    content = {"application/json": {"schema": schema}}
+    return {"requestBody": {"required": is_required, "content": content}}
 
 
 async def read_body(request: Request, max_size: int) -> bytes:

@@ -5,7 +5,7 @@ from typing import Annotated
 from pydantic import BaseModel, Field, StrictBool
 
 from qpunet.ledger.model import ConfigurationState
-from qpunet.spec.validation import FrozenModel
+from qpunet.spec.validation import FrozenModel, Label
 
 USER_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"
 
@@ -20,6 +20,12 @@ class SubmitReply(BaseModel):
     """Acknowledges that a sweep is durable."""
 
     sweep_id: str
+
+
+class RerunOptions(FrozenModel):
+    """The optional body of a rerun. `idempotency_key` is as in a submission."""
+
+    idempotency_key: Label | None = None
 
 
 class SweepSummary(BaseModel):

@@ -1,21 +1,26 @@
-"""Routes that submit, read, estimate and cancel sweeps."""
+"""Routes that submit, rerun, read, estimate and cancel sweeps."""
 
 import asyncio
+import itertools
+import secrets
+from collections.abc import Sequence
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
+from msgspec.structs import replace
 
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.ledger.entries import CancelSweep, RequestEstimates
+from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
+from qpunet.server.changes import ChangesDependency, IdempotencyHeader
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.snapshots import iterate_cooperatively
-from qpunet.server.submissions import parse_submission
+from qpunet.server.submissions import is_stored, parse_submission, rebuild_submission
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
@@ -28,7 +33,7 @@ _MAX_INLINE_BODY_BYTES = 1 << 20
 _ESTIMATES_PER_ENTRY = 500
 """Applying more at once would delay heartbeats."""
 
-_MAX_ESTIMATE_BODY_BYTES = 1 << 10
+_MAX_OPTIONS_BYTES = 4 << 10
 _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20
 """The slowest replication of a submission for which the host waits beyond `_APPEND_TIMEOUT_S`."""
@@ -80,20 +85,18 @@ async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
         raise InvalidInputError(str(error)) from error
 
 
-@router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(Submission))
-async def submit_sweep(
-    request: Request, agent: AgentDependency, user: CurrentUser
+async def _append_sweep(
+    agent: Agent, entry: SubmitSweep, header_key: str, blobs: Sequence[bytes] = ()
 ) -> models.SubmitReply:
-    """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
-    task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
-    parsed = await _parse_body(agent, task)
-    entry, blobs = parsed.entry, parsed.blobs
-    sweeps = agent.host.state.sweeps
-    queued_count = len(entry.configurations) + sweeps.queued_counts[user.name]
-    if queued_count > MAX_QUEUED_PER_USER and sweeps.get(entry.sweep_id) is None:
+    key = entry.idempotency_key or header_key or secrets.token_hex(16)
+    entry, state = replace(entry, idempotency_key=key), agent.host.state
+    if await is_stored(state, entry):
+        return models.SubmitReply(sweep_id=entry.sweep_id)
+    queued_count = len(entry.configurations) + state.sweeps.queued_counts[entry.owner]
+    if queued_count > MAX_QUEUED_PER_USER and state.get_sweep(entry.sweep_id) is None:
         raise HTTPException(
             status.HTTP_409_CONFLICT,
-            f"{user.name} would have {queued_count:,} queued configurations, but the limit is "
+            f"{entry.owner} would have {queued_count:,} queued configurations, but the limit is "
             f"{MAX_QUEUED_PER_USER:,}",
         )
     timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
@@ -101,6 +104,35 @@ async def submit_sweep(
     if outcome.status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
     return models.SubmitReply(sweep_id=entry.sweep_id)
+
+
+@router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(Submission))
+async def submit_sweep(
+    request: Request, agent: AgentDependency, user: CurrentUser, header_key: IdempotencyHeader = ""
+) -> models.SubmitReply:
+    """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
+    task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
+    parsed = await _parse_body(agent, task)
+    return await _append_sweep(agent, parsed.entry, header_key, parsed.blobs)
+
+
+@router.post(
+    "/{sweep_id}/rerun",
+    status_code=status.HTTP_201_CREATED,
+    openapi_extra=describe_body(models.RerunOptions, is_required=False),
+)
+async def rerun_sweep(
+    request: Request,
+    agent: AgentDependency,
+    user: CurrentUser,
+    sweep: SweepDependency,
+    header_key: IdempotencyHeader = "",
+) -> models.SubmitReply:
+    """Submit the stored configurations and files as a new sweep of the caller."""
+    options = parse_json(models.RerunOptions, await read_body(request, _MAX_OPTIONS_BYTES) or b"{}")
+    key = options.idempotency_key or ""
+    entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
+    return await _append_sweep(agent, entry, header_key)
 
 
 @router.get("", response_model=models.SweepList)
@@ -158,12 +190,16 @@ async def get_progress(
 
 @router.post("/{sweep_id}/cancel", response_model=models.SweepSummary)
 async def cancel_sweep(
-    agent: AgentDependency, views: ViewsDependency, user: CurrentUser, sweep: SweepDependency
+    agent: AgentDependency,
+    views: ViewsDependency,
+    user: CurrentUser,
+    sweep: SweepDependency,
+    changes: ChangesDependency,
 ) -> Response:
     """Cancel the unfinished configurations and estimates. What is committed stays readable."""
     _require_owner(user, sweep, "cancel")
-    if sweep.is_active:
-        await agent.host.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}"))
+    # Even for an ended sweep, so that the ledger recognizes a delayed copy of the request.
+    await changes.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}", sweep.revision))
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
 
 
@@ -178,9 +214,10 @@ async def request_estimates(
     views: ViewsDependency,
     user: CurrentUser,
     sweep: SweepDependency,
+    changes: ChangesDependency,
 ) -> Response:
     """Add an estimate to each configuration whose final sampled interval exceeds `precision`."""
-    body = await read_body(request, _MAX_ESTIMATE_BODY_BYTES)
+    body = await read_body(request, _MAX_OPTIONS_BYTES)
     precision = parse_json(EstimateOptions, body or b"{}").precision
     _require_owner(user, sweep, "estimate")
     state, indices = agent.host.state, []
@@ -190,9 +227,9 @@ async def request_estimates(
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
         if found and can_estimate(found) and (found.is_active or is_wide):
             indices.append(index)
-    for start in range(0, len(indices), _ESTIMATES_PER_ENTRY):
-        part = indices[start : start + _ESTIMATES_PER_ENTRY]
-        await agent.host.append(RequestEstimates(sweep.sweep_id, part, precision, sweep.revision))
+    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
+        entry = RequestEstimates(sweep.sweep_id, list(part), precision, sweep.revision)
+        await changes.append(entry, precision, part_index)
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 

@@ -4,10 +4,11 @@ import secrets
 
 from fastapi import APIRouter, HTTPException, Request, status
 
-from qpunet.ledger.entries import AddUser, RevokeUser
+from qpunet.ledger.entries import UNKNOWN_USER, AddUser, RevokeUser
 from qpunet.ledger.model import hash_token
 from qpunet.server import models
 from qpunet.server.bodies import describe_body, read_body
+from qpunet.server.changes import ChangesDependency
 from qpunet.server.context import AgentDependency, require_administrator
 from qpunet.spec.validation import format_value, parse_json
 
@@ -28,25 +29,27 @@ async def list_users(agent: AgentDependency) -> models.AccountList:
 @router.post(
     "", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(models.NewAccount)
 )
-async def add_user(request: Request, agent: AgentDependency) -> models.NewAccount:
+async def add_user(
+    request: Request, agent: AgentDependency, changes: ChangesDependency
+) -> models.NewAccount:
     """Add a user and return the token. The cluster stores only its hash."""
     account = parse_json(models.NewAccount, await read_body(request, _MAX_BODY_BYTES))
     token = account.token or secrets.token_urlsafe(32)
     entry = AddUser(account.name, hash_token(token), account.is_administrator)
-    if (outcome := await agent.host.append(entry)).status == "rejected":
-        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    outcome = await changes.append(entry, account.model_dump())
+    # An earlier copy of a request without `token` has drawn another token.
+    if outcome.status == "rejected" or agent.host.state.users.get(entry.token_hash) is None:
+        reason = outcome.reason or f"user {account.name!r} already exists"
+        raise HTTPException(status.HTTP_409_CONFLICT, reason)
     return account.model_copy(update={"token": token})
 
 
 @router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
-async def revoke_user(agent: AgentDependency, name: str) -> None:
+async def revoke_user(agent: AgentDependency, changes: ChangesDependency, name: str) -> None:
     """Revoke a user's token. The user's sweeps and results stay."""
-    state = agent.host.state
-    if all(user.name != name for user in state.users.rows.values()):
+    hashes = (user.token_hash for user in agent.host.state.list_users() if user.name == name)
+    outcome = await changes.append(RevokeUser(name, next(hashes, ""), keeps_administrator=True))
+    if outcome.reason == UNKNOWN_USER:
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no user has name {format_value(name)}")
-    users = state.list_users()
-    if [user.name for user in users if user.is_administrator] == [name]:
-        raise HTTPException(status.HTTP_409_CONFLICT, f"{name} is the last administrator")
-    for user in users:
-        if user.name == name:
-            await agent.host.append(RevokeUser(name, user.token_hash))
+    if outcome.status == "rejected":
+        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)

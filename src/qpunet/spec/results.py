@@ -214,6 +214,7 @@ def build_configuration_result(
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
         "engine_version": engine_version,
+        "timeline_digest": plan.get("timeline_digest"),
         **build_accuracy(totals.tally, observable_count, round_count),
         "predicted_error_rate": plan.get("predicted_error_rate") if is_predictable else None,
         "estimate": estimate and _add_round_figures(estimate, observable_count, round_count),

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from qpunet.errors import UnavailableError
+from qpunet.ledger.entries import SetEngineVersion
 from qpunet.ledger.records import Record
 from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions, messages
@@ -230,8 +231,9 @@ class Election:
                 await self._lead_term(await self._write_first_record(epoch), poll.reports, [])
 
     async def _write_first_record(self, epoch: int) -> Record:
-        previous = self._replica.head
-        record = Record.create_first_of_term(previous, epoch, self._host.incarnation)
+        previous, version = self._replica.head, self._host.settings.engine_version
+        entries = [] if version is None else [SetEngineVersion(version)]
+        record = Record.create_first_of_term(previous, epoch, self._host.incarnation, entries)
         await self._runner.execute(instructions.AppendToEtcd(record, previous))
         await self._writer.store_records([record], epoch, None)
         return record

@@ -26,6 +26,7 @@ class _StateView(Protocol):
     def position(self) -> Position: ...
     @property
     def members(self) -> dict[str, Member]: ...
+    def has_request(self, request_id: str) -> bool: ...
 
 
 class ReplicaView(Protocol):
@@ -61,16 +62,18 @@ class BlobView(Protocol):
 
 
 class HostSettings(msgspec.Struct, frozen=True):
-    """The constants of one run of a host. `StorageSettings` describes the last two.
+    """The constants of one run of a host. `StorageSettings` describes the storage limits.
 
     Attributes:
         membership_index: a ledger index that was durable before this host started.
+        engine_version: goes into the first record of each term, and so precedes all scheduling.
     """
 
     member: Member
     membership_index: int
     min_free_bytes: int
     log_retention_s: float
+    engine_version: int | None = None
 
 
 class HostState:

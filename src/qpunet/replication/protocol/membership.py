@@ -53,7 +53,9 @@ class Membership:
         ):
             raise UnavailableError("the number of voters needs an epoch of the next generation")
 
-    async def _set_member(self, name: str, member: Member | None) -> Outcome:
+    async def _set_member(
+        self, name: str, member: Member | None, request_id: str | None = None
+    ) -> Outcome:
         members = dict(self._replica.members)
         if members.get(name) == member:
             return Outcome("duplicate")
@@ -65,15 +67,19 @@ class Membership:
         if not await self._leader.has_running_majority(members):
             reason = f"after this change to host {name}, no majority of the hosts would be running"
             return Outcome("rejected", reason)
-        entry = SetMembers(members)
+        entry = SetMembers(members, request_id=request_id)
         return (await self._leader.propose_entry(entry, msgspec.json.encode(entry))).outcome
 
     async def _apply_change(self, change: MemberChange) -> Outcome:
-        name = change.member.name
+        name, request_id = change.member.name, change.request_id
+        if request_id and self._replica.state.has_request(request_id):
+            return Outcome("duplicate")
         existing = self._replica.members.get(name)
         if change.action == "join":
             if existing is None:
-                return await self._set_member(name, replace(change.member, is_voter=False))
+                return await self._set_member(
+                    name, replace(change.member, is_voter=False), request_id
+                )
             if (existing.address, existing.port) == (change.member.address, change.member.port):
                 return Outcome("duplicate")
             reason = (
@@ -82,10 +88,11 @@ class Membership:
             )
             return Outcome("rejected", reason)
         if change.action == "remove":
-            return await self._set_member(name, None)
+            return await self._set_member(name, None, request_id)
         if existing is None:
             return Outcome("rejected", f"host {name} is not a member")
-        return await self._set_member(name, replace(existing, is_draining=change.action == "drain"))
+        member = replace(existing, is_draining=change.action == "drain")
+        return await self._set_member(name, member, request_id)
 
     async def change_member(self, change: MemberChange) -> Outcome:
         """Make `change` durable."""

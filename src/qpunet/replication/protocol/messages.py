@@ -209,10 +209,15 @@ class AppendResponse(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MemberChange(msgspec.Struct, frozen=True):
-    """A change to the membership. For any `action` but `join`, only `member.name` is used."""
+    """A change to the membership. For any `action` but `join`, only `member.name` is used.
+
+    Attributes:
+        request_id: only one change with this ID takes effect.
+    """
 
     action: MemberAction
     member: Member
+    request_id: str | None = None
 
 
 REPORT = Method("ledger.report", NoneType, ReplicaReport)
