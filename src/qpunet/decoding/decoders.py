@@ -12,13 +12,7 @@ from qpunet.decoding.packed_rows import list_defects
 from qpunet.decoding.plugins import find_plugin, load_plugin
 from qpunet.decoding.syndrome_cache import MAX_NODE_COUNT, SyndromeCache
 from qpunet.errors import RefusalError
-
-_OPTIONAL_MODULES = {
-    "relay-bp": "relay_bp",
-    "tesseract": "tesseract_decoder",
-    "chromobius": "chromobius",
-}
-"""By decoder, the module that the extra of the same name installs."""
+from qpunet.spec.optional_decoders import OPTIONAL_MODULES
 
 
 def load_decoder(model: ArrayBundle, observable_count: int) -> Predict | None:
@@ -49,7 +43,7 @@ def check_installed(model: ArrayBundle) -> None:
     name, _, plugin_name = decode_text(model["decoder"]).partition(":")
     if plugin_name:
         find_plugin(plugin_name)
-    elif name in _OPTIONAL_MODULES and not importlib.util.find_spec(_OPTIONAL_MODULES[name]):
+    elif name in OPTIONAL_MODULES and not importlib.util.find_spec(OPTIONAL_MODULES[name]):
         raise RefusalError(
             f'decoder "{name}" is not installed; install "qpunet[{name}]" on every host, '
             'or use decoder = "auto"'

@@ -12,9 +12,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import Predict, load_error_model
 from qpunet.decoding.packed_rows import convert_to_bytes, convert_to_words
 from qpunet.errors import QpunetError, RefusalError
-
-ENTRY_POINT_GROUP = "qpunet.decoders"
-"""Each entry point names a callable without arguments that returns a `sinter.Decoder`."""
+from qpunet.spec.optional_decoders import ENTRY_POINT_GROUP
 
 
 def find_plugin(name: str) -> EntryPoint:
