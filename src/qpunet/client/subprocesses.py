@@ -62,4 +62,4 @@ def run_in_subprocesses(
         cause = f"one of {process_count} subprocesses died; if memory ran out, use fewer"
         raise QpunetError(append_limits(cause)) from error
     finally:
-        executor.shutdown(kill_subprocesses=True)
+        executor.shutdown(kill_workers=True)
