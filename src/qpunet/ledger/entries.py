@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qpunet.ledger.counters import PackedCounters, pack_counters
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
@@ -230,6 +231,18 @@ class RevokeUser(RequestEntry, frozen=True):
     keeps_administrator: bool = False
 
 
+class AddWorkerCredential(_Entry, frozen=True):
+    """Adds the credential of a worker file. A delayed copy cannot undo its revocation."""
+
+    credential: WorkerCredential
+
+
+class RevokeWorkerCredential(_Entry, frozen=True):
+    """Revokes the credential of a worker file for good."""
+
+    token_hash: str
+
+
 class SetMembers(RequestEntry, frozen=True):
     """Replaces the membership. Only the leader writes it, and changes one host at a time."""
 
@@ -266,6 +279,8 @@ Entry = (
     | EndEstimate
     | AddUser
     | RevokeUser
+    | AddWorkerCredential
+    | RevokeWorkerCredential
     | SetMembers
     | RegisterCertificate
     | SetEngineVersion

@@ -23,6 +23,7 @@ from qpunet.ledger.model import (
 )
 from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
+from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult, combine_digests
 from qpunet.spec.estimates import RunResult
@@ -59,6 +60,7 @@ class LedgerState:
         cache: RowCache = BoundedCache("table_rows")
         self.sweeps = SweepTable(source, cache)
         self.users = ResidentTable("users", User, source)
+        self.worker_credentials = ResidentTable("worker_credentials", WorkerCredential, source)
         self.hosts = ResidentTable("hosts", Member, source)
         self.epoch_ends = ResidentTable("epoch_ends", int, source)
         self.certificates = ResidentTable("certificates", Certificate, source)
@@ -201,3 +203,7 @@ class LedgerState:
         """Return the users with an unrevoked token, by name."""
         users = (user for user in self.users.rows.values() if not user.is_revoked)
         return sorted(users, key=lambda user: user.name)
+
+    def accepts_workers(self, now: float) -> bool:
+        """Return whether any worker file is valid at the Unix time `now`."""
+        return any(row.get_state(now) == "valid" for row in self.worker_credentials.rows.values())

@@ -11,6 +11,7 @@ from qpunet.ledger.entries import (
     DUPLICATE,
     UNKNOWN_USER,
     AddUser,
+    AddWorkerCredential,
     CancelSweep,
     CommitBatch,
     CommitEstimateRun,
@@ -26,6 +27,7 @@ from qpunet.ledger.entries import (
     ReuseBatches,
     ReuseConfiguration,
     RevokeUser,
+    RevokeWorkerCredential,
     SetEngineVersion,
     SetMembers,
     SubmitSweep,
@@ -91,6 +93,10 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return _add_user(state, entry)
             case RevokeUser():
                 return _revoke_user(state, entry)
+            case AddWorkerCredential():
+                return _add_worker_credential(state, entry)
+            case RevokeWorkerCredential():
+                return _revoke_worker_credential(state, entry)
             case SetMembers():
                 return _set_members(state, entry)
             case RegisterCertificate():
@@ -169,6 +175,8 @@ def _add_user(state: LedgerState, entry: AddUser) -> Outcome:
         if existing.name == entry.name:
             return DUPLICATE
         raise RejectionError(f"the token for user {entry.name!r} belongs to another user")
+    if state.worker_credentials.get(entry.token_hash):
+        raise RejectionError(f"the token for user {entry.name!r} belongs to a worker file")
     if any(user.name == entry.name for user in state.list_users()):
         raise RejectionError(f"user {entry.name!r} already exists")
     state.users[entry.token_hash] = User(entry.name, entry.token_hash, entry.is_administrator)
@@ -187,6 +195,25 @@ def _revoke_user(state: LedgerState, entry: RevokeUser) -> Outcome:
             state.users[user.token_hash] = replace(user, is_revoked=True)
             return APPLIED
     return DUPLICATE
+
+
+def _add_worker_credential(state: LedgerState, entry: AddWorkerCredential) -> Outcome:
+    token_hash = entry.credential.token_hash
+    if state.worker_credentials.get(token_hash):
+        return DUPLICATE
+    if state.users.get(token_hash):
+        raise RejectionError("the token for a worker file belongs to a user")
+    state.worker_credentials[token_hash] = entry.credential
+    return APPLIED
+
+
+def _revoke_worker_credential(state: LedgerState, entry: RevokeWorkerCredential) -> Outcome:
+    if (credential := state.worker_credentials.get(entry.token_hash)) is None:
+        raise RejectionError("the worker file does not exist")
+    if credential.is_revoked:
+        return DUPLICATE
+    state.worker_credentials[entry.token_hash] = replace(credential, is_revoked=True)
+    return APPLIED
 
 
 def _set_members(state: LedgerState, entry: SetMembers) -> Outcome:
