@@ -59,6 +59,12 @@ class GateEntry(_PlanFileEntry):
     before: list[Action] = msgspec.field(default_factory=list)
     after: list[Action] = msgspec.field(default_factory=list)
 
+    def __post_init__(self) -> None:
+        """Give every spelling of a pair's name one value: 1 and "1", or "copy" and " Copy"."""
+        if isinstance(self.pair, str):
+            name = self.pair.strip().casefold()
+            self.pair = int(name) if re.fullmatch(r"-?[0-9]{1,30}", name) else name
+
 
 class ResetEntry(_PlanFileEntry):
     """At its last reset before its gate `next_gate`, `qubit` takes a data slot of `qpu`."""
