@@ -206,7 +206,7 @@ def test_cirq_pauli_channels():
         (cirq.rz(0.3), "Rz.* is not a Clifford"),
         (cirq.CCZ, "CCZ.* is not a Clifford"),
         (cirq.amplitude_damp(0.1), "amplitude_damp.* is not a Pauli channel"),
-        (cirq.H.with_probability(0.1), "can apply H"),
+        (cirq.H.with_probability(0.1), "not a Pauli channel"),
         (cirq.MixedUnitaryChannel.from_mixture(cirq.bit_flip(0.1), key="k"), "with a key"),
         (cirq.WaitGate(cirq.Duration(millis=1)).controlled(), "only some shots"),
     ],

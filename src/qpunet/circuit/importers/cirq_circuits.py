@@ -9,7 +9,6 @@ import cirq
 import numpy as np
 import stim
 
-from qpunet.circuit import channels
 from qpunet.circuit.importers.builder import TextBuilder
 from qpunet.circuit.importers.cirq_conditions import Results, evaluate_condition
 from qpunet.circuit.importers.conditions import FALSE, Bit, multiply_bits
@@ -19,9 +18,11 @@ from qpunet.circuit.importers.errors import (
     check_operation_count,
 )
 from qpunet.circuit.importers.matrices import (
+    MATRIX_TOLERANCE,
     MAX_MATRIX_QUBIT_COUNT,
     Gates,
     convert_gate,
+    convert_pauli_channel,
     convert_unitary,
     has_rotation,
 )
@@ -31,23 +32,30 @@ from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 
 
-def _convert_mixture(operation: Any) -> Gates:
-    """Return a mixture of Paulis on one or two qubits as one noise instruction."""
+def _convert_channel(operation: Any) -> Gates:
+    """Return a Pauli channel on one or two qubits as one noise instruction.
+
+    Its process matrix in the Pauli basis is diagonal, whichever Kraus operators describe it.
+    """
     qubit_count = len(operation.qubits)
-    if qubit_count > 2 or not cirq.has_mixture(operation):
+    if not 1 <= qubit_count <= 2 or not cirq.has_kraus(operation):
         raise UnsupportedOperationError("is not a Pauli channel on one or two qubits")
     if cirq.is_measurement(operation):
         raise UnsupportedOperationError("is a channel with a key, which is not supported")
-    row = np.zeros((1, 4**qubit_count))
-    for probability, matrix in cirq.mixture(operation):
-        gates = convert_unitary(matrix, "big")
-        for name, _ in gates:
-            if name not in {*PAULI_NAMES, "II"}:
-                raise UnsupportedOperationError(f"is not a Pauli channel: it can apply {name}")
-        entry = sum(PAULI_NAMES.index(str(name)[0]) << 2 * operands[0] for name, operands in gates)
-        row[0, entry] += probability if entry else 0
-    names = channels.ONE_QUBIT_CHANNELS if qubit_count == 1 else channels.TWO_QUBIT_CHANNELS
-    return [(channels.format_channels(names, row)[0], tuple(range(qubit_count)))]
+    paulis = [cirq.unitary(getattr(cirq, name)) for name in PAULI_NAMES]
+    if qubit_count == 2:
+        paulis = [np.kron(first, second) for second in paulis for first in paulis]
+    # A mixture's probabilities are exact, whereas Kraus operators hold their square roots.
+    terms = cirq.mixture(operation, None) or [(1, matrix) for matrix in cirq.kraus(operation)]
+    weights, matrices = map(np.array, zip(*terms, strict=True))
+    coefficients = np.einsum("pij,kji->pk", paulis, matrices) / 2**qubit_count
+    process = weights * coefficients @ coefficients.conj().T
+    process[0, 0] = 0
+    probabilities = process.diagonal().real
+    tolerance = MATRIX_TOLERANCE * probabilities.sum() + np.finfo(float).eps
+    if np.abs(process - np.diag(probabilities)).max() > tolerance:
+        raise UnsupportedOperationError("is not a Pauli channel")
+    return convert_pauli_channel(probabilities)
 
 
 def _count_operations(circuit: Any) -> int:
@@ -145,7 +153,7 @@ class _CirqConverter:
             return None
         if not cirq.has_unitary(operation):
             is_composite = cirq.decompose_once(operation, default=None) is not None
-            return None if is_composite else _convert_mixture(operation)
+            return None if is_composite else _convert_channel(operation)
         if len(operation.qubits) <= 2:
             is_t_gate = operation.gate in (cirq.T, cirq.T**-1)
             return convert_gate(cirq.unitary(operation), "big", is_t_gate)

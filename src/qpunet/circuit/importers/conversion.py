@@ -10,7 +10,7 @@ from qpunet.spec.text_files import decode_lines
 from qpunet.spec.validation import format_value
 
 
-def convert_circuit_object(circuit: object) -> str:
+def convert_circuit_object(circuit: object, dt_s: float | None = None) -> str:
     """Return the Stim text of a Stim, Qiskit or Cirq circuit, with full-precision probabilities.
 
     Raises:
@@ -22,7 +22,7 @@ def convert_circuit_object(circuit: object) -> str:
     if ("qiskit", "QuantumCircuit") in classes:
         from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
 
-        return convert_qiskit_circuit(circuit)
+        return convert_qiskit_circuit(circuit, dt_s)
     if ("cirq", "AbstractCircuit") in classes:
         from qpunet.circuit.importers.cirq_circuits import convert_cirq_circuit
 
@@ -33,8 +33,8 @@ def convert_circuit_object(circuit: object) -> str:
     )
 
 
-def convert_qasm(text: str | bytes) -> str:
-    """Return the Stim text of an OpenQASM 2 or 3 program.
+def convert_qasm(text: str | bytes, dt_s: float | None = None) -> str:
+    """Return the Stim text of an OpenQASM 2 or 3 program, whose unit `dt` lasts `dt_s`.
 
     Raises:
         InvalidInputError: `text` is malformed or not Clifford, or the `qiskit` extra is missing.
@@ -44,7 +44,7 @@ def convert_qasm(text: str | bytes) -> str:
     try:
         from qpunet.circuit.importers.qasm_programs import convert_program
 
-        return convert_program(decode_lines(text), code)
+        return convert_program(decode_lines(text), code, dt_s)
     except ImportError as error:
         raise InvalidInputError(
             f"reading OpenQASM needs the extra qpunet[qiskit], which is not installed: {error}"

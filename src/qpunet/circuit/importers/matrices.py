@@ -1,11 +1,13 @@
 """Recognition of Clifford gates by their matrices."""
 
+from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import stim
 
 from qpunet.arrays import Array
+from qpunet.circuit import channels
 from qpunet.circuit.gates import (
     CONTROLLED_PAULI_NAMES,
     GATE_DATA,
@@ -83,6 +85,16 @@ def convert_gate(matrix: Array, endian: Literal["little", "big"], is_t_gate: boo
             raise
     operands = tuple(range(len(matrix) // 2))
     return [(Rotation(matrix, is_t_gate), operands if endian == "big" else operands[::-1])]
+
+
+def convert_pauli_channel(probabilities: Sequence[float] | Array) -> Gates:
+    """Return the noise instruction of a row of `Circuit.channels1` or `Circuit.channels2`."""
+    row = np.array([probabilities])
+    if not (row.min() >= 0 and row.sum() <= 1 + MATRIX_TOLERANCE):
+        raise UnsupportedOperationError("has probabilities that are negative or sum to more than 1")
+    if row.size == 4:
+        return [(channels.format_channels(channels.ONE_QUBIT_CHANNELS, row)[0], (0,))]
+    return [(channels.format_channels(channels.TWO_QUBIT_CHANNELS, row)[0], (0, 1))]
 
 
 def has_rotation(gates: Gates) -> bool:

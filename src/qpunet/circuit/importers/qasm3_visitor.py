@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+from collections.abc import Sequence
 from typing import Any
 
 import openqasm3
@@ -56,8 +57,9 @@ class _Resolver(ValueResolver):  # type: ignore[misc]
 class _Visitor(ConvertVisitor):  # type: ignore[misc]
     """`lines` has the source line of each instruction of the outermost circuit."""
 
-    def __init__(self) -> None:
+    def __init__(self, implied_gates: Sequence[Any]) -> None:
         super().__init__()
+        self._implied_gates = implied_gates
         self.lines: list[int] = []
         self._iteration_count = 1
         self._statement_count = 0
@@ -76,6 +78,13 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if context.scope is not Scope.GATE:
             self.lines += [node.span.start_line] * (len(context.circuit.data) - len(self.lines))
         return context
+
+    def visit_Program(self, node: Any, context: Any) -> Any:
+        for gate in self._implied_gates:
+            self._define_gate(
+                gate.name, gate.constructor, gate.num_params, gate.num_qubits, node, context
+            )
+        return super().visit_Program(node, context)
 
     def _resolve_generic(self, node: Any, context: Any, strict: bool) -> Any:
         return _Resolver(context, strict).resolve(node)
@@ -215,7 +224,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return super().visit_DelayInstruction(node, context)
 
 
-def parse_version_3(text: str) -> tuple[Any, list[int]]:
+def parse_version_3(text: str, implied_gates: Sequence[Any]) -> tuple[Any, list[int]]:
     """Return the `QuantumCircuit` of an OpenQASM 3 program, and the line of each instruction."""
-    visitor = _Visitor()
+    visitor = _Visitor(implied_gates)
     return visitor.convert(openqasm3.parse(text)).circuit, visitor.lines

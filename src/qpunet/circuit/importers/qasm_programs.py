@@ -4,11 +4,12 @@ import bisect
 import contextlib
 import functools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from qiskit import qasm2
 
+from qpunet.circuit.importers import qasm_dialects
 from qpunet.circuit.importers.errors import LocatedError
 from qpunet.circuit.importers.qasm_size import list_defined_gates, list_statement_ends
 from qpunet.circuit.importers.qiskit_circuits import convert_qiskit_circuit
@@ -23,6 +24,7 @@ _VERSION_2_SPELLINGS = (
     (rb"\bbit\s*(\[\s*[0-9]+\s*\])\s*(\w+)", rb"creg \2\1"),
     (rb"\b(\w++(?:\[[0-9]+\])?)\s*=\s*measure\s+([^;]*+)", rb"measure \2 -> \1"),
 )
+_QUANTINUUM_INCLUDE = re.compile(rb'include[ \t]*"hqslib1(?:_dev)?\.inc"[ \t]*;')
 _VERSION_DEPENDENT_OPERATOR = re.compile(rb"\^|[0-9)]\s*+/")
 """In version 3, `^` is not a power, and a division of integers rounds."""
 
@@ -34,14 +36,18 @@ class _Program(NamedTuple):
     find_line: Callable[[int], int]
 
 
-def _parse_version_2(text: str, code: bytes, source: str) -> _Program:
+def _parse_version_2(
+    text: str, code: bytes, source: str, implied_gates: Sequence[Any] = ()
+) -> _Program:
     """Parse `source`, which has the statements of `text` in the spelling of version 2.
 
     It may use the gates that Qiskit's exporter assumes, except those that `code` defines.
     """
-    defined_names = set(list_defined_gates(code))
+    defined_names = {*list_defined_gates(code), *(gate.name for gate in implied_gates)}
     gates = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
-    parse = functools.partial(qasm2.loads, include_path=(), custom_instructions=gates)
+    parse = functools.partial(
+        qasm2.loads, include_path=(), custom_instructions=[*gates, *implied_gates]
+    )
 
     def find_line(index: int) -> int:
         """The parser keeps no lines, so bisect for the first prefix that has the instruction."""
@@ -54,17 +60,36 @@ def _parse_version_2(text: str, code: bytes, source: str) -> _Program:
     return _Program(parse(source), find_line)
 
 
-def _parse_version_3(text: str, code: bytes) -> _Program:
+def _parse_version_3(text: str, implied_gates: Sequence[Any]) -> _Program:
+    from qpunet.circuit.importers.qasm3_visitor import parse_version_3
+
+    circuit, lines = parse_version_3(text, implied_gates)
+    return _Program(circuit, lines.__getitem__)
+
+
+def _parse_standard_or_braket(text: str, code: bytes) -> _Program:
     """Try the parser of version 2 first: that of version 3 takes 5 ms for each statement."""
+    gates = []
+    if b'"stdgates.inc"' not in code:
+        code = qasm_dialects.rewrite_braket_pragmas(code)
+        text = code.decode()
+        gates = qasm_dialects.list_implied_gates(qasm_dialects.BRAKET_GATES, code)
     if not _VERSION_DEPENDENT_OPERATOR.search(code):
         for pattern, replacement in _VERSION_2_SPELLINGS:
             code = re.sub(pattern, replacement, code)
         with contextlib.suppress(qasm2.QASM2ParseError):
-            return _parse_version_2(text, code, code.decode())
-    from qpunet.circuit.importers.qasm3_visitor import parse_version_3
+            return _parse_version_2(text, code, code.decode(), gates)
+    return _parse_version_3(text, gates)
 
-    circuit, lines = parse_version_3(text)
-    return _Program(circuit, lines.__getitem__)
+
+def _parse_quantinuum(code: bytes) -> _Program:
+    """This dialect is version 2 with the conditions and assignments of version 3."""
+    code = qasm_dialects.rewrite_quantinuum_names(_QUANTINUUM_INCLUDE.sub(b"", code))
+    text = code.decode()
+    gates = qasm_dialects.list_implied_gates(qasm_dialects.QUANTINUUM_GATES, code)
+    with contextlib.suppress(qasm2.QASM2ParseError):
+        return _parse_version_2(text, code, text, gates)
+    return _parse_version_3(re.sub(r"OPENQASM[^;]*;", "", text, count=1), gates)
 
 
 def _describe_parser_error(error: BaseException) -> str:
@@ -78,7 +103,11 @@ def _describe_parser_error(error: BaseException) -> str:
 def _parse_program(text: str, code: bytes) -> _Program:
     is_version_2 = re.match(rb"\s*OPENQASM\s+2", code) or b'"qelib1.inc"' in code
     try:
-        return _parse_version_2(text, code, text) if is_version_2 else _parse_version_3(text, code)
+        if _QUANTINUUM_INCLUDE.search(code):
+            return _parse_quantinuum(code)
+        if is_version_2:
+            return _parse_version_2(text, code, text)
+        return _parse_standard_or_braket(text, code)
     except (ImportError, InvalidInputError, MemoryError):
         raise
     except Exception as error:  # The two parsers and their dependencies share no exception class.
@@ -87,7 +116,7 @@ def _parse_program(text: str, code: bytes) -> _Program:
         ) from error
 
 
-def convert_program(text: str, code: bytes) -> str:
+def convert_program(text: str, code: bytes, dt_s: float | None) -> str:
     """Return the Stim text of the OpenQASM program `text`, which is `code` without its comments.
 
     Raises:
@@ -95,6 +124,6 @@ def convert_program(text: str, code: bytes) -> str:
     """
     program = _parse_program(text, code)
     try:
-        return convert_qiskit_circuit(program.circuit, are_names_unique=True)
+        return convert_qiskit_circuit(program.circuit, dt_s, are_names_unique=True)
     except LocatedError as error:
         raise InvalidInputError(f"line {program.find_line(error.top_index)}, {error}") from None

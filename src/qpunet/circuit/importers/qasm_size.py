@@ -82,7 +82,7 @@ def _check_broadcasts(code: bytes, register_sizes: dict[bytes, int]) -> None:
 def check_program_size(text: bytes) -> bytes:
     """Return `text` without comments, or raise `InvalidInputError` if it is empty or too large."""
     limits.check_limit(text.count(b";"), limits.MAX_IMPORTED_OPERATION_COUNT, "statements")
-    code = _COMMENT.sub(b" ", text)
+    code = _COMMENT.sub(lambda comment: b" " + b"\n" * comment[0].count(b"\n"), text)
     if not code or code.isspace():
         raise InvalidInputError("the OpenQASM program has no statements")
     _check_broadcasts(code, _measure_registers(code))

@@ -1,6 +1,6 @@
 """Qiskit circuits to Stim text. Needs the `qiskit` extra."""
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Sequence
 from numbers import Real
 from typing import Any
 
@@ -16,6 +16,7 @@ from qpunet.circuit.importers.errors import (
     UnsupportedOperationError,
     check_operation_count,
 )
+from qpunet.circuit.importers.matrices import convert_pauli_channel
 from qpunet.circuit.importers.qiskit_gates import (
     GateConverter,
     describe_operation,
@@ -43,15 +44,26 @@ _Scope = dict[Any, int]
 """The index in the outermost circuit of each classical bit that an operation may name."""
 
 
-def _get_delay_seconds(delay: Any) -> float:
+class PauliChannel(qiskit_circuit.Instruction):  # type: ignore[misc]
+    """Noise on one or two qubits. `probabilities` is a row of `channels1` or `channels2`."""
+
+    def __init__(self, probabilities: Sequence[float]) -> None:
+        qubit_count = 1 if len(probabilities) == 4 else 2
+        super().__init__("noise", qubit_count, 0, list(map(float, probabilities)))
+
+
+def _get_delay_seconds(delay: Any, dt_s: float | None) -> float:
     duration, unit = delay.params[0], delay.unit
     if isinstance(duration, expr.Value):
         duration, unit = duration.value.value(), duration.value.unit()
     if not isinstance(duration, Real):
         raise UnsupportedOperationError("has a duration without a constant value")
+    if unit == "dt" and dt_s:
+        return float(duration) * dt_s
     if duration and unit not in _UNITS_PER_SECOND:
         raise UnsupportedOperationError(
-            f"lasts {duration} {unit}, a unit that depends on the device; use s, ms, us or ns"
+            f"lasts {duration} {unit}, a unit that depends on the device; set circuit.dt to the "
+            'device\'s sample time (backend.dt), as in circuit = { path = ..., dt = "0.5 ns" }'
         )
     return float(duration) / _UNITS_PER_SECOND.get(unit, 1)
 
@@ -80,7 +92,8 @@ def _list_addresses(target: Any, scope: _Scope) -> list[Hashable]:
 class _QiskitConverter:
     """Writes operations to `builder`. `qubits` and `bits` index the outermost circuit's."""
 
-    def __init__(self, are_names_unique: bool) -> None:
+    def __init__(self, dt_s: float | None, are_names_unique: bool) -> None:
+        self.dt_s = dt_s
         self.builder = TextBuilder()
         self.gates = GateConverter(are_names_unique)
         self.memory: dict[Hashable, Bit] = {}
@@ -180,7 +193,9 @@ class _QiskitConverter:
         elif isinstance(operation, qiskit_circuit.Barrier):
             self.builder.add_barrier(qubits)
         elif isinstance(operation, qiskit_circuit.Delay):
-            self.builder.add_delay(_get_delay_seconds(operation), qubits)
+            self.builder.add_delay(_get_delay_seconds(operation, self.dt_s), qubits)
+        elif isinstance(operation, PauliChannel):
+            self.builder.add_gates(convert_pauli_channel(operation.params), qubits)
         elif isinstance(operation, qiskit_circuit.Store):
             self._store_value(operation.lvalue, operation.rvalue, scope)
         elif isinstance(operation, qiskit_circuit.IfElseOp | qiskit_circuit.SwitchCaseOp):
@@ -200,17 +215,18 @@ class _QiskitConverter:
             raise UnsupportedOperationError("is not a supported instruction")
 
 
-def convert_qiskit_circuit(circuit: Any, are_names_unique: bool = False) -> str:
+def convert_qiskit_circuit(circuit: Any, dt_s: float | None, are_names_unique: bool = False) -> str:
     """Return the Stim text of a `QuantumCircuit`. Qubits keep their indices.
 
     Args:
+        dt_s: the duration of the time unit `dt`, if it is known.
         are_names_unique: whether a gate's name and parameters determine it, as in OpenQASM.
 
     Raises:
         InvalidInputError: an instruction is not Clifford or not supported.
     """
     check_operation_count(len(circuit.data))
-    converter = _QiskitConverter(are_names_unique)
+    converter = _QiskitConverter(dt_s, are_names_unique)
     locate_errors = converter.builder.locate_errors
     with locate_errors(Location(0, "the circuit", circuit.name)):
         for variable in circuit.iter_input_vars():

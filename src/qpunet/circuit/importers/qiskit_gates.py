@@ -4,9 +4,15 @@ import contextlib
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from qiskit.circuit import Barrier, Gate
-from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit import AnnotatedOperation, Barrier, Gate, QuantumCircuit
+from qiskit.circuit.library import (
+    LinearFunction,
+    PermutationGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 from qiskit.quantum_info import Operator
+from qiskit.transpiler.passes import HighLevelSynthesis
 
 from qpunet.circuit.importers.errors import UnsupportedOperationError, check_operation_count
 from qpunet.circuit.importers.matrices import (
@@ -56,6 +62,13 @@ def _has_only_gates(operation: Any) -> bool:
     )
 
 
+def _synthesize_gate(operation: Any) -> Any:
+    """Return a gate with a definition, for an operation that Qiskit leaves to its transpiler."""
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    return HighLevelSynthesis(qubits_initially_zero=False)(circuit).to_gate()
+
+
 class GateConverter:
     """`are_names_unique` says whether a gate's name and parameters determine it, as in OpenQASM."""
 
@@ -85,6 +98,8 @@ class GateConverter:
 
     def convert_gate(self, operation: Any) -> Gates | None:
         """Return the gates of `operation`, or None unless it consists of unitary gates alone."""
+        if isinstance(operation, AnnotatedOperation | LinearFunction | PermutationGate):
+            return self._expand_gate(_synthesize_gate(operation))
         if not isinstance(operation, Gate):
             return None
         if not (self._are_names_unique or _is_standard(operation)) or operation.name == "unitary":
