@@ -18,7 +18,12 @@ def find_distance(text):
     ("code", "data_count", "logical_count"),
     [
         (codes.build_bicycle_code(), 72, 12),
+        (codes.build_bicycle_code(10), 90, 8),
         (codes.build_bicycle_code(12), 144, 12),
+        (codes.build_bicycle_code(18), 288, 12),
+        (codes.build_bicycle_code(24), 360, 12),
+        (codes.build_bicycle_code(34), 756, 16),
+        (codes.build_toric_code(4), 32, 2),
         (codes.build_surface_code(5), 25, 1),
         (codes.build_color_code(5), 19, 1),
     ],

@@ -2,34 +2,36 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.noise_model import add_standard_noise
+from qpunet.circuit.noise_model import add_noise
 from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import GENERATOR_NAMES
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit
 
 
-@pytest.mark.parametrize("generator", GENERATOR_NAMES)
+@pytest.mark.parametrize(
+    "generator", [n for n in GENERATOR_NAMES if not n.startswith(("bicycle", "honeycomb"))]
+)
 def test_noiseless_generated_circuit_becomes_the_noisy_one(generator):
     noiseless, noisy = (generate_circuit_text(generator, 3, 4, p) for p in (0, 0.00123456789))
     actual, expected = (
         stim.Circuit(text).detector_error_model()
-        for text in (add_standard_noise(noiseless, 0.00123456789), noisy)
+        for text in (add_noise(noiseless, 0.00123456789), noisy)
     )
     assert actual.approx_equals(expected, atol=1e-15)
-    assert "REPEAT" in add_standard_noise(noiseless, 0.1)
+    assert "REPEAT" in add_noise(noiseless, 0.1)
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_every_instruction_survives(seed):
     text = generate_random_circuit(seed, instruction_count=150, noise="none")
-    result = add_standard_noise(text, 0)
+    result = add_noise(text, 0)
     assert_same_support(sample_measurements(result, 500), sample_measurements(text, 500))
 
 
 def test_noise_follows_each_application_and_skips_feedback():
     text = "CX 0 1 2 3 1 2\nMPP X0 * Z1\nCX 0 1 rec[-1] 1\nSPP X0 * Z1"
-    assert stim.Circuit(add_standard_noise(text, 0.5)) == stim.Circuit("""
+    assert stim.Circuit(add_noise(text, 0.5)) == stim.Circuit("""
         CX 0 1 2 3
         DEPOLARIZE2(0.5) 0 1 2 3
         CX 1 2
@@ -46,4 +48,40 @@ def test_noise_follows_each_application_and_skips_feedback():
 @pytest.mark.parametrize("line", ["X_ERROR(0.1) 0", "M(0.1) 0"])
 def test_noisy_circuit_is_refused(line):
     with pytest.raises(InvalidInputError, match=r"line 2.*the circuit has noise"):
-        add_standard_noise(f"H 0\n{line}", 0.01)
+        add_noise(f"H 0\n{line}", 0.01)
+
+
+def test_si1000_has_the_published_strengths():
+    text = "R 0 1\nTICK\nREPEAT 2 {\nH 2\nTICK\nCZ 0 2\nTICK\nM 0\nTICK\n}"
+    slow_idle = 0.001 + 0.02 - 4 / 3 * 0.001 * 0.02
+    expected = stim.Circuit(f"""
+        R 0 1
+        X_ERROR(0.02) 0 1
+        DEPOLARIZE1({slow_idle}) 2
+        TICK
+        REPEAT 2 {{
+            H 2
+            DEPOLARIZE1(0.001) 2 0 1
+            TICK
+            CZ 0 2
+            DEPOLARIZE2(0.01) 0 2
+            DEPOLARIZE1(0.001) 1
+            TICK
+            X_ERROR(0.05) 0
+            M 0
+            DEPOLARIZE1({slow_idle}) 1 2
+            TICK
+        }}
+    """)
+    assert stim.Circuit(add_noise(text, 0.01, "si1000")).approx_equals(expected, atol=1e-15)
+
+
+def test_si1000_finds_the_layers_of_a_circuit_without_ticks():
+    layers = ["R 0 1 2", "H 0", "CX 0 1", "CX 1 2\nM 0", "M 1 2"]
+    detectors = "\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-2] rec[-3]"
+    with_ticks, without_ticks = (
+        stim.Circuit(add_noise(separator.join(layers) + detectors, 0.01, "si1000"))
+        for separator in ("\nTICK\n", "\n")
+    )
+    model = with_ticks.detector_error_model()
+    assert without_ticks.detector_error_model().approx_equals(model, atol=1e-12)

@@ -3,7 +3,7 @@
 import pytest
 
 from qpunet.circuit.model import BARRIER, DELAY, INSTANT, ONE_QUBIT_GATE_TIME, TICK
-from qpunet.circuit.noise_model import add_standard_noise
+from qpunet.circuit.noise_model import add_noise
 from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import InvalidInputError
 from tests.support.simulation import compile_text
@@ -72,7 +72,7 @@ def test_malformed_wait_is_refused_with_its_line(line):
 
 def test_standard_noise_skips_waits():
     waits = "I[delay=1ms] 0\nI[barrier] 0 1\n"
-    assert add_standard_noise(waits + "I 0", 0.5) == waits + "I 0\nDEPOLARIZE1(0.5) 0\n"
+    assert add_noise(waits + "I 0", 0.5) == waits + "I 0\nDEPOLARIZE1(0.5) 0\n"
 
 
 def test_export_keeps_adjacent_barriers_apart():

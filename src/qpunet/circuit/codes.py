@@ -1,192 +1,136 @@
-"""Memory and transversal-CNOT experiments on CSS codes that Stim does not generate, as text."""
+"""Memory, transversal-CNOT and lattice-surgery experiments on CSS codes, as Stim text."""
 
+import functools
 import itertools
-from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
-_BICYCLE_LAYERS = {"X": (None, 1, 4, 3, 5, 0, 2), "Z": (3, 5, 0, 1, 2, 4, None)}
-"""The neighbour that a check touches in each layer: Bravyi et al., arXiv:2308.07915."""
-_BICYCLE_A = ((3, 0), (0, 1), (0, 2))
-_BICYCLE_B = ((0, 3), (1, 0), (2, 0))
-_HEXAGON_OFFSETS = ((1, 0), (0, 1), (1, -1), (-1, 0), (-1, 1), (0, -1))
+from qpunet.circuit.css_codes import (
+    Check,
+    CssCode,
+    build_bicycle_code,
+    build_color_code,
+    build_surface_code,
+    build_toric_code,
+    find_logical_operators,
+    list_patch_checks,
+)
+from qpunet.circuit.experiment_text import ExperimentText
+
+__all__ = [
+    "Check",
+    "CssCode",
+    "build_bicycle_code",
+    "build_color_code",
+    "build_surface_code",
+    "build_toric_code",
+    "generate_code_memory",
+    "generate_lattice_surgery",
+    "generate_transversal_circuit",
+    "generate_transversal_cnot",
+]
 
 
-class Check(NamedTuple):
-    """A stabilizer that one ancilla measures.
+class _Experiment(ExperimentText):
+    """An experiment on blocks of one code. A block's ancillas follow its data.
 
     Attributes:
-        qubits: the data qubit of each layer of gates, or None where the ancilla idles.
-        color: 0, 1 or 2 in a color code.
+        checks: by ancilla, the checks that a round measures, on the experiment's qubit indices.
+        predictions: by ancilla, the records whose parity predicts its next result.
     """
 
-    basis: str
-    position: tuple[int, int]
-    qubits: list[int | None]
-    color: int | None = None
-
-    @property
-    def support(self) -> list[int]:
-        return [qubit for qubit in self.qubits if qubit is not None]
-
-
-class CssCode(NamedTuple):
-    """A code with its measurement schedule."""
-
-    data_count: int
-    checks: list[Check]
-
-
-def build_bicycle_code(width: int = 6, height: int = 6) -> CssCode:
-    """Return a bivariate bicycle code: [[72,12,6]] by default, [[144,12,12]] at `width` 12."""
-    size, checks = width * height, []
-    for basis, sign, terms in (
-        ("X", 1, _BICYCLE_A + _BICYCLE_B),
-        ("Z", -1, _BICYCLE_B + _BICYCLE_A),
-    ):
-        for x, y in itertools.product(range(width), range(height)):
-            neighbours = [
-                index // 3 * size + (x + sign * dx) % width * height + (y + sign * dy) % height
-                for index, (dx, dy) in enumerate(terms)
-            ]
-            qubits = [None if i is None else neighbours[i] for i in _BICYCLE_LAYERS[basis]]
-            checks.append(Check(basis, (x, y), qubits))
-    return CssCode(2 * size, checks)
-
-
-def build_surface_code(distance: int) -> CssCode:
-    """Return the rotated surface code."""
-    indices = {site: i for i, site in enumerate(itertools.product(range(distance), repeat=2))}
-    checks = []
-    for x, y in itertools.product(range(-1, distance), repeat=2):
-        basis = "XZ"[(x + y) % 2]
-        if 0 <= (x if basis == "X" else y) < distance - 1:
-            middle = [(x + 1, y), (x, y + 1)][:: 1 if basis == "X" else -1]
-            sites = [(x, y), *middle, (x + 1, y + 1)]
-            checks.append(Check(basis, (x, y), [indices.get(site) for site in sites]))
-    return CssCode(len(indices), checks)
-
-
-def build_color_code(distance: int) -> CssCode:
-    """Return the triangular color code of odd `distance` on a hexagonal lattice."""
-    side = 3 * (distance - 1) // 2
-    sites = [(x, y) for x in range(side + 1) for y in range(side + 1 - x)]
-    indices = {site: i for i, site in enumerate((x, y) for x, y in sites if (x - y) % 3 != 1)}
-    checks = [
-        Check(basis, (x, y), [indices.get((x + dx, y + dy)) for dx, dy in _HEXAGON_OFFSETS], y % 3)
-        for basis in "XZ"
-        for x, y in sites
-        if (x, y) not in indices
-    ]
-    for check in checks:  # All X checks precede all Z checks.
-        index = len(check.qubits) if check.basis == "X" else 0
-        check.qubits[index:index] = [None] * len(_HEXAGON_OFFSETS)
-    return CssCode(len(indices), checks)
-
-
-def _find_logical_operators(code: CssCode, basis: str) -> list[list[int]]:
-    """Return the supports of independent logical operators of `basis`."""
-    operators = [{qubit} for qubit in range(code.data_count)]
-    for check in code.checks:  # Restrict the span to operators that commute with each check.
-        if check.basis != basis:
-            odd = [support for support in operators if len(support.intersection(check.support)) % 2]
-            for support in reversed(odd):
-                support ^= odd[0]
-    stabilizers = [set(check.support) for check in code.checks if check.basis == basis]
-    pivots: dict[int, set[int]] = {}
-    for support in stabilizers + operators:
-        while support and pivots.setdefault(max(support), support) is not support:
-            support ^= pivots[max(support)]
-    return [sorted(support) for support in operators if support]
-
-
-class _Experiment:
-    """The text of an experiment on blocks of one code. A block's ancillas follow its data."""
-
-    def __init__(
-        self, code: CssCode, block_count: int, basis: str, noise: float, erasure: float
-    ) -> None:
-        self._code, self._basis, self._noise, self._erasure = code, basis.upper(), noise, erasure
-        self._starts = [i * (code.data_count + len(code.checks)) for i in range(block_count)]
-        self._data = [start + qubit for start in self._starts for qubit in range(code.data_count)]
-        self._checks = {
-            start + code.data_count + index: (start, check)
-            for start in self._starts
-            for index, check in enumerate(code.checks)
+    def __init__(self, code: CssCode, block_count: int, noise: float, erasure: float = 0) -> None:
+        super().__init__(noise)
+        self._code, self._erasure = code, erasure
+        self.starts = [i * (code.data_count + len(code.checks)) for i in range(block_count)]
+        self.checks = {
+            start + ancilla: check._replace(
+                position=self._shift_position(block, check.position),
+                qubits=[None if qubit is None else start + qubit for qubit in check.qubits],
+            )
+            for block, start in enumerate(self.starts)
+            for ancilla, check in enumerate(code.checks, code.data_count)
         }
-        # By ancilla, the records whose parity predicts its next result.
-        self._predictions: dict[int, list[int]] = {a: [] for a in self._list_ancillas(self._basis)}
-        self._lines: list[str] = []
-        self._record_count = self._round_index = 0
-        self._reset_qubits(self._basis, self._data)
+        self.predictions: dict[int, list[int]] = {}
+        for block, start in enumerate(self.starts if code.positions else []):
+            positions = (*code.positions, *(check.position for check in code.checks))
+            for qubit, position in enumerate(positions, start):
+                self.add_line(f"QUBIT_COORDS{self._shift_position(block, position)}", [qubit])
+
+    @functools.cached_property
+    def _block_width(self) -> int:
+        return 4 + max(check.position[0] for check in self._code.checks)
+
+    def _shift_position(self, block: int, position: tuple[int, int]) -> tuple[int, int]:
+        return position[0] + block * self._block_width, position[1]
 
     def _list_ancillas(self, basis: str) -> list[int]:
-        return [ancilla for ancilla, (_, check) in self._checks.items() if check.basis == basis]
-
-    def _add_line(self, name: str, targets: Iterable[object]) -> None:
-        self._lines.append(" ".join([name, *map(str, targets)]))
-
-    def _add_records(self, name: str, qubits: list[int]) -> dict[int, int]:
-        self._add_line(name, qubits)
-        self._record_count += len(qubits)
-        return dict(zip(qubits, itertools.count(self._record_count - len(qubits))))
-
-    def _add_parity(self, name: str, records: Iterable[int]) -> None:
-        self._add_line(name, (f"rec[{record - self._record_count}]" for record in records))
-
-    def _reset_qubits(self, basis: str, qubits: list[int]) -> None:
-        self._add_line(f"R{basis}", qubits)
-        self._add_line(f"{'Z' if basis == 'X' else 'X'}_ERROR({self._noise})", qubits)
+        return [ancilla for ancilla, check in self.checks.items() if check.basis == basis]
 
     def _add_gate_layer(self, targets: list[int]) -> None:
-        self._add_line("CX", targets)
-        self._add_line(f"DEPOLARIZE2({self._noise})", targets)
+        self.add_line("CX", targets)
+        self.add_noise("DEPOLARIZE2", targets)
         if self._erasure:
-            for record in self._add_records(f"HERALDED_ERASE({self._erasure})", targets).values():
-                self._add_parity("DETECTOR", [record])
-        self._add_line("TICK", [])
+            for record in self.add_records(f"HERALDED_ERASE({self._erasure})", targets):
+                self.add_detector((), [record])
+        self.add_line("TICK")
 
-    def _add_detector(self, ancilla: int, records: list[int]) -> None:
-        _, check = self._checks[ancilla]
-        coordinates: tuple[int, ...] = (*check.position, self._round_index)
+    def _compare_check(self, ancilla: int, records: list[int]) -> None:
+        check = self.checks[ancilla]
+        coordinates = [*check.position, 0]
         if check.color is not None:  # Chromobius reads basis and color from a fourth coordinate.
-            coordinates += (check.color + 3 * (check.basis == "Z"),)
-        self._add_parity(f"DETECTOR{coordinates}", records + self._predictions[ancilla])
+            coordinates.append(check.color + 3 * (check.basis == "Z"))
+        self.add_detector(coordinates, records + self.predictions[ancilla])
+
+    def measure_qubits(self, basis: str, qubits: Sequence[int]) -> dict[int, int]:
+        """Return the record of each of `qubits`."""
+        return dict(zip(qubits, self.add_measurements(basis, qubits), strict=True))
+
+    def prepare_data(self, basis: str, qubits: list[int]) -> None:
+        self.add_resets(basis, qubits)
+        self.predictions |= {ancilla: [] for ancilla in self._list_ancillas(basis)}
 
     def add_round(self) -> None:
         for basis in "XZ":
-            self._reset_qubits(basis, self._list_ancillas(basis))
+            self.add_resets(basis, self._list_ancillas(basis))
         for layer in range(len(self._code.checks[0].qubits)):
             targets: list[int] = []
-            for ancilla, (start, check) in self._checks.items():
+            for ancilla, check in self.checks.items():
                 if (qubit := check.qubits[layer]) is not None:
-                    targets += (ancilla, start + qubit)[:: 1 if check.basis == "X" else -1]
+                    targets += (ancilla, qubit)[:: 1 if check.basis == "X" else -1]
             self._add_gate_layer(targets)
         for basis in "XZ":
-            records = self._add_records(f"M{basis}({self._noise})", self._list_ancillas(basis))
-            for ancilla, record in records.items():
-                if ancilla in self._predictions:
-                    self._add_detector(ancilla, [record])
-                self._predictions[ancilla] = [record]
-        self._round_index += 1
+            for ancilla, record in self.measure_qubits(basis, self._list_ancillas(basis)).items():
+                if ancilla in self.predictions:
+                    self._compare_check(ancilla, [record])
+                self.predictions[ancilla] = [record]
+        self.add_line("SHIFT_COORDS(0, 0, 1)")
+
+    def _add_next_round(self) -> None:
+        self.add_line("TICK")
+        self.add_round()
+
+    def repeat_round(self, count: int) -> None:
+        """Add `count` more rounds with the checks of the last one."""
+        self.add_block(count, self._add_next_round)
 
     def add_transversal_cnots(self, block_pairs: Sequence[tuple[int, int]]) -> None:
-        starts = [(self._starts[control], self._starts[target]) for control, target in block_pairs]
+        starts = [(self.starts[control], self.starts[target]) for control, target in block_pairs]
         qubits = range(self._code.data_count)
+        self.add_line("TICK")
         self._add_gate_layer([start + q for pair in starts for q in qubits for start in pair])
         for pair in starts:
             for ancilla, check in enumerate(self._code.checks, self._code.data_count):
                 changed, other = pair[:: 1 if check.basis == "X" else -1]
-                self._predictions[changed + ancilla] += self._predictions[other + ancilla]
+                self.predictions[changed + ancilla] += self.predictions[other + ancilla]
 
-    def finish_text(self) -> str:
-        records = self._add_records(f"M{self._basis}({self._noise})", self._data)
-        for ancilla in self._list_ancillas(self._basis):
-            start, check = self._checks[ancilla]
-            self._add_detector(ancilla, [records[start + qubit] for qubit in check.support])
-        operators = _find_logical_operators(self._code, self._basis)
-        for index, (start, support) in enumerate(itertools.product(self._starts, operators)):
-            self._add_parity(f"OBSERVABLE_INCLUDE({index})", (records[start + q] for q in support))
-        return "\n".join([*self._lines, ""])
+    def finish_text(self, basis: str, qubits: list[int], observables: list[list[int]]) -> str:
+        """Measure the data `qubits`. Each of `observables` is a subset of them."""
+        records = self.measure_qubits(basis, qubits)
+        for ancilla in self._list_ancillas(basis):
+            self._compare_check(ancilla, [records[qubit] for qubit in self.checks[ancilla].support])
+        for index, support in enumerate(observables):
+            self.add_to_observable(index, (records[qubit] for qubit in support))
+        return self.format_text()
 
 
 def generate_code_memory(
@@ -198,10 +142,7 @@ def generate_code_memory(
         noise: the error probability of each two-qubit gate, reset and measurement.
         erasure: the probability of a heralded erasure of each operand of a two-qubit gate.
     """
-    experiment = _Experiment(code, 1, basis, noise, erasure)
-    for _ in range(rounds):
-        experiment.add_round()
-    return experiment.finish_text()
+    return generate_transversal_circuit(code, [], rounds, noise, basis=basis, erasure=erasure)
 
 
 def generate_transversal_cnot(
@@ -227,11 +168,60 @@ def generate_transversal_circuit(
     Args:
         layers: the control block and the target block of each CNOT of each layer.
     """
-    block_count = 1 + max(max(pair) for layer in layers for pair in layer)
-    experiment = _Experiment(code, block_count, basis, noise, erasure)
+    block_count = 1 + max((max(pair) for layer in layers for pair in layer), default=0)
+    experiment, basis = _Experiment(code, block_count, noise, erasure), basis.upper()
+    data = [start + qubit for start in experiment.starts for qubit in range(code.data_count)]
+    experiment.prepare_data(basis, data)
     for layer in [*layers, []]:
-        for _ in range(rounds):
-            experiment.add_round()
+        experiment.add_round()
+        experiment.repeat_round(rounds - 1)
         if layer:
             experiment.add_transversal_cnots(layer)
-    return experiment.finish_text()
+    operators = itertools.product(experiment.starts, find_logical_operators(code, basis))
+    observables = [[start + qubit for qubit in support] for start, support in operators]
+    return experiment.finish_text(basis, data, observables)
+
+
+def generate_lattice_surgery(distance: int, rounds: int, noise: float, *, basis: str) -> str:
+    """Return two rotated patches with `rounds` before, during and after a merge.
+
+    The merge measures the product of their logical X across one column of seam qubits. In basis X
+    the observables are both logical X and the merge's result. In basis Z the one observable is the
+    product of both logical Z.
+    """
+    code = build_surface_code(distance, 2 * distance + 1)
+    seam = range(distance**2, distance**2 + distance)
+    data = [qubit for qubit in range(code.data_count) if qubit not in seam]
+    experiment = _Experiment(code, 1, noise)
+    merged = experiment.checks
+    ancillas = {check.position: ancilla for ancilla, check in merged.items()}
+    experiment.checks = split = {
+        ancillas[check.position]: check
+        for columns in (range(distance), range(distance + 1, 2 * distance + 1))
+        for check in list_patch_checks(columns, distance)
+    }
+    experiment.prepare_data(basis, data)
+    experiment.add_round()
+    experiment.repeat_round(rounds - 1)
+
+    experiment.add_line("TICK")
+    experiment.add_resets("Z", seam)
+    experiment.checks = merged
+    experiment.add_round()
+    if basis == "X":
+        new_ancillas = sorted(merged.keys() - split.keys())
+        experiment.add_to_observable(2, (experiment.predictions[a][0] for a in new_ancillas))
+    experiment.repeat_round(rounds - 1)
+    seam_records = experiment.measure_qubits("Z", seam)
+    if basis == "Z":
+        experiment.add_to_observable(0, [seam_records[seam[0]]])
+    for ancilla in split:
+        support = merged[ancilla].support
+        experiment.predictions[ancilla] += [seam_records[q] for q in support if q in seam]
+
+    experiment.add_line("TICK")
+    experiment.checks = split
+    experiment.add_round()
+    experiment.repeat_round(rounds - 1)
+    observables = [data[:distance], data[-distance:]] if basis == "X" else [data[::distance]]
+    return experiment.finish_text(basis, data, observables)

@@ -1,19 +1,49 @@
-"""The noise model of Stim's generated circuits, applied to any noiseless circuit."""
+"""The noise models that can be added to any noiseless circuit."""
 
-import re
-from collections.abc import Iterator
-from typing import Any
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from decimal import Decimal
+from itertools import accumulate
+from typing import NamedTuple
 
-import stim
-
+from qpunet.circuit import limits
 from qpunet.circuit.gates import GATE_DATA
+from qpunet.circuit.instructions import (
+    Block,
+    Instruction,
+    Items,
+    format_items,
+    iterate_instructions,
+    list_qubits,
+    read_items,
+)
 from qpunet.circuit.parser import validate_circuit_text
-from qpunet.circuit.scanner import GATE_NAMES, ScannedText, iterate_lines, scan_text
-from qpunet.circuit.waits import parse_wait_tag
+from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
 from qpunet.errors import InvalidInputError
 
-_COMBINER = re.compile(r"\s*\*\s*")
-_QUBIT = re.compile(r"[0-9]+")
+
+class _Probabilities(NamedTuple):
+    """`resonator_idle` is added to `idle` in a layer that measures or resets a qubit."""
+
+    one_qubit_gate: float
+    two_qubit_gate: float
+    measurement: float
+    reset: float
+    after_product_measurement: float = 0
+    idle: float = 0
+    resonator_idle: float = 0
+
+
+def _choose_probabilities(model: str, p: float) -> _Probabilities:
+    maximum = 1 if model == "standard" else 0.2
+    if not 0 <= p <= maximum:
+        raise InvalidInputError(
+            f"circuit.noise = {p!r}: expected a value from 0 to {maximum} "
+            f"with circuit.noise_model = {model!r}"
+        )
+    if model == "standard":
+        return _Probabilities(p, p, p, p)
+    return _Probabilities(p / 10, p, 5 * p, 2 * p, p, p / 10, 2 * p)
 
 
 def _check_noiseless(scanned: ScannedText) -> None:
@@ -23,69 +53,152 @@ def _check_noiseless(scanned: ScannedText) -> None:
             raise scanned.build_error(index, "circuit.noise is set, but the circuit has noise")
 
 
-def _split_layers(gate: Any, targets: str) -> Iterator[tuple[list[str], list[int]]]:
+def _is_operation(instruction: Instruction) -> bool:
+    gate = instruction.gate
+    is_gate = gate.is_unitary and not instruction.is_wait
+    return bool(is_gate or gate.is_reset or instruction.is_measurement)
+
+
+def _build_channel(name: str, probability: float, qubits: Iterable[int]) -> Instruction:
+    return Instruction(name, arguments=f"({float(probability)!r})").replace_targets(qubits)
+
+
+def _split_runs(instruction: Instruction) -> Iterator[tuple[list[str], list[int]]]:
     """Yield runs of gate applications in which no qubit repeats, each with its noisy qubits."""
-    groups = _COMBINER.sub("*", targets).split()
-    if gate.is_two_qubit_gate:
-        groups = list(map(" ".join, zip(groups[::2], groups[1::2], strict=True)))
-    layer: list[str] = []
-    layer_qubits: dict[int, None] = {}
-    for group in groups:
+    run: list[str] = []
+    run_qubits: dict[int, None] = {}
+    for group in instruction.list_groups():
         is_feedback = "[" in group
-        qubits = dict.fromkeys([] if is_feedback else map(int, _QUBIT.findall(group)))
-        if is_feedback or not layer_qubits.keys().isdisjoint(qubits):
-            yield layer, list(layer_qubits)
-            layer, layer_qubits = [], {}
-        layer.append(group)
-        layer_qubits |= qubits
-    yield layer, list(layer_qubits)
+        qubits = dict.fromkeys([] if is_feedback else list_qubits(group))
+        if is_feedback or not run_qubits.keys().isdisjoint(qubits):
+            yield run, list(run_qubits)
+            run, run_qubits = [], {}
+        run.append(group)
+        run_qubits |= qubits
+    yield run, list(run_qubits)
 
 
-def _add_instruction_noise(gate: Any, tag: str, targets: str, probability: float) -> Iterator[str]:
-    """Yield the lines of a gate, measurement or reset with its noise."""
-    if gate.produces_measurements and not gate.is_single_qubit_gate:
-        yield f"{gate.name}{tag}({probability!r}){targets}"
-        return
+def _add_run_noise(run: Instruction, qubits: list[int], noise: _Probabilities) -> Items:
+    """Return one run of a gate, measurement or reset with its noise."""
+    gate = run.gate
+    depolarization = "DEPOLARIZE2" if gate.is_two_qubit_gate else "DEPOLARIZE1"
+    flip = "Z_ERROR" if run.name.endswith("X") else "X_ERROR"
+    if not qubits:
+        return [run] if run.targets else []
     if gate.is_unitary:
-        channel = "DEPOLARIZE2" if gate.is_two_qubit_gate else "DEPOLARIZE1"
-    else:
-        channel = "Z_ERROR" if gate.name.endswith("X") else "X_ERROR"
-    for layer, qubits in _split_layers(gate, targets):
-        noise = f"{channel}({probability!r}) {' '.join(map(str, qubits))}"
-        if qubits and gate.produces_measurements:
-            yield noise
-        if layer:
-            yield f"{gate.name}{tag} {' '.join(layer)}"
-        if qubits and (gate.is_unitary or gate.is_reset):
-            yield noise
+        probability = noise.one_qubit_gate if gate.is_single_qubit_gate else noise.two_qubit_gate
+        return [run, _build_channel(depolarization, probability, qubits)]
+    if not gate.is_single_qubit_gate:
+        items: Items = [run._replace(arguments=f"({float(noise.measurement)!r})")]
+        if noise.after_product_measurement:
+            items.append(_build_channel(depolarization, noise.after_product_measurement, qubits))
+        return items
+    before = [_build_channel(flip, noise.measurement, qubits)] * run.is_measurement
+    return [*before, run, *[_build_channel(flip, noise.reset, qubits)] * gate.is_reset]
 
 
-def add_standard_noise(text: str | bytes, probability: float) -> str:
+class _IdleNoise:
+    """The idle noise between two `TICK`s, where each operation takes its earliest free layer."""
+
+    def __init__(self, instructions: list[Instruction], noise: _Probabilities) -> None:
+        self._busy_layers: dict[int, list[int]] = defaultdict(list)
+        next_layers: Counter[int] = Counter()
+        slow_layers = set()
+        for instruction in filter(_is_operation, instructions):
+            for group in instruction.list_groups():
+                qubits = set() if "[" in group else set(list_qubits(group))
+                layer = max((next_layers[qubit] for qubit in qubits), default=0)
+                for qubit in qubits:
+                    self._busy_layers[qubit].append(layer)
+                    next_layers[qubit] = layer + 1
+                if not instruction.gate.is_unitary:
+                    slow_layers.add(layer)
+        for layers in self._busy_layers.values():
+            layers.reverse()
+        self._noise = noise
+        self._layer_count = max(next_layers.values(), default=0)
+        self._slow_counts = [0, *accumulate(i in slow_layers for i in range(self._layer_count))]
+        self._next_layers: Counter[int] = Counter()
+
+    def _compose_channels(self, start: int, stop: int) -> float:
+        """Return the strength of the one depolarizing channel that equals a range of layers."""
+        slow_count = self._slow_counts[stop] - self._slow_counts[start]
+        # Unlike the system's `pow`, decimal arithmetic gives every machine the same text.
+        idle, resonator_idle = (
+            1 - Decimal(p) * 4 / 3 for p in (self._noise.idle, self._noise.resonator_idle)
+        )
+        return float((1 - idle ** (stop - start) * resonator_idle**slow_count) * 3 / 4)
+
+    def advance_qubits(self, qubits: Iterable[int]) -> Items:
+        """Return the noise of `qubits` until their next operations, or else until the `TICK`."""
+        qubits_by_range = defaultdict(list)
+        for qubit in qubits if self._layer_count else ():
+            layers = self._busy_layers.get(qubit)
+            stop = layers.pop() if layers else self._layer_count
+            qubits_by_range[self._next_layers[qubit], stop].append(qubit)
+            self._next_layers[qubit] = stop + 1
+        return [
+            _build_channel("DEPOLARIZE1", self._compose_channels(start, stop), idle_qubits)
+            for (start, stop), idle_qubits in qubits_by_range.items()
+            if start < stop
+        ]
+
+
+class _NoiseWriter:
+    def __init__(self, items: Items, noise: _Probabilities) -> None:
+        operations = filter(_is_operation, iterate_instructions(items if noise.idle else []))
+        self._qubits = sorted({qubit for operation in operations for qubit in operation.qubits})
+        self._noise = noise
+        self._idle_target_count = 0
+
+    def _add_interval_noise(self, instructions: list[Instruction]) -> Items:
+        """Return the noisy form of `instructions`, which have no `TICK` and no block."""
+        idle_noise = _IdleNoise(instructions if self._noise.idle else [], self._noise)
+        items: Items = []
+        for instruction in instructions:
+            if not _is_operation(instruction):
+                items.append(instruction)
+                continue
+            for groups, qubits in _split_runs(instruction):
+                items += idle_noise.advance_qubits(qubits)
+                items += _add_run_noise(instruction.replace_targets(groups), qubits, self._noise)
+        if final_noise := idle_noise.advance_qubits(self._qubits):
+            self._idle_target_count += len(self._qubits)
+            unit = "or more targets of idle noise"
+            limits.check_limit(self._idle_target_count, limits.MAX_EXPANDED_SIZE, unit)
+        return items + final_noise
+
+    def add_noise(self, items: Items) -> Items:
+        result: Items = []
+        interval: list[Instruction] = []
+        for item in items:
+            if isinstance(item, Block):
+                item = item._replace(body=self.add_noise(item.body))
+            elif item.name != "TICK":
+                interval.append(item)
+                continue
+            result += [*self._add_interval_noise(interval), item]
+            interval = []
+        return result + self._add_interval_noise(interval)
+
+
+def add_noise(text: str | bytes, probability: float, model: str = "standard") -> str:
     """Return noiseless Stim `text` with noise of strength `probability`. Blocks stay folded.
 
     Each unitary gate is followed by depolarization, each single-qubit measurement is preceded by a
     flip, and each reset is followed by one. The result of a product measurement is flipped.
     Delays and barriers are not gates, and get no noise.
 
+    Args:
+        model: "standard" gives each of these `probability`. "si1000" has the strengths and the idle
+            noise of Gidney et al., arXiv:2108.10457.
+
     Raises:
-        InvalidInputError: `text` is malformed or has noise, or `probability` is not from 0 to 1.
+        InvalidInputError: `text` is malformed or has noise, or `probability` is out of range.
     """
-    if not 0 <= probability <= 1:
-        raise InvalidInputError(f"circuit.noise = {probability!r}: expected a value from 0 to 1")
+    noise = _choose_probabilities(model, probability)
     validate_circuit_text(text)  # Errors must quote the lines of `text`, not of the result.
     scanned = scan_text(text)
     _check_noiseless(scanned)
-    lines = []
-    for delimiters, name, tag, arguments, targets in iterate_lines(scanned.text):
-        if delimiters:
-            lines.append(delimiters)
-        if not name:
-            continue
-        gate = stim.gate_data(name)
-        is_measurement = gate.produces_measurements and not gate.name.startswith(("MPAD", "HERALD"))
-        is_wait = gate.name == "I" and parse_wait_tag(tag)
-        if (gate.is_unitary and not is_wait) or gate.is_reset or is_measurement:
-            lines += _add_instruction_noise(gate, tag, targets.lower(), float(probability))
-        else:
-            lines.append(gate.name + tag + (arguments + targets).lower())
-    return "\n".join(lines) + "\n"
+    items = read_items(scanned.text)
+    return format_items(_NoiseWriter(items, noise).add_noise(items))

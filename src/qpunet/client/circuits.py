@@ -3,14 +3,16 @@
 from pathlib import Path
 
 from qpunet.circuit import limits
+from qpunet.circuit.alternation import alternate_rounds
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.circuit.noise_model import add_standard_noise
+from qpunet.circuit.noise_model import add_noise
 from qpunet.circuit.parser import parse_circuit, validate_circuit_text
 from qpunet.circuit.text import normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.planner.plan_files.schema import locate_plan_errors, parse_plan_file
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
+from qpunet.spec.expansion import CircuitOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.text_files import read_file
 from qpunet.spec.validation import format_value
@@ -18,19 +20,26 @@ from qpunet.spec.validation import format_value
 _QASM_SUFFIXES = (".qasm", ".qasm2", ".qasm3")
 
 
-def _convert_circuit(source: object) -> bytes:
+def _convert_circuit(source: object, dt_s: float | None) -> bytes:
     if not isinstance(source, Path):
-        return convert_circuit_object(source).encode()
+        return convert_circuit_object(source, dt_s).encode()
     text = normalize_circuit_text(read_file(source, limits.MAX_TEXT_SIZE))
-    return convert_qasm(text).encode() if source.name.lower().endswith(_QASM_SUFFIXES) else text
+    is_qasm = source.name.lower().endswith(_QASM_SUFFIXES)
+    return convert_qasm(text, dt_s).encode() if is_qasm else text
 
 
-def load_circuit(source: object, noise: float | None) -> bytes:
-    """Return the Stim text of a file or a circuit object, with standard `noise` if it is given."""
+def load_circuit(source: object, options: CircuitOptions) -> bytes:
+    """Return the Stim text of a file or a circuit object, with `options` applied."""
+    if options.noise is None and options.noise_model != "standard":
+        raise InvalidInputError(
+            f"circuit.noise_model = {options.noise_model!r} needs circuit.noise"
+        )
     try:
-        text = _convert_circuit(source)
-        if noise is not None:
-            text = add_standard_noise(text, noise).encode()
+        text = _convert_circuit(source, options.dt)
+        if options.noise is not None:
+            text = add_noise(text, options.noise, options.noise_model).encode()
+        if options.alternate_rounds:
+            text = alternate_rounds(text).encode()
         validate_circuit_text(text)
     except InvalidInputError as error:
         location = source if isinstance(source, Path) else "circuit"
@@ -39,21 +48,20 @@ def load_circuit(source: object, noise: float | None) -> bytes:
 
 
 def _check_generated_circuits(submission: Submission) -> None:
-    circuits = (configuration.circuit for configuration in submission.configurations)
-    noisiest: dict[tuple[str, int, int], GeneratedCircuit] = {}
+    circuits = dict.fromkeys(configuration.circuit for configuration in submission.configurations)
+    noisiest: dict[GeneratedCircuit, GeneratedCircuit] = {}
     for circuit in circuits:
         if isinstance(circuit, GeneratedCircuit):
-            shape = circuit.generator, circuit.distance, circuit.rounds
+            shape = circuit.model_copy(update={"noise": 0})
             noisiest[shape] = max(noisiest.get(shape, circuit), circuit, key=lambda c: c.noise)
     # The largest is the likeliest to exceed a limit, so it is checked first.
-    for generator, distance, rounds in sorted(noisiest, key=lambda s: -(s[1] ** 2) * s[2]):
-        circuit = noisiest[generator, distance, rounds]
-        text = generate_circuit_text(generator, distance, rounds, circuit.noise)
+    for circuit in sorted(noisiest.values(), key=lambda c: -(c.distance**2) * c.rounds):
+        text = generate_circuit_text(**circuit.model_dump())
         try:
             validate_circuit_text(text)
         except InvalidInputError as error:
-            location = f"{generator} at distance = {distance}, rounds = {rounds}"
-            raise InvalidInputError(f"{location}: {error}") from None
+            size = f"distance = {circuit.distance}, rounds = {circuit.rounds}"
+            raise InvalidInputError(f"{circuit.generator} at {size}: {error}") from None
 
 
 def _list_used_qubits(submission: Submission, configuration: Configuration) -> list[int]:

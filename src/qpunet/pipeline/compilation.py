@@ -221,9 +221,7 @@ def compile_configuration(
     """
     source = configuration.circuit
     if isinstance(source, GeneratedCircuit):
-        circuit_text = generate_circuit_text(
-            source.generator, source.distance, source.rounds, source.noise
-        )
+        circuit_text = generate_circuit_text(**source.model_dump())
     if circuit_text is None:
         raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
     circuit = parse_circuit(circuit_text)

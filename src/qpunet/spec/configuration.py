@@ -37,7 +37,21 @@ GENERATOR_NAMES = (
     "surface_code:unrotated_memory_z",
     "repetition_code:memory",
     "color_code:memory_xyz",
+    *(
+        f"{experiment}_{basis}"
+        for experiment in (
+            "toric_code:memory",
+            "color_code:memory",
+            "bicycle_code:memory",
+            "honeycomb_code:memory",
+            "surface_code:lattice_surgery",
+            "surface_code:transversal_cnot",
+        )
+        for basis in "xz"
+    ),
 )
+_PHASE_COUNTS = {"surface_code:lattice_surgery": 3, "surface_code:transversal_cnot": 2}
+NoiseModelName = Literal["standard", "si1000"]
 TopologyName = Literal["all_to_all", "grid", "ring", "line"]
 PartitionName = Literal["auto", "graph", "hypergraph", "contiguous", "random"]
 RemoteGateName = Literal["auto", "gate", "state"]
@@ -87,6 +101,12 @@ _Weight = Annotated[float, Field(ge=0, le=1e12), NOT_BOOLEAN]
 _PairBias = Annotated[tuple[_Weight, _Weight, _Weight], AfterValidator(_check_pair_bias)]
 _ProtocolError = Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN]
 _Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
+NoiseModel = Annotated[NoiseModelName, build_choice_validator(get_args(NoiseModelName))]
+
+
+def count_generated_rounds(generator: str, rounds: int) -> int:
+    """Return all rounds of a generated experiment that has `rounds` in each of its phases."""
+    return rounds * _PHASE_COUNTS.get(generator.rpartition("_")[0], 1)
 
 
 def hash_circuit_text(text: str | bytes) -> str:
@@ -121,22 +141,28 @@ class StoredCircuit(FrozenModel):
         digest: `hash_circuit_text` of the text.
         name: a label for results.
         noise: a label for results: the strength of the noise that the client added to the text.
+        noise_model: likewise, the model of that noise.
+        alternate_rounds: likewise, whether the client reversed every second round of the text.
         distance: a label for results and fits: the distance of the code.
     """
 
     digest: _Digest
     name: Label
     noise: Probability | None = None
+    noise_model: NoiseModel = "standard"
+    alternate_rounds: bool = False
     distance: Distance | None = None
 
 
 class GeneratedCircuit(FrozenModel):
-    """A circuit from Stim's generator. `rounds` defaults to `distance`."""
+    """A circuit from a generator. `rounds` defaults to `distance`."""
 
     generator: Annotated[str, build_choice_validator(GENERATOR_NAMES)]
     distance: Distance
     rounds: _Count
     noise: Annotated[float, Field(ge=0, le=0.75), NOT_BOOLEAN] = 0.0
+    noise_model: NoiseModel = "standard"
+    alternate_rounds: bool = False
 
     @model_validator(mode="before")
     @classmethod
@@ -336,7 +362,9 @@ class Configuration(FrozenModel):
     @property
     def round_count(self) -> int | None:
         """The number of rounds for per-round rates, where it is known."""
-        return self.circuit.rounds if isinstance(self.circuit, GeneratedCircuit) else self.rounds
+        if isinstance(self.circuit, GeneratedCircuit):
+            return count_generated_rounds(self.circuit.generator, self.circuit.rounds)
+        return self.rounds
 
     @model_validator(mode="after")
     def _check_counts(self) -> Self:

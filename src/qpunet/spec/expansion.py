@@ -20,6 +20,7 @@ from qpunet.spec.configuration import (
     GeneratedCircuit,
     Link,
     Network,
+    NoiseModel,
     PlanOptions,
     StoredCircuit,
     StoredPlanFile,
@@ -44,6 +45,7 @@ from qpunet.spec.text_files import read_text_file
 from qpunet.spec.validation import (
     CONTROL_CHARACTER,
     MAX_LABEL_LENGTH,
+    Duration,
     FrozenModel,
     Label,
     Probability,
@@ -57,8 +59,19 @@ MAX_PLAN_FILE_BYTES = 128 << 20
 
 QubitCounter = Callable[[bytes | GeneratedCircuit], int]
 """Returns the number of qubits that Stim text or a generated circuit uses."""
-CircuitLoader = Callable[[object, float | None], bytes]
-"""Returns the Stim text of a `Path` or a circuit object, with noise of a given strength added."""
+
+
+class CircuitOptions(FrozenModel):
+    """The keys of `[circuit]` that decide which Stim text a file or a circuit object becomes."""
+
+    noise: Probability | None = None
+    noise_model: NoiseModel = "standard"
+    alternate_rounds: bool = False
+    dt: Duration | None = None
+
+
+CircuitLoader = Callable[[object, CircuitOptions], bytes]
+"""Returns the Stim text of a `Path` or a circuit object."""
 
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
 
@@ -135,7 +148,7 @@ class _ConfigurationBuilder:
         self._base_directory = base_directory
         self._load_circuit = load_circuit
         self._read_partition = functools.cache(read_partition_file)
-        self._digests: dict[tuple[object, float | None], str] = {}
+        self._digests: dict[tuple[object, CircuitOptions], str] = {}
         self._names: dict[object, str] = {}
         self._list_entry_count = 0
 
@@ -210,37 +223,32 @@ class _ConfigurationBuilder:
         return self._base_directory / os.path.expanduser(path)
 
     def _store_circuit(
-        self,
-        path: object = None,
-        name: Any = None,
-        noise: Any = None,
-        distance: Any = None,
-        **generator_values: object,
+        self, path: object = None, name: Any = None, distance: Any = None, **values: object
     ) -> StoredCircuit:
         if path is None:
             raise InvalidInputError("circuit is required: a path, or a table with a generator")
-        if generator_values:
-            raise InvalidInputError(f"circuit.{min(generator_values)} needs circuit.generator")
-        labels = _CircuitLabels.model_validate(
-            {"circuit.name": name, "circuit.noise": noise, "circuit.distance": distance}
+        if generator_keys := values.keys() - CircuitOptions.model_fields:
+            raise InvalidInputError(f"circuit.{min(generator_keys)} needs circuit.generator")
+        table = _FileTable.model_validate(
+            {"circuit.name": name, "circuit.distance": distance, "circuit": values}
         )
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
-        if (identity, labels.noise) not in self._digests:
-            text = self._load_circuit(source, labels.noise)
-            self._digests[identity, labels.noise] = digest = hash_circuit_text(text)
+        if (identity, table.options) not in self._digests:
+            text = self._load_circuit(source, table.options)
+            self._digests[identity, table.options] = digest = hash_circuit_text(text)
             self.circuit_texts[digest] = text
             self._check_total_size()
-        digest = self._digests[identity, labels.noise]
+        digest = self._digests[identity, table.options]
         default_name = self._names.setdefault(
             identity,
             path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{len(self._names)}",
         )
         return StoredCircuit(
             digest=digest,
-            name=labels.name or default_name,
-            noise=labels.noise,
-            distance=labels.distance,
+            name=table.name or default_name,
+            distance=table.distance,
+            **table.options.model_dump(exclude={"dt"}),
         )
 
 
@@ -248,9 +256,9 @@ class _GeneratorTable(FrozenModel):
     circuit: GeneratedCircuit
 
 
-class _CircuitLabels(FrozenModel):
+class _FileTable(FrozenModel):
     name: Label | None = Field(alias="circuit.name")
-    noise: Probability | None = Field(alias="circuit.noise")
+    options: CircuitOptions = Field(alias="circuit")
     distance: Distance | None = Field(alias="circuit.distance")
 
 

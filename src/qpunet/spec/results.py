@@ -9,7 +9,7 @@ from typing import Any
 
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
-from qpunet.spec.configuration import Configuration
+from qpunet.spec.configuration import Configuration, count_generated_rounds
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
@@ -200,7 +200,9 @@ def build_configuration_result(
     plan, totals = plan or {}, totals or CommittedTotals()
     observable_count = plan.get("observable_count", 0)
     parameters = get_parameters(configuration)
-    round_count = parameters.get("circuit.rounds", parameters["rounds"])
+    round_count = parameters["rounds"]
+    if generator := parameters.get("circuit.generator"):
+        round_count = count_generated_rounds(generator, parameters["circuit.rounds"])
     # The prediction assumes that every shot is decoded and kept.
     is_predictable = parameters["decoder"] != "none" and not parameters["postselected_detectors"]
     result = {

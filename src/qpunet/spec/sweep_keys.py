@@ -45,6 +45,7 @@ CONFIGURATION_KEYS = tuple(
         *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
         "circuit.path",
         "circuit.name",
+        "circuit.dt",
     )
     if key != "plan.partition_name"
 )
