@@ -25,7 +25,7 @@ compilation, which costs CPU time but no waiting.
 `--help` took 0.44 s in an environment without bytecode, mostly to compile Typer's source, and 0.17 s with it.
 So the Makefile compiles bytecode. Typer's plain help is used because the Rich one imports Rich.
 
-Workers come from loky. `multiprocessing` either forks, which is unsafe in a notebook's threads, or imports the
+Subprocesses come from a [fork server](package-layout.md). `multiprocessing` either forks, which is unsafe in a notebook's threads, or imports the
 user's script again, which needs a main guard.
 
 ## Files as people save them

@@ -37,8 +37,9 @@ signals until the child has reset its handlers.
 
 **What stays separate.**
 
-- loky runs `qpunet plan` and `qpunet setup` from a user's process, which may have threads and no main
-  guard, and so cannot fork. It cannot replace the fork server either, because it cannot kill one task.
+- `qpunet plan` and `qpunet setup` run from a user's process, which may have threads and no main guard, and so
+  cannot fork. They used loky until 0.3. Now a fresh process, `processes/pool_server.py`, imports the tasks' modules
+  once and forks a standard pool. That pool cannot replace the agents' fork server, because it cannot kill one task.
 - The leader estimates a lease's total cost, and a host the cost of each role. They share the average, not the state.
 - `PreparedPrograms` must not evict a leased entry, which `cachetools` cannot express.
 - `lost_ranges` is stored in restored ledgers of format 1, and the refusal of their dropped positions reads it.

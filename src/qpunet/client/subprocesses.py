@@ -2,26 +2,20 @@
 
 import contextlib
 import os
-import signal
 from collections.abc import Callable, Sequence
-from concurrent.futures import as_completed
+from concurrent.futures import BrokenExecutor
+from multiprocessing import Pipe
+from subprocess import Popen
 from typing import TypeVar
-
-import loky
 
 from qpunet.analysis.progress import track_items
 from qpunet.errors import QpunetError
-from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, exit_with_parent
+from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
+from qpunet.processes.resources import count_cores
+from qpunet.processes.supervisor import build_module_command
 from qpunet.resource_limits import append_limits
 
 _Result = TypeVar("_Result")
-# loky would take a large circuit after a small one for a leak, and restart the subprocess.
-_ENVIRONMENT = SINGLE_THREAD_ENVIRONMENT | {"LOKY_MAX_MEMORY_LEAK_SIZE": "1e15"}
-
-
-def _initialize_subprocess(parent_pid: int) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    exit_with_parent(parent_pid)
 
 
 def run_in_subprocesses(
@@ -37,29 +31,31 @@ def run_in_subprocesses(
         activity: the label of the progress bar.
         process_count: by default, one per core. With 1, the tasks run in this process.
     """
-    process_count = min(process_count or loky.cpu_count(), len(tasks))
-    if process_count == 1:
+    process_count = min(process_count or count_cores(), len(tasks))
+    if process_count <= 1:
         return [
             task() for task in track_items(tasks, len(tasks), activity, is_enabled=show_progress)
         ]
-    executor = loky.ProcessPoolExecutor(
-        process_count,
-        initializer=_initialize_subprocess,
-        initargs=(os.getpid(),),
-        env=_ENVIRONMENT,
-    )
+    command = build_module_command("qpunet.processes.pool_server", os.getpid(), process_count)
+    connection, server_end = Pipe()
+    with server_end:  # In its own session the server gets no Ctrl-C from the terminal.
+        environment = os.environ | SINGLE_THREAD_ENVIRONMENT
+        server = Popen(command, stdin=server_end.fileno(), env=environment, start_new_session=True)
     try:
-        futures = [executor.submit(task) for task in tasks]
-        finished = track_items(
-            as_completed(futures), len(tasks), activity, is_enabled=show_progress
-        )
+        connection.send(list(tasks))
+        replies = (connection.recv() for _ in tasks)
+        finished = track_items(replies, len(tasks), activity, is_enabled=show_progress)
+        results = {}
         with contextlib.closing(finished):
-            for future in finished:
-                future.result()
-        executor.shutdown()  # Killed subprocesses can leave semaphores behind, which loky warns of.
-        return [future.result() for future in futures]
-    except loky.BrokenProcessPool as error:
+            for index, result, exception in finished:
+                if exception:
+                    raise exception
+                results[index] = result
+        return [results[index] for index in range(len(tasks))]
+    except (BrokenExecutor, ConnectionError, EOFError) as error:
         cause = f"one of {process_count} subprocesses died; if memory ran out, use fewer"
         raise QpunetError(append_limits(cause)) from error
     finally:
-        executor.shutdown(kill_workers=True)
+        server.kill()
+        server.wait()
+        connection.close()
