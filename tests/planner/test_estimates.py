@@ -124,3 +124,15 @@ def test_compound_faults_count_more_without_a_prediction():
     trials, _ = run_modes(text, "hypergraph", {"network": {"qpu_count": 4}, "qpu": {"t2": "inf"}})
     assert trials[SHARED].expected_faults < 0.8 * trials[UNSHARED].expected_faults
     assert trials[SHARED].objective > 0.9 * trials[UNSHARED].objective
+
+
+@pytest.mark.parametrize("code", [codes.build_color_code(3), codes.build_surface_code(3)])
+def test_undetectable_fault_adds_its_probability_to_objective_and_estimate(code):
+    def run_unprotected(probability):
+        text = codes.generate_code_memory(code, 2, 0.001)
+        text += f"\nR 40\nX_ERROR({probability}) 40\nM 40\nOBSERVABLE_INCLUDE(0) rec[-1]"
+        sections = {"network": {"qpu_count": 2}, "plan": {"objective": "measured"}}
+        trials, estimates = run_modes(text, "contiguous", sections, {"qpu": {"t2": "inf"}})
+        return np.array([trials[UNSHARED].objective, estimates[UNSHARED]])
+
+    assert run_unprotected(0.25) - run_unprotected(0.05) == pytest.approx([0.2, 0.2], rel=0.01)

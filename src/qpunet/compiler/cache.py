@@ -40,18 +40,22 @@ class StageCache:
         """Return the cache of another circuit in the same directory."""
         return StageCache(self._directory, circuit_digest)
 
+    def compute_key(self, key_parts: tuple[object, ...]) -> str:
+        """Return an entry's digest. A part is an array, or a value with an exact `repr`."""
+        digest = hashlib.sha256(f"{hash_installation()} {self._circuit_digest}".encode())
+        for part in key_parts:
+            exact = (part.shape, part.tobytes()) if hasattr(part, "shape") else part  # type: ignore[attr-defined]
+            digest.update(f"{exact!r}\n".encode())
+        return digest.hexdigest()
+
     def get_arrays(
         self, key_parts: tuple[object, ...], build: Callable[[], dict[str, Array]]
     ) -> dict[str, Array]:
         """Return the entry for `key_parts`, calling `build` if no process has built it yet.
 
-        A part is an array, or a value with an exact `repr`. Callers must not modify the result.
+        Callers must not modify the result.
         """
-        digest = hashlib.sha256(f"{hash_installation()} {self._circuit_digest}".encode())
-        for part in key_parts:
-            exact = (part.shape, part.tobytes()) if hasattr(part, "shape") else part  # type: ignore[attr-defined]
-            digest.update(f"{exact!r}\n".encode())
-        key = digest.hexdigest()
+        key = self.compute_key(key_parts)
         if key not in self._entries:
             directory = self._directory
             self._entries[key] = _load_or_build(directory / key, build) if directory else build()

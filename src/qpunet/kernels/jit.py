@@ -12,6 +12,7 @@ import functools
 import hashlib
 import pickle
 import re
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -23,6 +24,7 @@ from qpunet.paths import get_cache_directory
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SOURCE_ROOT = Path(__file__).parents[2]
+_CONFIG_LOCK = threading.Lock()
 _IMPORT = re.compile(r"^from (qpunet[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 
 
@@ -108,12 +110,13 @@ class _Kernel:
     @functools.cached_property
     def dispatcher(self) -> Any:
         """The cached dispatcher that Python calls."""
-        original_directory = numba.config.CACHE_DIR
-        numba.config.CACHE_DIR = str(get_kernel_directory() / self._source_digest)
-        try:
-            dispatcher = numba.njit(cache=True, nogil=True, **self._options)(self._function)
-        finally:
-            numba.config.CACHE_DIR = original_directory
+        with _CONFIG_LOCK:
+            original_directory = numba.config.CACHE_DIR
+            numba.config.CACHE_DIR = str(get_kernel_directory() / self._source_digest)
+            try:
+                dispatcher = numba.njit(cache=True, nogil=True, **self._options)(self._function)
+            finally:
+                numba.config.CACHE_DIR = original_directory
         dispatcher._cache._cache_file = _CacheFiles(dispatcher._cache._cache_file)
         return dispatcher
 

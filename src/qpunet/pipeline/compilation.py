@@ -40,18 +40,24 @@ from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import RefusalError
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
-from qpunet.planner.selection import SelectedPlan, choose_plan
+from qpunet.planner.selection import Planner, SelectedPlan
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 
 
 @dataclass(frozen=True)
 class CompiledConfiguration:
-    """A configuration with its plan. Everything else is derived on first use."""
+    """A configuration with its plan. Everything else is derived on first use.
+
+    Attributes:
+        search_result: as from `run_search`; None if a serialized plan or a plan file was given.
+    """
 
     configuration: Configuration
     circuit: Circuit
     plan: SelectedPlan
     circuit_text: str | bytes
+    search_result: bytes | None = None
     engine_version: int = ENGINE_VERSION
 
     @property
@@ -199,12 +205,42 @@ def write_decoder_file(model: bytes, directory: Path) -> None:
     (directory / "decoder.bin").write_bytes(pack_arrays(arrays))
 
 
+def _get_circuit_text(configuration: Configuration, stored_text: str | bytes | None) -> str | bytes:
+    source = configuration.circuit
+    if isinstance(source, GeneratedCircuit):
+        return generate_circuit_text(**source.model_dump())
+    if stored_text is None:
+        raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
+    return stored_text
+
+
+def run_search(
+    configuration: Configuration,
+    circuit_text: str | bytes | None,
+    cache_directory: Path | None = None,
+    *,
+    thread_count: int = 1,
+) -> bytes:
+    """Return the `search_result` for every configuration with the same search key.
+
+    The arguments and errors are those of `compile_configuration`.
+    """
+    circuit_text = _get_circuit_text(configuration, circuit_text)
+    cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
+    planner = Planner(parse_circuit(circuit_text), cache, ThreadPool(thread_count), None)
+    planner.run_search(configuration)
+    return planner.search_results.serialize()
+
+
 def compile_configuration(
     configuration: Configuration,
     circuit_text: str | bytes | None,
     cache_directory: Path | None = None,
     serialized_plan: bytes | None = None,
     plan_file_text: bytes | None = None,
+    *,
+    search_result: bytes | None = None,
+    thread_count: int = 1,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
 
@@ -214,25 +250,25 @@ def compile_configuration(
         serialized_plan: an earlier result's `serialized_plan`, which replaces the search for a
             plan.
         plan_file_text: the text of `configuration.plan.file`.
+        search_result: from `run_search`. It is ignored unless it is that of the same search.
+        thread_count: the most threads to use.
 
     Raises:
         InvalidInputError: the circuit is malformed, or the configuration does not match it.
         RefusalError: no plan fits the network and the budget.
     """
-    source = configuration.circuit
-    if isinstance(source, GeneratedCircuit):
-        circuit_text = generate_circuit_text(**source.model_dump())
-    if circuit_text is None:
-        raise ValueError("circuit_text is None, but configuration.circuit is a stored circuit")
+    circuit_text = _get_circuit_text(configuration, circuit_text)
     circuit = parse_circuit(circuit_text)
-    hardware = Hardware.from_configuration(configuration)
+    hardware, used_search_result = Hardware.from_configuration(configuration), None
     if serialized_plan is None and configuration.plan.file:
         if plan_file_text is None:
             raise ValueError("plan_file_text is None, but configuration.plan.file is set")
         plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
     elif serialized_plan is None:
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
-        plan = choose_plan(circuit, configuration, hardware, cache)
+        planner = Planner(circuit, cache, ThreadPool(thread_count), search_result)
+        plan = planner.choose_plan(configuration)
+        used_search_result = planner.search_results.serialize()
     else:
         routing, options = deserialize_plan(serialized_plan)
         sorted_circuit = sort_products(circuit, routing.placement)
@@ -240,4 +276,4 @@ def compile_configuration(
             routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
         )
     verify_plan(plan.evaluation)
-    return CompiledConfiguration(configuration, circuit, plan, circuit_text)
+    return CompiledConfiguration(configuration, circuit, plan, circuit_text, used_search_result)

@@ -88,9 +88,9 @@ class CandidateBuilder:
     """
 
     def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
-        self.problem, self.configuration = problem, configuration
+        self.problem, self.configuration, self.cache = problem, configuration, cache
         self._options = configuration.plan
-        self._hardware = Hardware.from_configuration(configuration)
+        self.hardware = Hardware.from_configuration(configuration)
         self._links: dict[bytes, _Links] = {}
         self._timing = Timing()
         network = self._get_links(np.zeros((0, 3), np.int32)).network
@@ -104,7 +104,7 @@ class CandidateBuilder:
             placement = self.placer.get_placement(self.placer.first_partition)
         interactions = self.problem.sort_products(placement).interactions
         rounds = generator.purification_rounds or 0
-        links = np.argwhere(np.triu(self._hardware.link_classes >= 0) & (rounds > 0))
+        links = np.argwhere(np.triu(self.hardware.link_classes >= 0) & (rounds > 0))
         purification = np.insert(links, 2, rounds, axis=1).astype(np.int32)
         return Candidate(
             generator,
@@ -199,7 +199,7 @@ class CandidateBuilder:
         problem = self.problem.sort_products(candidate.solution.placement)
         assignment = self.build_assignment(candidate)
         routing = self.route_candidate(candidate, problem.interactions, assignment)
-        return evaluate_routing(problem.planning.circuit, routing, self._hardware, options)
+        return evaluate_routing(problem.planning.circuit, routing, self.hardware, options)
 
     def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:
         """Pilot the candidate with each of `prefetch_values`, and return the best trial.
@@ -244,7 +244,7 @@ class CandidateBuilder:
 
     def _get_links(self, purification: Array) -> _Links:
         if (key := purification.tobytes()) not in self._links:
-            hardware = self._hardware.with_purification(purification)
+            hardware = self.hardware.with_purification(purification)
             qubit_count = self.problem.planning.circuit.qubit_count
             network = build_network(hardware, self._options.objective, qubit_count)
             self._links[key] = _Links(hardware, network, tabulate_routes(hardware, network))

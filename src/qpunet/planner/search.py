@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import itertools
 import math
+import operator
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from qpunet.planner.generators import (
 )
 from qpunet.planner.refinement.nets import SHARED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
 
 _RUNG_SIZES = (8, 4, 2, 1)
@@ -47,8 +49,9 @@ class Search:
         refusals: why candidates could not run.
     """
 
-    def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
-        self.builder = CandidateBuilder(problem, configuration, cache)
+    def __init__(self, builder: CandidateBuilder, pool: ThreadPool) -> None:
+        self.builder, self._pool = builder, pool
+        problem, configuration = builder.problem, builder.configuration
         self.trials: dict[Candidate, Trial] = {}
         self.refusals: dict[Generator, str] = {}
         self._effort, planning = configuration.plan.effort, problem.planning
@@ -65,13 +68,22 @@ class Search:
         """Return every trial, from the best."""
         return sorted(self.trials.values(), key=lambda trial: trial.rank)
 
-    def run_trial(self, candidate: Candidate, *, is_final: bool = False) -> None:
-        """Pilot a candidate. It prefetches if the best one so far does; a final one tries both."""
+    def run_trials(self, candidates: list[Candidate], *, is_final: bool = False) -> None:
+        """Pilot `candidates`. They prefetch if the best one so far does; final ones try both."""
         values = [trial.options.prefetch for trial in self.list_trials()[: not is_final]]
-        try:
-            self.trials[candidate] = self.builder.run_trial(candidate, values or [False, True])
-        except RefusalError as error:
-            self.refusals.setdefault(candidate.generator, str(error))
+
+        def run_trial(candidate: Candidate) -> Trial | str:
+            try:
+                return self.builder.run_trial(candidate, values or [False, True])
+            except RefusalError as error:
+                return str(error)
+
+        results = self._pool.map_items(run_trial, candidates)
+        for candidate, result in zip(candidates, results, strict=True):
+            if isinstance(result, str):
+                self.refusals.setdefault(candidate.generator, result)
+            else:
+                self.trials[candidate] = result
 
     def rank_candidates(self, candidates: list[Candidate], trial_count: int) -> list[Candidate]:
         """Return the distinct ones that can run: by their trials, and then by their estimates.
@@ -83,7 +95,9 @@ class Search:
         pending.sort(key=self._estimate_objective)
         stop_count = len(self.trials) + min(trial_count, self.max_trial_count)
         while pending and len(self.trials) < stop_count:
-            self.run_trial(pending.pop(0))
+            count = stop_count - len(self.trials) if self.trials else 1
+            self.run_trials(pending[:count])
+            del pending[:count]
         piloted = [item for item in distinct if item in self.trials]
         return sorted(piloted, key=lambda item: self.trials[item].rank) + pending
 
@@ -93,7 +107,7 @@ class Search:
         candidates = [
             builder.start_candidate(item) for item in list_generators(builder.configuration)
         ]
-        self.run_trial(candidates[0])  # The first pilot run calibrates the estimates.
+        self.run_trials(candidates[:1])  # The first pilot run calibrates the estimates.
         return self.rank_candidates(candidates, len(candidates))
 
     def run_rungs(
@@ -109,7 +123,8 @@ class Search:
                 survivors = _alternate_modes(ranked)[:size]
             work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
             refine = functools.partial(self.builder.refine_candidate, work=work, is_final=size == 1)
-            refined = [refine(*item) for item in itertools.product(survivors, _TEMPERATURES)]
+            tasks = [functools.partial(refine, x, y) for x in survivors for y in _TEMPERATURES]
+            refined: list[Candidate] = self._pool.map_items(operator.call, tasks)
             refined = (
                 list_best_of_generators(sorted(refined, key=self._estimate_objective))
                 if size > 2
@@ -164,15 +179,15 @@ def _has_choices(configuration: Configuration) -> bool:
 
 
 def search_candidates(
-    problem: Problem, configurations: list[Configuration], cache: StageCache
+    problem: Problem, configurations: list[Configuration], cache: StageCache, pool: ThreadPool
 ) -> tuple[list[Candidate], dict[Generator, str]]:
     """Return the finalists for similar `configurations`, and the first one's refusals.
 
     The first gets the whole search. The others rerank its candidates and repeat the last rung.
     """
-    first = Search(problem, configurations[0], cache)
+    first = Search(CandidateBuilder(problem, configurations[0], cache), pool)
     others = configurations[1 : first.max_trial_count]
-    searches = [first, *(Search(problem, configuration, cache) for configuration in others)]
+    searches = [first, *(Search(CandidateBuilder(problem, item, cache), pool) for item in others)]
     ranked = unrefined = first.start_candidates()
     finalists: list[Candidate] = []
     sizes = first.rung_sizes if _has_choices(configurations[0]) else ()
@@ -183,7 +198,7 @@ def search_candidates(
         starts += list_best_of_generators(first.run_rungs(group, sizes[:-1]))
     for search in searches:
         if starts and not search.trials:
-            search.run_trial(starts[0])
+            search.run_trials(starts[:1])
         ranked = search.run_rungs(
             search.rank_candidates(starts, 2), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
         )

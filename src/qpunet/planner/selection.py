@@ -1,7 +1,6 @@
 """Chooses a configuration's plan: the best of the search's finalists on its real links."""
 
-import json
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,29 +11,26 @@ from qpunet.circuit.products import sort_products
 from qpunet.compiler.budget import check_budget
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import Evaluation, evaluate_routing
-from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
-from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
+from qpunet.planner.candidates import CandidateBuilder, Trial
 from qpunet.planner.generators import MODES, Generator
 from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
-from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
+from qpunet.planner.search_results import Ranking, SearchResults, decode_ranking, encode_ranking
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
+from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
 
 _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
 the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
 _MIN_SAMPLED_ERRORS = 8
-_PLANNED_SECTIONS = {"network", "link", "qpu", "plan", "budget"}
-
-_Ranking = tuple[list[Candidate], list[Document]]
-"""Candidates from the best, and rows of `SelectedPlan.alternatives`. The last rows are refusals."""
 
 
 @dataclass(frozen=True)
@@ -69,32 +65,6 @@ def _update_section(configuration: Configuration, name: str, **values: object) -
     return configuration.model_copy(update={name: section})
 
 
-def _get_ranking(
-    cache: StageCache, stage: str, configuration: Configuration, rank: Callable[[], _Ranking]
-) -> _Ranking:
-    """Return the result of `rank`, which depends only on the `_PLANNED_SECTIONS`."""
-
-    def build_arrays() -> dict[str, Array]:
-        candidates, rows = rank()
-        origins = [(item.generator, item.refinement_count) for item in candidates]
-        return {"document": np.frombuffer(json.dumps([origins, rows]).encode(), np.uint8)} | {
-            f"{index}.{column}": array
-            for index, item in enumerate(candidates)
-            for column, array in enumerate((*item.solution, item.purification))
-        }
-
-    seed = configuration.seed if configuration.plan.partition == "random" else None
-    key = (stage, seed, configuration.model_dump(include=_PLANNED_SECTIONS))
-    arrays, candidates = cache.get_arrays(key, build_arrays), []
-    origins, rows = json.loads(arrays["document"].tobytes())
-    for index, (generator, count) in enumerate(origins):
-        *solution, purification = (arrays[f"{index}.{column}"] for column in range(4))
-        candidates.append(
-            Candidate(Generator(*generator), Solution(*solution), purification, count)
-        )
-    return candidates, rows
-
-
 def _sample_trials(builder: CandidateBuilder, trials: list[Trial]) -> int:
     """Return the index of the trial to select. If the first has few errors, none can beat it."""
     counts: list[tuple[int, int]] = []
@@ -109,92 +79,119 @@ def _sample_trials(builder: CandidateBuilder, trials: list[Trial]) -> int:
     return find_best_sample(counts)
 
 
-def _rank_finalists(problem: Problem, configuration: Configuration, cache: StageCache) -> _Ranking:
-    """Search, and pilot the finalists on the real links.
+class Planner:
+    """Plans one circuit.
 
-    The search has the real fidelity too if that of another link or a budget must be compared to it.
+    Args:
+        search_result: from `SearchResults.serialize`. It replaces the searches that it matches.
     """
-    link, variants = configuration.link, [configuration]
-    if not configuration.budget.min_pair_fidelity and not any(x.fidelity for x in link.override):
-        count = None if configuration.plan.objective in ("accuracy", "measured") else 1
-        variants = [_update_section(configuration, "link", fidelity=x) for x in _SEARCH_FIDELITIES]
-        variants = variants[:count]
 
-    def find_finalists() -> _Ranking:
-        candidates, refusals = search_candidates(problem, variants, cache)
-        return candidates, [_describe_outcome(*item) for item in refusals.items()]
+    def __init__(
+        self, circuit: Circuit, cache: StageCache, pool: ThreadPool, search_result: bytes | None
+    ) -> None:
+        self._circuit, self._cache, self._pool = circuit, cache, pool
+        self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
+        self.search_results = SearchResults(search_result)
 
-    finalists, refusal_rows = _get_ranking(cache, "finalists", variants[0], find_finalists)
-    search = Search(problem, configuration, cache)
-    for finalist in finalists:
-        search.run_trial(finalist, is_final=True)
-    trials = search.list_trials()
-    if len(trials) > 1 and problem.needs_sampling:
-        trials.insert(0, trials.pop(_sample_trials(search.builder, trials)))
-    rows = [_describe_outcome(x.candidate.generator, x.violation or "piloted", x) for x in trials]
-    rows += [_describe_outcome(*item) for item in search.refusals.items()]
-    return [trial.candidate for trial in trials], rows + refusal_rows
+    def run_search(self, configuration: Configuration) -> None:
+        """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
+        if self._has_gates:
+            self._find_finalists(self._create_builder(configuration))
 
+    def choose_plan(self, configuration: Configuration) -> SelectedPlan:
+        """Return the best plan found for `plan.objective` within the budget.
 
-def _list_plans(
-    circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
-) -> Iterator[SelectedPlan]:
-    """Yield the finalists as plans of the input circuit, from the best.
+        If that search finds none, the planner searches for the quantities that the budget limits.
 
-    Raises:
-        RefusalError: no candidate can run.
-    """
-    if not (circuit.operations["kind"] == GATE2).any():
-        placer = CandidateBuilder(
-            Problem(PlanningCircuit(circuit, 0, 0)), configuration, cache
-        ).placer
-        routing = Routing(placer.get_placement(placer.first_partition), np.zeros(0, ACTION))
-        yield SelectedPlan(
-            routing, ScheduleOptions(), evaluate_routing(circuit, routing, hardware), []
-        )
-        return
-    problem = Problem(build_planning_circuit(circuit, configuration.plan.objective, cache))
-    cache = cache.select_circuit(problem.planning.compute_digest())
-    builder = CandidateBuilder(problem, configuration, cache)
-    candidates, rows = _get_ranking(
-        cache, "trials", configuration, lambda: _rank_finalists(problem, configuration, cache)
-    )
-    if not candidates:
-        raise RefusalError(rows[0]["outcome"])
-    for candidate, row in zip(candidates, rows, strict=False):
-        assignment = problem.planning.extend_assignment(builder.build_assignment(candidate))
-        sorted_circuit = sort_products(circuit, assignment.placement)
-        routing = builder.route_candidate(
-            candidate, extract_interactions(sorted_circuit), assignment
-        )
-        options = ScheduleOptions(prefetch=row["prefetch"])
-        evaluation = evaluate_routing(sorted_circuit, routing, hardware, options)
-        selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
-        yield SelectedPlan(routing, options, evaluation, selected)
+        Raises:
+            InvalidInputError: an explicit partition does not match the circuit.
+            RefusalError: the circuit does not fit, or no plan found meets the network's limits and
+                the budget.
+        """
+        budget, violations = configuration.budget, []
+        limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
+        fallbacks = [name for name, limit in limits.items() if limit is not None]
+        for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
+            variant = _update_section(configuration, "plan", objective=objective)
+            for plan in self._list_plans(variant):
+                ebits = plan.evaluation.pilot.ebits_per_shot
+                duration_s = plan.evaluation.pilot.mean_duration_s
+                if (violation := check_budget(ebits, duration_s, budget)) is None:
+                    return plan
+                excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
+                violations.append((excess, duration_s, violation))
+        raise RefusalError(min(violations)[-1])
 
+    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
+        planning = PlanningCircuit(self._circuit, 0, 0)
+        if self._has_gates:
+            objective = configuration.plan.objective
+            planning = build_planning_circuit(self._circuit, objective, self._cache)
+        cache = self._cache.select_circuit(planning.compute_digest())
+        return CandidateBuilder(Problem(planning), configuration, cache)
 
-def choose_plan(
-    circuit: Circuit, configuration: Configuration, hardware: Hardware, cache: StageCache
-) -> SelectedPlan:
-    """Return the best plan found for `plan.objective` within the budget.
+    def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
+        configuration = builder.configuration
+        inputs = describe_search_inputs(configuration.model_dump())
+        variants = [configuration]
+        if inputs["link"]["fidelity"] is None:
+            count = None if configuration.plan.objective in ("accuracy", "measured") else 1
+            fidelities = _SEARCH_FIDELITIES[:count]
+            variants = [_update_section(configuration, "link", fidelity=x) for x in fidelities]
 
-    If that search finds none, the planner searches for the quantities that the budget limits.
+        def search_finalists() -> Ranking:
+            candidates, refusals = search_candidates(
+                builder.problem, variants, builder.cache, self._pool
+            )
+            return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
-    Raises:
-        InvalidInputError: an explicit partition does not match the circuit.
-        RefusalError: the circuit does not fit, or no plan found meets the network's limits and the
-            budget.
-    """
-    budget, violations = configuration.budget, []
-    limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
-    fallbacks = [name for name, limit in limits.items() if limit is not None]
-    for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
-        variant = _update_section(configuration, "plan", objective=objective)
-        for plan in _list_plans(circuit, variant, hardware, cache):
-            ebits = plan.evaluation.pilot.ebits_per_shot
-            duration_s = plan.evaluation.pilot.mean_duration_s
-            if (violation := check_budget(ebits, duration_s, budget)) is None:
-                return plan
-            excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
-            violations.append((excess, duration_s, violation))
-    raise RefusalError(min(violations)[-1])
+        return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
+
+    def _rank_finalists(self, builder: CandidateBuilder) -> Ranking:
+        """Pilot the finalists on the real links."""
+        finalists, refusal_rows = self._find_finalists(builder)
+
+        def build_arrays() -> dict[str, Array]:
+            search = Search(builder, self._pool)
+            search.run_trials(finalists, is_final=True)
+            trials = search.list_trials()
+            if len(trials) > 1 and builder.problem.needs_sampling:
+                trials.insert(0, trials.pop(_sample_trials(builder, trials)))
+            rows = [
+                _describe_outcome(x.candidate.generator, x.violation or "piloted", x)
+                for x in trials
+            ]
+            rows += [_describe_outcome(*item) for item in search.refusals.items()]
+            return encode_ranking(([trial.candidate for trial in trials], rows + refusal_rows))
+
+        inputs = describe_plan_inputs(builder.configuration.model_dump())
+        return decode_ranking(builder.cache.get_arrays(("trials", inputs), build_arrays))
+
+    def _list_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
+        """Yield the finalists as plans of the input circuit, from the best.
+
+        Raises:
+            RefusalError: no candidate can run.
+        """
+        circuit, builder = self._circuit, self._create_builder(configuration)
+        if not self._has_gates:
+            placement = builder.placer.get_placement(builder.placer.first_partition)
+            routing = Routing(placement, np.zeros(0, ACTION))
+            evaluation = evaluate_routing(circuit, routing, builder.hardware)
+            yield SelectedPlan(routing, ScheduleOptions(), evaluation, [])
+            return
+        candidates, rows = self._rank_finalists(builder)
+        if not candidates:
+            raise RefusalError(rows[0]["outcome"])
+        for candidate, row in zip(candidates, rows, strict=False):
+            assignment = builder.problem.planning.extend_assignment(
+                builder.build_assignment(candidate)
+            )
+            sorted_circuit = sort_products(circuit, assignment.placement)
+            routing = builder.route_candidate(
+                candidate, extract_interactions(sorted_circuit), assignment
+            )
+            options = ScheduleOptions(prefetch=row["prefetch"])
+            evaluation = evaluate_routing(sorted_circuit, routing, builder.hardware, options)
+            selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
+            yield SelectedPlan(routing, options, evaluation, selected)

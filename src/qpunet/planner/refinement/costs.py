@@ -101,6 +101,7 @@ class CostModel:
         changed = np.zeros(len(resources) + 2, np.int32)
         has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
         table = self._faults.table
+        entries = entries.copy()  # Charging writes to them, and threads share the levels.
         usage = NetUsage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
         charge_nets(usage, nets)
         return usage

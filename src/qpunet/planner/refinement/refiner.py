@@ -93,8 +93,7 @@ def anneal_level(
     values = level.encode_solution(solution)
     if values is None:
         return solution
-    nets, entries, _ = level.nets
-    nets["mark"] = 0
+    nets, entries = level.nets.nets.copy(), level.nets.entries
     usage = costs.create_usage(entries, nets, values)
     occupancies = _count_qubits(level, values, limits)
     annealer = Annealer(

@@ -1,0 +1,57 @@
+"""Which configurations share a search for their plan, or the plan itself.
+
+Each function takes a configuration as decoded JSON, which a scheduler need not validate.
+"""
+
+import hashlib
+
+import msgspec
+
+from qpunet.spec.aliases import Document
+
+_PLANNED_SECTIONS = ("network", "link", "qpu", "budget")
+
+
+def describe_plan_inputs(configuration: Document) -> Document:
+    """Return every value besides the circuit that the plan depends on."""
+    plan = configuration["plan"] | {"partition_name": None}
+    seed = configuration["seed"] if plan["partition"] == "random" else None
+    return {name: configuration[name] for name in _PLANNED_SECTIONS} | {"plan": plan, "seed": seed}
+
+
+def describe_search_inputs(configuration: Document) -> Document:
+    """Return `describe_plan_inputs`, with None for a `link.fidelity` that the search ignores.
+
+    It counts if purification, a budget or the fidelity of another link is weighed against it.
+    """
+    values, link = describe_plan_inputs(configuration), configuration["link"]
+    uses_fidelity = (
+        link["purification_rounds"]
+        or configuration["budget"]["min_pair_fidelity"]
+        or any(entry["fidelity"] for entry in link["override"])
+    )
+    return values if uses_fidelity else values | {"link": link | {"fidelity": None}}
+
+
+def _hash_inputs(circuit: Document, inputs: Document) -> str:
+    text = msgspec.json.encode([circuit | {"name": None}, inputs], order="sorted")
+    return hashlib.sha256(text).hexdigest()
+
+
+def compute_plan_key(configuration: Document) -> str:
+    """Return a digest that is equal only for configurations with the same serialized plan."""
+    return _hash_inputs(configuration["circuit"], describe_plan_inputs(configuration))
+
+
+def compute_search_key(configuration: Document) -> str | None:
+    """Return a digest that is equal for configurations that share a search; None for a plan file.
+
+    The two bases of a generator share it under `plan.objective = "accuracy"`. The key only guides
+    scheduling: the planner checks a search result against the circuit's content before using it.
+    """
+    circuit, plan = configuration["circuit"], configuration["plan"]
+    if plan.get("file"):
+        return None
+    if plan["objective"] == "accuracy" and (name := circuit.get("generator")):
+        circuit = circuit | {"generator": name.removesuffix("_x").removesuffix("_z")}
+    return _hash_inputs(circuit, describe_search_inputs(configuration))

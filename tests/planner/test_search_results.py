@@ -1,0 +1,88 @@
+"""One search serves every configuration with its key, on any machine and any number of threads."""
+
+import json
+
+import pytest
+
+from qpunet.pipeline.compilation import compile_configuration, run_search
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.search_keys import compute_plan_key, compute_search_key
+
+SETTINGS = {
+    "circuit": {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": 0.001},
+    "network": {"qpu_count": 3},
+    "plan": {"effort": 0.3},
+}
+
+
+def create_configuration(**sections):
+    merged = {k: SETTINGS.get(k, {}) | v if isinstance(v, dict) else v for k, v in sections.items()}
+    return Configuration.model_validate(SETTINGS | merged)
+
+
+def compute_keys(configuration):
+    document = json.loads(configuration.model_dump_json())
+    return compute_search_key(document), compute_plan_key(document)
+
+
+@pytest.fixture(scope="module")
+def search_result():
+    return run_search(create_configuration(), None)
+
+
+@pytest.mark.parametrize(
+    ("sections", "shares_search", "shares_plan"),
+    [
+        ({"seed": 3, "shots": 9, "decoder": "none", "label": "other"}, True, True),
+        ({"link": {"fidelity": 0.91}}, True, False),
+        ({"circuit": {"generator": "surface_code:rotated_memory_z"}}, True, False),
+        ({"circuit": {"distance": 3}}, False, False),
+        ({"qpu": {"t2": 1}}, False, False),
+        ({"plan": {"remote_gate": "state"}}, False, False),
+    ],
+)
+def test_search_result_gives_the_plan_of_a_new_search(
+    sections, shares_search, shares_plan, search_result, monkeypatch
+):
+    configuration = create_configuration(**sections)
+    keys = zip(compute_keys(configuration), compute_keys(create_configuration()), strict=True)
+    assert [first == second for first, second in keys] == [shares_search, shares_plan]
+    expected = compile_configuration(configuration, None)
+    if shares_search:
+        monkeypatch.delattr("qpunet.planner.selection.search_candidates")
+    compiled = compile_configuration(configuration, None, search_result=search_result)
+    assert compiled.serialized_plan == expected.serialized_plan
+    assert compiled.plan.alternatives == expected.plan.alternatives
+    assert (compiled.search_result == search_result) == shares_search
+
+
+@pytest.mark.parametrize(
+    "sections",
+    [
+        {"link": {"purification_rounds": "auto"}},
+        {"link": {"override": [{"qpus": [0, 1], "fidelity": 0.9}]}},
+        {"budget": {"min_pair_fidelity": 0.9}},
+        {"plan": {"partition": "random"}},
+    ],
+)
+def test_search_key_has_the_fidelity_or_seed_that_the_search_reads(sections):
+    changed = sections | {"link": sections.get("link", {}) | {"fidelity": 0.95}, "seed": 1}
+    assert len({compute_keys(create_configuration(**item))[0] for item in (sections, changed)}) == 2
+
+
+@pytest.mark.parametrize(
+    "sections",
+    [
+        {"plan": {"effort": 2}},
+        {"link": {"purification_rounds": "auto"}},
+        {"circuit": {"generator": "color_code:memory_xyz", "distance": 3}},
+    ],
+)
+def test_thread_count_changes_no_bit(sections):
+    single, threaded = (
+        compile_configuration(create_configuration(**sections), None, thread_count=count)
+        for count in (1, 5)
+    )
+    assert threaded.search_result == single.search_result
+    assert threaded.program_digest == single.program_digest
+    assert threaded.summary == single.summary
