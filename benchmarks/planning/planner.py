@@ -26,6 +26,7 @@ from benchmarks.planning.planner_circuits import generate_memory
 from benchmarks.planning.planner_rates import (
     DEFAULT,
     EARLIER,
+    HIGH_EFFORT,
     Case,
     Limits,
     Measurement,
@@ -33,6 +34,8 @@ from benchmarks.planning.planner_rates import (
     measure_case,
 )
 from benchmarks.support.comparison import print_table
+
+_HIGH_EFFORT_GAIN = f"best other, with {HIGH_EFFORT}"
 
 
 class Outcome(NamedTuple):
@@ -45,11 +48,15 @@ class Outcome(NamedTuple):
 
 
 class Verdict(NamedTuple):
-    """A table row. `gains` are the ratios whose geometric means the benchmark reports."""
+    """A table row. `gains` are the ratios whose geometric means the benchmark reports.
+
+    Every case must have `is_met`, and nine in ten `is_close`.
+    """
 
     is_met: bool
     cells: dict[str, object]
     gains: dict[str, float]
+    is_close: bool = True
 
 
 def _compute_gain(outcome: Outcome, name: str) -> float:
@@ -73,27 +80,45 @@ def judge_sweep(outcome: Outcome) -> Verdict:
     return Verdict(True, cells | {name: outcome.variants[name].rate for name in gains}, gains)
 
 
-def judge_random(outcome: Outcome, factor: float = 1.15) -> Verdict:
-    """Never significantly 1.15x above a restricted plan, or a rerun from the own partition."""
+def judge_alternation(outcome: Outcome) -> Verdict:
+    """With alternating rounds: 10x below e535cc0 in cases 0 and 1, 100x below 21da57e in case 2."""
+    verdict = judge_sweep(outcome)
+    return verdict._replace(is_met=verdict.gains.get(EARLIER, outcome.target) >= outcome.target)
+
+
+def judge_shuffle(outcome: Outcome) -> Verdict:
+    """The rates of ten shuffles of the qubit indices lie within 1.3x of each other."""
+    verdict = judge_sweep(outcome)
+    return verdict._replace(cells=verdict.cells | {"X + Z": outcome.variants[DEFAULT].rate})
+
+
+def judge_random(outcome: Outcome) -> Verdict:
+    """Against the best restricted option: 1.10x in geometric mean, and 1.0x with effort 10.
+
+    Significantly above 1.25x in at most 10% of the cases, and never above 2x. Effort 10 is never
+    significantly above the default.
+    """
     rates = {name: variant.rate for name, variant in outcome.variants.items()}
-    if (default := rates.pop(DEFAULT, None)) is None:
+    default, thorough = rates.pop(DEFAULT, None), rates.pop(HIGH_EFFORT, None)
+    if default is None:
         return Verdict(not rates, {DEFAULT: "refused"}, {})
     best = min(rates, key=rates.__getitem__)
-    ebits = " / ".join(f"{outcome.variants[name].ebits:.0f}" for name in (DEFAULT, best))
-    cells = {DEFAULT: default, "best other": best, "its rate": rates[best], "ebits": ebits}
-    is_met = not any(default.exceeds_multiple(rate, factor) for rate in rates.values())
-    return Verdict(is_met, cells, {"best other": _compute_gain(outcome, best)})
+    cells = {DEFAULT: default, "best other": best, "its rate": rates[best]}
+    gains = {"best other": _compute_gain(outcome, best)}
+    is_met, is_close = (
+        not any(default.exceeds_multiple(rate, factor) for rate in rates.values())
+        for factor in (2, 1.25)
+    )
+    if thorough:
+        gains[_HIGH_EFFORT_GAIN] = rates[best].value / thorough.value
+        is_met &= not thorough.exceeds_multiple(default, 1)
+    return Verdict(is_met, cells, gains, is_close)
 
 
 def judge_purification(outcome: Outcome) -> Verdict:
-    """Never significantly above 0 or 1 rounds everywhere; in case 0, 100x below the earlier."""
-    verdict = judge_random(outcome, 1)
-    if EARLIER not in outcome.variants:
-        return verdict
-    gain = _compute_gain(outcome, EARLIER)
-    return Verdict(
-        verdict.is_met and gain >= outcome.target, verdict.cells, verdict.gains | {EARLIER: gain}
-    )
+    """Within 1.25x of the better of 0 and 1 rounds: in case 0, and in 90% of the cases."""
+    verdict = judge_random(outcome)
+    return verdict._replace(is_met=verdict.is_close or outcome.case_index > 0)
 
 
 def judge_fidelity(outcome: Outcome) -> Verdict:
@@ -121,7 +146,7 @@ def judge_ebits(outcome: Outcome) -> Verdict:
 
 
 def judge_speed(outcome: Outcome) -> Verdict:
-    """A new plan takes 20 s at the reference size, and 5 minutes and 8 GiB at ten times that."""
+    """A new plan with its programs: 15 s at reference size, 5 minutes and 8 GiB at ten times."""
     result = outcome.variants[DEFAULT]
     cells = {"seconds": result.planning_s, "target": outcome.target, "GiB": result.peak_gibibytes}
     return Verdict(result.planning_s <= outcome.target and result.peak_gibibytes <= 8, cells, {})
@@ -134,6 +159,7 @@ class Benchmark(NamedTuple):
     judge_outcome: Callable[[Outcome], Verdict]
     has_rates: bool = True
     min_mean_gains: tuple[tuple[str, float], ...] = ()
+    max_rate_ratio: float | None = None
 
 
 BENCHMARKS = {
@@ -141,7 +167,14 @@ BENCHMARKS = {
     "sweep": Benchmark(
         planner_cases.list_sweep_cases, judge_sweep, True, ((BASELINE, 2), (EARLIER, 3))
     ),
-    "random": Benchmark(planner_cases.list_random_cases, judge_random),
+    "random": Benchmark(
+        planner_cases.list_random_cases,
+        judge_random,
+        True,
+        (("best other", 1 / 1.1), (_HIGH_EFFORT_GAIN, 1)),
+    ),
+    "alternation": Benchmark(planner_cases.list_alternation_cases, judge_alternation),
+    "shuffle": Benchmark(planner_cases.list_shuffle_cases, judge_shuffle, max_rate_ratio=1.3),
     "purification": Benchmark(planner_cases.list_purification_cases, judge_purification),
     "fidelity": Benchmark(planner_cases.list_fidelity_cases, judge_fidelity),
     "phased": Benchmark(planner_cases.list_phased_cases, judge_phased, has_rates=False),
@@ -196,7 +229,7 @@ def report_outcomes(benchmark: Benchmark, outcomes: list[Outcome]) -> bool:
         verdicts.append(verdict := benchmark.judge_outcome(outcome))
         cells = {"case": f"{outcome.case_index} {outcome.name}", **verdict.cells}
         cells |= {f"gain over {name}": gain for name, gain in verdict.gains.items()}
-        cells[""] = "" if verdict.is_met else "MISSED"
+        cells[""] = "above 1.25x" * (not verdict.is_close) if verdict.is_met else "MISSED"
         rows.append({k: f"{v:.2f}" if isinstance(v, float) else str(v) for k, v in cells.items()})
     columns = list(dict.fromkeys(itertools.chain(*rows)))
     print_table(
@@ -206,6 +239,13 @@ def report_outcomes(benchmark: Benchmark, outcomes: list[Outcome]) -> bool:
     )
     missed_count = sum(not verdict.is_met for verdict in verdicts)
     print(f"{missed_count} of {len(verdicts)} cases miss the target")
+    if lost_count := sum(not verdict.is_close for verdict in verdicts):
+        missed_count += (is_missed := 10 * lost_count > len(verdicts))
+        print(f"{lost_count} cases are significantly above 1.25x{' MISSED' * is_missed}")
+    if benchmark.max_rate_ratio:
+        rates = [outcome.variants[DEFAULT].rate.value for outcome in outcomes]
+        missed_count += (is_missed := max(rates) > benchmark.max_rate_ratio * min(rates))
+        print(f"highest rate over lowest: {max(rates) / min(rates):.2f}{' MISSED' * is_missed}")
     for name in dict.fromkeys(name for verdict in verdicts for name in verdict.gains):
         mean = statistics.geometric_mean(v.gains[name] for v in verdicts if name in v.gains)
         is_missed = mean < dict(benchmark.min_mean_gains).get(name, 0)

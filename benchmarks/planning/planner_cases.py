@@ -10,14 +10,23 @@ from pathlib import Path
 from typing import get_args
 
 from benchmarks.planning import planner_circuits as circuits
-from benchmarks.planning.planner_rates import DEFAULT, OWN_PARTITION, Case, Sections
-from qpunet.circuit import codes
+from benchmarks.planning.planner_rates import DEFAULT, HIGH_EFFORT, OWN_PARTITION, Case, Sections
+from qpunet.circuit.alternation import alternate_rounds
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.spec.configuration import TopologyName
 
 BASELINE, STATIC = "graph/gate/none", "static"
-FAMILIES = ("surface", "toric", "colour", "floquet", "bicycle", "surgery", "transversal")
+FAMILIES = (
+    "surface",
+    "toric",
+    "colour",
+    "floquet",
+    "bicycle",
+    "surgery",
+    "MPP surgery",
+    "transversal",
+)
 FIDELITIES = (0.95, 0.96, 0.97, 0.98, 0.99)
 
 _RESTRICTIONS = [
@@ -47,35 +56,27 @@ def _list_memories(distance: int = 31, rounds: int = 54) -> list[str]:
 
 def _draw_generator(family: str, rng: random.Random) -> Callable[..., str]:
     """Return a function from the keyword `basis` to a circuit of `family`."""
-    noise, rounds, bind = rng.choice([0.0003, 0.001, 0.002]), rng.randint(2, 10), functools.partial
-    if family == "surface":
-        name, distance = rng.choice(
-            [("rotated", rng.randint(4, 11)), ("unrotated", rng.randint(3, 8))]
+    noise, rounds = rng.choice([0.0003, 0.001, 0.002]), rng.randint(2, 10)
+    if family == "MPP surgery":
+        distance = rng.choice([3, 5, 7])
+        return functools.partial(
+            circuits.generate_lattice_surgery, distance, rounds // 3 + 2, noise=noise
         )
-        return lambda basis: generate_circuit_text(
-            f"surface_code:{name}_memory_{basis.lower()}", distance, rounds, noise
-        )
-    if family == "floquet":
-        return bind(
-            circuits.generate_floquet_memory, rng.choice([6, 9]), rounds // 4 + 1, noise=noise
-        )
-    if family == "surgery":
-        return bind(
-            circuits.generate_lattice_surgery, rng.choice([3, 5, 7]), rounds // 3 + 2, noise=noise
-        )
-    if family == "transversal":
-        code = codes.build_surface_code(rng.randint(3, 5))
-        return bind(codes.generate_transversal_cnot, code, rounds // 4 + 1, noise)
-    if family == "toric":
-        return bind(
-            codes.generate_code_memory, circuits.build_toric_code(rng.randint(3, 7)), rounds, noise
-        )
-    code = (
-        codes.build_bicycle_code()
-        if family == "bicycle"
-        else codes.build_color_code(rng.choice([3, 5]))
-    )
-    return bind(codes.generate_code_memory, code, rounds // 5 + 2, noise / 2)
+    name, *values = {
+        "surface": rng.choice(
+            [
+                ("surface_code:rotated_memory", rng.randint(4, 11), rounds, noise),
+                ("surface_code:unrotated_memory", rng.randint(3, 8), rounds, noise),
+            ]
+        ),
+        "toric": ("toric_code:memory", rng.randint(3, 7), rounds, noise),
+        "colour": ("color_code:memory", rng.choice([3, 5]), rounds // 5 + 2, noise / 2),
+        "floquet": ("honeycomb_code:memory", rng.randint(3, 5), rounds // 4 + 1, noise),
+        "bicycle": ("bicycle_code:memory", 6, rounds // 5 + 2, noise / 2),
+        "surgery": ("surface_code:lattice_surgery", rng.choice([3, 5]), rounds // 3 + 2, noise),
+        "transversal": ("surface_code:transversal_cnot", rng.randint(3, 5), rounds // 4 + 1, noise),
+    }[family]
+    return lambda basis: generate_circuit_text(f"{name}_{basis.lower()}", *values)
 
 
 def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> Iterator[Case]:
@@ -83,7 +84,8 @@ def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> I
     topologies = get_args(TopologyName)
     for index in range(options.case_count):
         rng = random.Random(f"{options.seed} {index}")
-        family, topology = FAMILIES[index % len(FAMILIES)], topologies[index % len(topologies)]
+        cycle, family_index = divmod(index, len(FAMILIES))
+        family, topology = FAMILIES[family_index], topologies[(index + cycle) % len(topologies)]
         generate = _draw_generator(family, rng)
         texts = [generate(basis=basis) for basis in "XZ"]
         qubit_count = parse_circuit(texts[0]).qubit_count
@@ -99,7 +101,25 @@ def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> I
 
 
 def list_random_cases(options: argparse.Namespace) -> Iterator[Case]:
-    return _draw_cases(options, {DEFAULT: {}, OWN_PARTITION: {}, **_OPTIONS})
+    variants = {DEFAULT: {}, HIGH_EFFORT: {"plan": {"effort": 10}}, OWN_PARTITION: {}, **_OPTIONS}
+    return _draw_cases(options, variants)
+
+
+def list_alternation_cases(_: argparse.Namespace) -> Iterator[Case]:
+    shuffled = [circuits.shuffle_qubits(text, 0, with_cz=True) for text in _list_memories()]
+    for name, texts, count, gain in (
+        ("reference", _list_memories(), 48, 10),
+        ("reference", _list_memories(), 64, 10),
+        ("CZ, shuffled", shuffled, 52, 100),
+    ):
+        alternated, sections = list(map(alternate_rounds, texts)), {"network": {"qpu_count": count}}
+        yield Case(f"{name}, {count} QPUs", alternated, sections, {DEFAULT: {}}, gain, texts)
+
+
+def list_shuffle_cases(options: argparse.Namespace) -> Iterator[Case]:
+    for seed in range(options.seed, options.seed + 10):
+        texts = [circuits.shuffle_qubits(text, seed) for text in _list_memories()]
+        yield Case(f"shuffle {seed}", texts, {"network": {"qpu_count": 48}}, {DEFAULT: {}})
 
 
 def list_purification_cases(options: argparse.Namespace) -> Iterator[Case]:
@@ -108,7 +128,7 @@ def list_purification_cases(options: argparse.Namespace) -> Iterator[Case]:
         for name, rounds in ((DEFAULT, "auto"), ("0 rounds", 0), ("1 round", 1))
     }
     yield Case(
-        "reference, 64 QPUs, F=0.95", _list_memories(), _build_sections(64, 0.95, 60), variants, 100
+        "reference, 64 QPUs, F=0.95", _list_memories(), _build_sections(64, 0.95, 60), variants
     )
     yield from _draw_cases(options, variants)
 
@@ -182,8 +202,8 @@ def list_ebits_cases(options: argparse.Namespace) -> Iterator[Case]:
 
 def list_speed_cases(_: argparse.Namespace) -> Iterator[Case]:
     for name, text, sections, max_seconds in (
-        ("reference", _list_memories()[0], {"network": {"qpu_count": 48}}, 20),
-        ("reference, Z, F=0.95", _list_memories()[1], _build_sections(64, 0.95, 60), 20),
+        ("reference", _list_memories()[0], {"network": {"qpu_count": 48}}, 15),
+        ("reference, Z, F=0.95", _list_memories()[1], _build_sections(64, 0.95, 60), 15),
         (
             "200,000 random gates",
             circuits.generate_random_layers(2000, 200),

@@ -4,7 +4,9 @@ import itertools
 import random
 from collections.abc import Iterable, Sequence
 
-from qpunet.circuit.codes import Check, CssCode, build_surface_code, generate_transversal_circuit
+import stim
+
+from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 
 
@@ -24,21 +26,28 @@ def generate_random_layers(qubit_count: int, layer_count: int) -> str:
     return "\n".join([*lines, f"M {' '.join(map(str, range(qubit_count)))}", ""])
 
 
-def build_toric_code(size: int) -> CssCode:
-    offsets = {
-        "Z": [(0, 0, 0), (0, 0, 1), (1, 0, 1), (0, 1, 0)],
-        "X": [(0, -1, 1), (-1, 0, 0), (0, 0, 0), (0, 0, 1)],
-    }
-    checks = [
-        Check(
-            basis,
-            (x, y),
-            [2 * ((x + dx) % size * size + (y + dy) % size) + d for dx, dy, d in edges],
-        )
-        for basis, edges in offsets.items()
-        for x, y in itertools.product(range(size), repeat=2)
-    ]
-    return CssCode(2 * size * size, checks)
+def shuffle_qubits(text: str, seed: int, *, with_cz: bool = False) -> str:
+    """Return a memory circuit flattened, without coordinates, and with shuffled qubit indices.
+
+    Targets are in ascending order, except those of measurements.
+
+    Args:
+        with_cz: whether each CX becomes a CZ between two noiseless H.
+    """
+    circuit, lines = stim.Circuit(text).flattened(), []
+    labels = random.Random(seed).sample(range(circuit.num_qubits), circuit.num_qubits)
+    for item in circuit:
+        arguments = [] if item.name == "DETECTOR" else item.gate_args_copy()
+        targets = item.targets_copy()
+        if targets and targets[0].is_qubit_target:
+            groups = [[labels[target.value] for target in group] for group in item.target_groups()]
+            targets = list(itertools.chain(*(groups if item.num_measurements else sorted(groups))))
+        if with_cz and item.name == "CX":
+            hadamards = stim.CircuitInstruction("H", targets[1::2])
+            lines += [hadamards, stim.CircuitInstruction("CZ", targets), hadamards]
+        elif item.name != "QUBIT_COORDS":
+            lines.append(stim.CircuitInstruction(item.name, targets, arguments))
+    return "".join(f"{line}\n" for line in lines)
 
 
 def generate_phased_patches(
@@ -81,59 +90,11 @@ class _CircuitText:
         self.add_line(name, (f"rec[{record - self._record_count}]" for record in records))
 
 
-def generate_floquet_memory(size: int, period_count: int, basis: str, noise: float) -> str:
-    """Return a memory in the CSS honeycomb code on a torus. `size` is a multiple of 3.
-
-    Hexagons are the points of a triangular lattice, and qubits are its triangles. Step t measures
-    the edges of colour t mod 3, alternately in `basis` and in the other basis.
-    """
-    points = list(itertools.product(range(size), repeat=2))
-    triangles = [
-        {((x + dx) % size, (y + dy) % size) for dx, dy in ((1, 0), (0, 1), (corner, corner))}
-        for x, y in points
-        for corner in (0, 1)
-    ]
-    edges: list[list[tuple[int, int]]] = [[], [], []]
-    for a, b in itertools.combinations(range(len(triangles)), 2):
-        if len(triangles[a] & triangles[b]) == 2:
-            ((x, y),) = triangles[a] - triangles[b]
-            edges[(x - y) % 3].append((a, b))
-    qubits, bases = range(len(triangles)), (basis, "XZ".replace(basis, ""))
-    cycles = [{qubit for qubit in qubits if points[qubit // 2][axis] == 0} for axis in (0, 1)]
-    hexagons = {point: {q for q in qubits if point in triangles[q]} for point in points}
-    previous: dict[tuple[str, tuple[int, int]], list[int]] = {(basis, p): [] for p in points}
-    text = _CircuitText(noise)
-    text.add_line(f"R{basis}", qubits)
-    for step in range(6 * period_count):
-        pauli, color = bases[step % 2], step % 3
-        text.add_line(f"DEPOLARIZE2({noise})", itertools.chain(*edges[color]))
-        records = text.add_measurements(f"M{pauli * 2}", [f"{a} {b}" for a, b in edges[color]])
-        results = list(zip(map(set, edges[color]), records, strict=True))
-        for (x, y), hexagon in hexagons.items():
-            if (x - y) % 3 == color:
-                previous.pop((bases[1 - step % 2], (x, y)), None)
-                continue
-            parity = [record for edge, record in results if edge <= hexagon]
-            if (pauli, (x, y)) in previous:
-                text.add_parity("DETECTOR", parity + previous[pauli, (x, y)])
-            previous[pauli, (x, y)] = parity
-        for index, cycle in enumerate(cycles if pauli == basis else []):
-            parity = [record for edge, record in results if edge <= cycle]
-            text.add_parity(f"OBSERVABLE_INCLUDE({index})", parity)
-    records = text.add_measurements(f"M{basis}", qubits)
-    for (pauli, point), parity in previous.items():
-        if pauli == basis:
-            text.add_parity("DETECTOR", parity + [records[qubit] for qubit in hexagons[point]])
-    for index, cycle in enumerate(cycles):
-        support = [qubit for edge in edges[2] if set(edge) <= cycle for qubit in edge]
-        text.add_parity(f"OBSERVABLE_INCLUDE({index})", (records[qubit] for qubit in support))
-    return "".join(text.lines)
-
-
 def generate_lattice_surgery(distance: int, rounds: int, basis: str, noise: float) -> str:
     """Return two rotated patches that are merged and split, with `rounds` of `MPP` in each phase.
 
-    The merge measures the product of their logical X. The observables are those of `basis`.
+    The merge measures the product of their logical X. The observables are those of `basis`, and in
+    basis X also the merge's result.
     """
     cells = list(itertools.product(range(2 * distance + 1), range(distance)))
     seam = [x * distance + y for x, y in cells if x == distance]
@@ -170,6 +131,8 @@ def generate_lattice_surgery(distance: int, rounds: int, basis: str, noise: floa
             for key, record in zip(checks, text.add_measurements("MPP", products), strict=True):
                 if key in previous:
                     text.add_parity("DETECTOR", [record, *previous[key]])
+                elif checks is merged and basis == "X":
+                    text.add_parity("OBSERVABLE_INCLUDE(2)", [record])
                 previous[key] = [record]
     results |= zip(patches, text.add_measurements(f"M{basis}", patches), strict=True)
     for key, (pauli, support) in split.items():

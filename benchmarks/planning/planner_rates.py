@@ -32,6 +32,7 @@ Sections = dict[str, Any]
 
 DEFAULT, OWN_PARTITION, EARLIER = "default", "own partition", "earlier release"
 """Names of variants. The second starts from the partition that the first has found."""
+HIGH_EFFORT = "effort 10"
 
 SIGNIFICANCE = 3.0
 """Standard deviations."""
@@ -45,6 +46,7 @@ class Case(NamedTuple):
     """A circuit in each basis, a network, and by name the further sections of each variant.
 
     `target` is the number of pairs, the seconds or the gain that the benchmark judges the case by.
+    The earlier release gets `earlier_texts` instead of `texts`, if there are any.
     """
 
     name: str
@@ -52,6 +54,7 @@ class Case(NamedTuple):
     sections: Sections
     variants: dict[str, Sections]
     target: float = 0
+    earlier_texts: Sequence[str] = ()
 
 
 class Limits(NamedTuple):
@@ -99,6 +102,7 @@ class Measurement(NamedTuple):
     duration_s: float
     planning_s: float
     peak_gibibytes: float
+    objective: float
 
     @property
     def rate(self) -> Rate:
@@ -205,26 +209,32 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
             compiled = _compile_earlier_plan(text, case.sections, sections["command"])
         else:
             compiled = compile_text(text, case.sections, sections, cache_directory=Path(cache_name))
+        digest, summary = compiled.program_digest, compiled.summary
         planning_s, pilot, rates = time.process_time() - start, compiled.plan.evaluation.pilot, []
         peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
         if name == DEFAULT and OWN_PARTITION in case.variants:
-            partitions[text] = {"plan": {"partition": compiled.summary["partition"]}}
+            partitions[text] = {"plan": {"partition": summary["partition"]}}
         if limits.max_seconds:
-            if compiled.program_digest not in rates_by_digest:
+            if digest not in rates_by_digest:
                 rival = results[DEFAULT].rate if partitions and DEFAULT in results else None
                 deviation = add_rates([item.rate for item in measured]).deviation / 2
                 basis_limits = limits._replace(rival=rival, negligible_deviation=deviation)
-                rates_by_digest[compiled.program_digest] = measure_rate(compiled, basis_limits)
-            rates.append(rates_by_digest[compiled.program_digest])
+                rates_by_digest[digest] = measure_rate(compiled, basis_limits)
+            rates.append(rates_by_digest[digest])
         return Measurement(
-            rates, float(pilot.ebits_per_shot), float(pilot.mean_duration_s), planning_s, peak
+            rates,
+            float(pilot.ebits_per_shot),
+            float(pilot.mean_duration_s),
+            planning_s,
+            peak,
+            summary["alternatives"][0]["objective"] or 0.0,
         )
 
     with tempfile.TemporaryDirectory() as cache_name:
         for name in case.variants:
             with contextlib.suppress(RefusalError):
                 measured: list[Measurement] = []
-                for text in case.texts:
+                for text in (name == EARLIER and case.earlier_texts) or case.texts:
                     measured.append(measure_basis(name, text, measured))
                 rates, *figures = zip(*measured, strict=True)
                 results[name] = Measurement(list(itertools.chain(*rates)), *map(max, figures))
