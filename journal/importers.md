@@ -56,3 +56,15 @@ have changed every kernel that walks operations.
 
 stimcirq's own converter was not used for whole circuits: it knows gates by name, not by matrix, and
 accepts fewer conditions.
+
+## Vendor dialects
+
+Braket writes OpenQASM 3 without an include, with its own gate names and with noise in pragmas. pytket's `hqslib1.inc`
+dialect is version 2 with capital gate names and the conditions of version 3. Both get their gates as Qiskit objects, not as
+definitions in text, so that `ZZ` or `ms` stays one two-qubit gate and costs one pair. Only names that the program applies are
+defined, because `v` and `i` are common register and loop names.
+
+Checked once against both SDKs' own matrices, for every gate at all multiples of pi/2: 553 Clifford programs gave the
+SDK's tableau, and the 19 others were refused.
+
+Cirq channels are now recognised by a diagonal process matrix. The earlier test, a mixture of Paulis, missed phase damping.

@@ -29,3 +29,11 @@ on an ideal network or was refused by entry.
 
 These are single runs in CPU seconds. Reading costs less than the search that it replaces, so the
 interpreter is plain Python, which keeps its error messages simple.
+
+## Other numbers of rounds
+
+A saved plan is not periodic from its first round: qubits first drift to where they stay. Repeating the last round is wrong too, since
+it closes copies that would serve the next one. The reader therefore replays the file, records the slots after each period, and repeats
+the entries between the two most distant equal records. On 32 plans saved from 3 or 8 rounds (surface and toric codes, default and
+`state`), 27 applied to 31 rounds, with ebits a round within 5% of the saved plan's. The other 5 were alternating plans of 3 rounds,
+which hold no whole period after the first. They are refused with the remedy.

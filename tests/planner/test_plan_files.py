@@ -231,3 +231,35 @@ def test_malformed_file_is_rejected_before_submission(tmp_path):
     circuit = {"generator": "repetition_code:memory", "distance": 3}
     with pytest.raises(InvalidInputError, match=r"cut\.json.*placement"):
         Sweep(circuit=circuit, network=NETWORK, plan={"file": path})
+
+
+@pytest.mark.parametrize("names", [(1, 1), (1, "1"), ("copy", " Copy")])
+def test_spellings_of_a_pair_name_share_one_ebit(names):
+    gates = [{"gate": gate, "pair": name} for gate, name in enumerate(names)]
+    plan = {"placement": [0, 1, 1], "gates": gates}
+    compiled = compile_plan_file("H 0\nCX 0 1 0 2\nM 0 1 2", plan, {"network": NETWORK})
+    assert compiled.summary["ebits_per_shot"] == 1
+
+
+@pytest.mark.parametrize("alternate_rounds", [False, True])
+@pytest.mark.parametrize("plan", PLANS[:3])
+def test_saved_plan_applies_to_any_number_of_rounds(plan, alternate_rounds):
+    def generate_memory(rounds):
+        name = "surface_code:rotated_memory_x"
+        return generate_circuit_text(name, 5, rounds, 0.001, alternate_rounds=alternate_rounds)
+
+    sections = {"network": {"qpu_count": 3, "data_qubits": 20}}
+    saved = compile_text(generate_memory(8), sections, {"plan": plan})
+    for rounds, tolerance in ((1, 0.6), (5, 0.15), (9, 0.1), (30, 0.1)):
+        applied = compile_plan_file(generate_memory(rounds), saved.export_plan(), sections)
+        expected = saved.summary["ebits_per_shot"] / 8 * rounds
+        assert applied.summary["ebits_per_shot"] == pytest.approx(expected, rel=tolerance)
+
+
+def test_plan_of_one_round_repeats_in_every_round():
+    gates = [{"gate": 0, "pair": "a"}, {"gate": 1, "pair": "a"}]
+    plan = {"gate_count": 2, "placement": [0, 1, 1], "gates": gates}
+    text = "REPEAT 7 {\nRX 0\nCX 0 1 0 2\nMX 0\n}"
+    assert compile_plan_file(text, plan, {"network": NETWORK}).summary["ebits_per_shot"] == 7
+    with pytest.raises(InvalidInputError, match="not another number of the same rounds"):
+        compile_plan_file(text + "\nCX 1 2 0 1", plan, {"network": NETWORK})

@@ -221,8 +221,12 @@ def _find_pauli_correction(original: _Step, reversal: _Step) -> _Step | None:
     indices = {qubit: index for index, qubit in enumerate(qubits)}
     gates = filter(_is_gate, _mirror_steps([reversal]) + original)
     text = format_items(gate.replace_targets(map(indices.get, gate.qubits)) for gate in gates)
+    simulator = stim.TableauSimulator()
+    # In Stim 1.16, `to_pauli_string` can fail on the tableau of a simulator that has grown.
+    simulator.set_inverse_tableau(stim.Tableau(len(qubits)))
+    simulator.do(stim.Circuit(text))
     try:
-        paulis = stim.Circuit(text).to_tableau().to_pauli_string()
+        paulis = simulator.current_inverse_tableau().to_pauli_string()
     except ValueError:
         return None
     return _build_gates((qubits[i], _PAULI_NAMES[paulis[i]]) for i in paulis.pauli_indices())

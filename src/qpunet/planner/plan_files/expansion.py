@@ -1,6 +1,9 @@
 """Expands a plan file's gate and reset entries to routing actions, and checks each action."""
 
-from collections.abc import Iterator
+import functools
+import itertools
+from collections import deque
+from collections.abc import Hashable, Iterator
 
 import numpy as np
 
@@ -26,6 +29,7 @@ from qpunet.planner.interactions import (
     extract_interactions,
 )
 from qpunet.planner.plan_files.occupancy import RELEASED, Occupancy
+from qpunet.planner.plan_files.repetition import find_cycle, find_period, repeat_entries
 from qpunet.planner.plan_files.schema import ACTION_KINDS, Action, GateEntry, PlanFile
 from qpunet.spec.validation import format_value
 
@@ -51,9 +55,16 @@ def iterate_events(interactions: Interactions) -> Iterator[tuple[int, int, int]]
 class _Expander:
     """`entry_name` names the entry being expanded, and `sources` that of each of `actions`."""
 
-    def __init__(self, plan_file: PlanFile, circuit: Circuit, placement: Array, hardware: Hardware):
+    def __init__(
+        self,
+        circuit: Circuit,
+        interactions: Interactions,
+        placement: Array,
+        hardware: Hardware,
+        plan_file: PlanFile,
+    ) -> None:
         self.plan_file, self.hardware = plan_file, hardware
-        self.interactions = extract_interactions(circuit)
+        self.interactions = interactions
         self.pin_qubits: list[int] = self.interactions.qubits.tolist()
         self.labels: list[int] = circuit.qubit_labels.tolist()
         self.qubits_by_label = {label: qubit for qubit, label in enumerate(self.labels)}
@@ -233,18 +244,19 @@ class _Expander:
             self._add_action(PLACE, qubit, qpu)
         self.last_pins[qubit] = NO_PIN
 
-    def expand_entries(self) -> None:
-        gate_count = len(self.interactions.positions)
-        if self.plan_file.gate_count not in (None, gate_count):
-            raise InvalidInputError(
-                f"gate_count = {self.plan_file.gate_count}, but the circuit has {gate_count} "
-                "two-qubit gates"
-            )
+    def describe_state(self) -> Hashable:
+        """Return everything on which the expansion of later entries depends."""
+        slots = tuple(frozenset(by_qpu.items()) for by_qpu in self.state.slots)
+        return tuple(self.state.locations), slots, frozenset(self.return_qpus.items())
+
+    def expand_gates(self) -> Iterator[int]:
+        """Expand the entries in order, and yield the number of finished gates after each gate."""
         indices = self._index_entries()
         for position, gate, pin in iterate_events(self.interactions):
             self.position, index = position, indices.pop((gate, pin), None)
             if pin == NO_PIN:
                 self._expand_gate(gate, index)
+                yield gate + 1
             else:
                 self._expand_reset(pin, index)
         for (gate, pin), index in indices.items():
@@ -263,6 +275,17 @@ def expand_entries(
         InvalidInputError: an entry does not match `circuit`, or an earlier entry.
         RefusalError: an entry needs a QPU or a slot that `hardware` lacks.
     """
-    expander = _Expander(plan_file, circuit, placement, hardware)
-    expander.expand_entries()
+    interactions = extract_interactions(circuit)
+    build_expander = functools.partial(_Expander, circuit, interactions, placement, hardware)
+    planned_count, gate_count = plan_file.gate_count, len(interactions.positions)
+    if planned_count is not None and planned_count != gate_count:
+        period, cycle = find_period(interactions.qubits, planned_count), range(planned_count)
+        if planned_count < gate_count:
+            expander = build_expander(plan_file)
+            counts = itertools.chain([0], itertools.islice(expander.expand_gates(), planned_count))
+            states = [expander.describe_state() for count in counts if count % period == 0]
+            cycle = find_cycle(states, period)
+        plan_file = repeat_entries(plan_file, cycle, gate_count)
+    expander = build_expander(plan_file)
+    deque(expander.expand_gates(), maxlen=0)
     return np.array(expander.actions, ACTION), expander.sources
