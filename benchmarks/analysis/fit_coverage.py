@@ -1,53 +1,84 @@
-"""Measures how often `fit`'s 95% threshold interval covers the exact threshold of a model.
+"""Measures how often the 95% intervals of `fit` cover the exact values of a model.
 
-Grids, distances and shot counts are drawn at random: python -m benchmarks.analysis.fit_coverage
-[SEED]
+Grids and shot counts are drawn at random: python -m benchmarks.analysis.fit_coverage [SEED]
 """
 
+import itertools
 import sys
+from typing import NamedTuple
 
 import numpy as np
-from scipy import stats
+from scipy import special
 
 from qpunet.analysis.curves import CurveFamily
-from qpunet.analysis.fitting import fit_threshold
+from qpunet.analysis.fitting import fit_suppression_factor, fit_threshold
 from qpunet.analysis.rows import Point, Row
 from qpunet.spec.rates import compute_confidence_interval
 
 THRESHOLD = 0.01
-TRIAL_COUNT = 1000
 MODELS = {
-    "power law": lambda ratio, d: -np.expm1(-0.06 * ratio ** ((d + 1) / 2)) / 2,
-    "majority vote": lambda ratio, d: stats.binom.sf(d // 2, d, ratio / (1 + ratio)),
-    "saturating vote": lambda ratio, d: stats.binom.sf(d // 2, d, 1 - 0.5**ratio) / 2,
+    "power law": lambda ratio, d: -np.expm1(-0.02 * ratio ** ((d + 1) / 2)) / 2,
+    "majority vote": lambda ratio, d: special.bdtrc(d // 2, d, ratio / (1 + ratio)),
+    "saturating vote": lambda ratio, d: special.bdtrc(d // 2, d, 1 - 0.5**ratio) / 2,
 }
 """The rate per shot, from the noise strength's ratio to the threshold and from the distance."""
 
 
-def sample_family(compute_rate, generator):
-    """Return sampled curves on a grid whose steps are 3% to 30% of the threshold."""
-    ratios = 1 + generator.uniform(0.03, 0.3) * (np.arange(-3, 3) + generator.random())
-    distances = generator.choice([3, 5, 7]) + 2 * np.arange(generator.integers(2, 6))
-    shot_count = int(10 ** generator.uniform(3.5, 6.5))
+class Coverage(NamedTuple):
+    """The shares of intervals that cover, and the thresholds' median width, high over low."""
 
-    def sample_row(rate):
-        errors = generator.binomial(shot_count, rate)
-        point = Point(errors / shot_count, *compute_confidence_interval(errors, shot_count))
-        return Row(0, {}, {"rate": point}, ())
+    threshold_count: int
+    threshold: float
+    width: float
+    suppression: float
 
-    rows = {THRESHOLD * r: {d: sample_row(compute_rate(r, d)) for d in distances} for r in ratios}
-    return CurveFamily("", {}, "circuit.noise", rows)
+
+def sample_row(rate, log_factor, shot_count, generator):
+    """The cut multiplies the odds of an error by exp(`log_factor`)."""
+    errors = generator.binomial(shot_count, special.expit(special.logit(rate) + log_factor))
+    point = Point(errors / shot_count, *compute_confidence_interval(errors, shot_count))
+    return Row(0, {}, {"rate": point}, ())
+
+
+def sample_intervals(compute_rate, distance_count, scatter, generator):
+    """Return a random sweep's intervals of threshold and suppression, over the exact values."""
+    ratios = np.exp(generator.uniform(0.05, 0.4) * (np.arange(-3, 3) + generator.random()))
+    distances = generator.choice([3, 5, 7]) + 2 * np.arange(distance_count)
+    shot_count = int(10 ** generator.uniform(4, 6.5))
+    cuts = dict(zip(distances, generator.normal(0, scatter, distance_count), strict=True))
+    rows = {
+        THRESHOLD * r: {
+            d: sample_row(compute_rate(r, d), cuts[d], shot_count, generator) for d in cuts
+        }
+        for r in ratios
+    }
+    threshold, _ = fit_threshold(CurveFamily("", {}, "circuit.noise", rows), "rate")
+    factor = fit_suppression_factor(rows[THRESHOLD * ratios[0]], "rate")
+    slope, _ = np.polyfit(distances, np.log(compute_rate(ratios[0], distances)), 1)
+    return [
+        np.divide(figure["confidence_interval"] if figure else [np.nan] * 2, expected)
+        for figure, expected in ((threshold, THRESHOLD), (factor, np.exp(-2 * slope)))
+    ]
+
+
+def measure_coverage(model, distance_count, scatter, trial_count, seed):
+    """`scatter` is the standard deviation of the logarithm of a cut's factor."""
+    arguments = MODELS[model], distance_count, scatter, np.random.default_rng(seed)
+    trials = np.array([sample_intervals(*arguments) for _ in range(trial_count)])
+    thresholds, factors = (bounds[:, ~np.isnan(bounds[0])] for bounds in trials.transpose(1, 2, 0))
+    shares = [np.mean((lows <= 1) & (highs >= 1)) for lows, highs in (thresholds, factors)]
+    width = np.median(thresholds[1] / thresholds[0])
+    return Coverage(thresholds.shape[1], shares[0], width, shares[1])
 
 
 def main():
-    generator = np.random.default_rng(int(sys.argv[1]) if sys.argv[1:] else 0)
-    for name, compute_rate in MODELS.items():
-        families = (sample_family(compute_rate, generator) for _ in range(TRIAL_COUNT))
-        fits = [fit for family in families if (fit := fit_threshold(family, "rate")[0])]
-        lows, highs = np.transpose([fit["confidence_interval"] for fit in fits]) / THRESHOLD
+    seed = int(sys.argv[1]) if sys.argv[1:] else 0
+    for index, case in enumerate(itertools.product(MODELS, (2, 3, 5), (0, 0.15, 0.4))):
+        count, threshold, width, suppression = measure_coverage(*case, 1000, [seed, index])
         print(
-            f"{name}: {len(fits)} thresholds in {TRIAL_COUNT} trials, coverage "
-            f"{np.mean((lows <= 1) & (highs >= 1)):.1%}, median width {np.median(highs - lows):.1%}"
+            "{}, {} distances, scatter {}:".format(*case),
+            f"{count} thresholds cover {threshold:.1%} at width {width:.2f};",
+            f"suppression factors cover {suppression:.1%}",
         )
 
 

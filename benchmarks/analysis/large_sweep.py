@@ -6,7 +6,7 @@ import time
 import numpy as np
 
 from qpunet import Sweep
-from qpunet.analysis.report import build_overview
+from qpunet.analysis.overview import build_overview
 from tests.support.results import SURFACE_CODE, build_results
 
 OPERATIONS = {

@@ -1,27 +1,81 @@
 """X plus Z stands for a cut only if both bases ran the same plan."""
 
+import numpy as np
 import pytest
 
 from qpunet import Sweep
 from qpunet.circuit.generators import generate_circuit_text
-from tests.support.results import SURFACE_CODE, build_results
+from tests.support.results import BASES, SURFACE_CODE, build_results
 from tests.support.simulation import compile_text
 
-BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
+
+def build_sweep(axes):
+    return Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
 
 
-@pytest.mark.parametrize("change", [{"routing_digest": "other"}, {"partition": [1, None, 0]}])
-def test_bases_with_different_plans_are_listed_but_cannot_win(change):
+def list_combined(results):
+    return [row["index"] for row in results.compare()["combined"]["configurations"]]
+
+
+def test_bases_with_different_plans_are_not_combined_anywhere():
     axes = {"plan.objective": ["measured", "accuracy", "ebits"], "circuit.generator": BASES}
-    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
-    results = build_results(sweep, [(errors,) for errors in (10, 10, 100, 100, 500, 500)])
+    results = build_results(build_sweep(axes), [(n,) for n in (10, 10, 100, 100, 500, 500)])
     assert results.compare()["combined"]["groups"][0]["winner"] == "0+1"
 
-    results.configurations[1]["plan"].update(change)
-    (group,) = results.compare()["combined"]["groups"]
-    assert (group["winner"], group["unranked"]) == ("2+3", ["0+1"])
-    assert group["pareto_fronts"]["ebits_per_shot"] == ["2+3"]
-    assert "different plans: #0+1." in str(results)
+    results.configurations[1]["plan"]["routing_digest"] = "0b"
+    assert results.compare()["combined"]["groups"][0]["winner"] == "2+3"
+    assert "0+1" not in str(results.compare())
+    assert "different plans: #0 and #1." in str(results)
+    frame = results.to_dataframe()
+    assert frame.index[frame["is_combined"]].tolist() == ["2+3", "4+5"]
+    row = frame.loc["2+3"]
+    assert row["rate"] == row["logical_error_rate"] == pytest.approx(1 - 0.99**2)
+    assert (row["circuit"], row["plan.objective"]) == (BASES[0] + "+z", "accuracy")
+
+
+def test_bases_pair_whatever_their_seeds_and_labels_but_not_across_engines():
+    cases = [{"circuit.generator": BASES[i % 2], "seed": i, "label": str(i)} for i in range(3)]
+    sweep = build_sweep({"case": cases})
+    (row,) = build_results(sweep, [(100,), (0,), (300,)]).compare()["combined"]["configurations"]
+    assert row["points"]["rate"].value == 0.02
+    assert list_combined(build_results(sweep, [(1,), {"engine_version": 1}, (1,)])) == []
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        ("d5_X d5_Z d7_Z", ["0+1"]),
+        ("bias_x_memory_x bias_z_memory_z bias_z_memory_x bias_x_memory_z", ["0+3", "2+1"]),
+        ("z/3x3_z x/3x3_x", ["1+0"]),
+        ("surgery_x cnot_z xzzx", []),
+    ],
+)
+def test_circuit_files_pair_by_name(names, expected, tmp_path):
+    circuits = []
+    for index, name in enumerate(names.split()):
+        (tmp_path / f"{index}.stim").write_text(f"M {index}")
+        circuits.append({"path": tmp_path / f"{index}.stim", "name": name})
+    sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
+    assert list_combined(build_results(sweep, [(1,)] * len(sweep))) == expected
+
+
+@pytest.mark.parametrize(
+    ("rates", "long_wait_probability"),
+    [((0.2, 0.1), 1), ((3e-4, 1e-5), 1), ((1e-3, 1e-3), 1), ((0.5, 0.5), 0.05)],
+)
+def test_interval_covers_the_probability_of_either_error(rates, long_wait_probability):
+    """Only shots with a long wait fail, and both bases have the same waits."""
+    sweep = build_sweep({"qpu.t2": range(1, 501), "circuit.generator": BASES})
+    generator = np.random.default_rng(0)
+    errors = generator.binomial(generator.binomial(10_000, long_wait_probability, (500, 1)), rates)
+    results = build_results(sweep, [(count,) for count in errors.ravel().tolist()])
+    for result in results.configurations:
+        result["timeline_digest"] = "0a" if long_wait_probability < 1 else None
+    rows = results.compare()["combined"]["configurations"]
+    values, lows, highs, _ = np.transpose([row["points"]["rate"] for row in rows])
+    expected = 1 - np.prod(1 - np.array(rates) * long_wait_probability)
+    assert np.mean((lows <= expected) & (expected <= highs)) > 0.93
+    assert np.mean(highs - lows) < 6 * values.std()
 
 
 def test_bases_with_different_plans_have_no_combined_fit():
@@ -31,6 +85,7 @@ def test_bases_with_different_plans_have_no_combined_fit():
     assert len(results.fit()["fits"]) == 3
     results.configurations[3]["plan"]["routing_digest"] = "other"
     assert len(results.fit()["fits"]) == 2
+    assert "different plans" in results.fit()["left_out"][0]["reason"]
 
 
 def test_routing_digest_depends_on_the_protocols_and_not_on_the_basis():

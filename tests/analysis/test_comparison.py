@@ -113,6 +113,69 @@ def test_cuts_are_compared_on_equal_hardware_with_their_own_reference():
     ]
 
 
+@pytest.mark.parametrize(
+    "case", [{"link.purification_rounds": "auto"}, {"decoder": "bposd"}, {"network.qpu_count": 3}]
+)
+def test_no_option_is_kept_from_the_ranking(case):
+    sweep = build_sweep({"case": [{}, {"plan.remote_gate": "gate"}, case]})
+    (group,) = build_results(sweep, [(500,), (900,), (10, 20)]).compare()["groups"]
+    assert (group["ranking"], group["winner"]) == ([2, 0, 1], 2)
+
+
+def test_networks_with_the_same_options_are_ranked_apart():
+    sweep = build_sweep({"network.qpu_count": [2, 3], "plan.remote_gate": ["gate", "state"]})
+    groups = build_results(sweep, [(500,), (900,), (90,), (10,)]).compare()["groups"]
+    assert [group["winner"] for group in groups] == [0, 3]
+    assert not any("other hardware" in group["verdict"] for group in groups)
+
+
+def test_verdict_names_a_better_case_on_other_hardware():
+    sweep = build_sweep({"case": [{}, {"plan.remote_gate": "gate"}, {"link.cutoff": 1}]})
+    groups = build_results(sweep, [(500,), (900,), (10,)]).compare()["groups"]
+    assert groups[0]["verdict"].endswith("On other hardware, the rate is lower for #2.")
+
+
+def test_options_that_give_the_same_plan_are_no_tie():
+    same_plan = {"errors": 1, "routing_digest": "0b"}
+    group, text = compare_partitions(same_plan, same_plan, (500,), (900,))
+    assert (group["winner"], group["tied_with_best"]) == (0, [])
+    assert "#0, #1 have the same plan" in text and "qpunet estimate" not in text
+
+
+def test_seeds_are_pooled_and_not_ranked():
+    sweep = build_sweep({"seed": [0, 1], "plan.remote_gate": ["gate", "state"]})
+    results = build_results(sweep, [(100,), (150,), (300,), (150,)])
+    comparison = results.compare()
+    assert [row["indices"] for row in comparison["configurations"]] == [[0, 2], [1, 3]]
+    assert comparison["groups"][0]["ranking"] == [1, 0]
+    assert "#0 is pooled with #2" in str(results) and "20,000 committed" in str(results)
+
+
+def test_engines_are_never_ranked_together():
+    old = {"errors": 1, "engine_version": 1}
+    results = build_results(build_sweep(PARTITIONS), [old, (100,), (500,), "over budget"])
+    groups = results.compare()["groups"]
+    assert [(g["ranking"], g["unranked"]) for g in groups] == [([0], []), ([1, 2], [3])]
+    assert groups[0]["label"] == "engine_version=1" and "#0" not in groups[1]["verdict"]
+
+
+def test_change_of_plan_is_marked_with_its_ebits():
+    other_plan = {"errors": 500, "ebits": 4, "routing_digest": "0b"}
+    sweep = build_sweep({"link.fidelity": [0.89, 0.87, 0.88]})
+    text = str(build_results(sweep, [other_plan, (400,), (300,)]))
+    assert "#2 to #0: the plan changes from fidelity=0.88 to 0.89 (8 to 4 ebits)" in text
+    assert text.count("plan changes") == 1
+
+
+def test_table_shows_the_decoder_only_if_it_differs():
+    results = build_results(build_sweep(PARTITIONS), [(1,)] * 4)
+    for result in results.configurations:
+        result["decoder"] = "matching"
+    assert "matching" not in str(results)
+    results.configurations[2]["decoder"] = "bp-ensemble"
+    assert re.search(r"hypergraph +bp-ensemble", str(results))
+
+
 def test_different_circuits_are_never_ranked_together():
     sweep = build_sweep({"circuit.distance": [3, 5], "link.fidelity": [0.9, 0.99]})
     groups = build_results(sweep, [(9,), (3,), (7,), (1,)]).compare()["groups"]
@@ -141,7 +204,7 @@ def test_narrow_terminal_loses_columns_instead_of_splitting_numbers():
 
 
 def test_table_shows_users_text_literally():
-    sweep = build_sweep({"seed": [0, 1]}, name="[bold]name")
+    sweep = build_sweep({"qpu.t2": [1, 2]}, name="[bold]name")
     text = str(build_results(sweep, [(0,), "line 3: \x1b[2J [red]"]))
     assert "[bold]name" in text
     assert r"#1 refused: line 3: \x1b[2J [red]" in text

@@ -2,10 +2,11 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from benchmarks.analysis.fit_coverage import measure_coverage
 from qpunet import InvalidInputError, Sweep
-from tests.support.results import SURFACE_CODE, build_results
+from qpunet.analysis.slopes import fit_slope
+from tests.support.results import BASES, SURFACE_CODE, build_results
 
-BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
 FIDELITIES = [0.88, 0.90, 0.92, 0.94, 0.96, 0.98]
 SIZES = [{"circuit.distance": d, "network.qpu_count": n} for d, n in ((3, 2), (5, 2), (7, 3))]
 
@@ -27,20 +28,44 @@ def build_sweep(**axes):
     return Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES, "link.fidelity": FIDELITIES, **axes})
 
 
-def covers_value(figure, expected):
-    low, high = figure["confidence_interval"]
+def covers_value(figure, expected, interval="confidence_interval"):
+    low, high = figure[interval]
     return low <= expected <= high
 
 
-def test_intervals_cover_the_true_values_and_are_tight():
+def test_sampling_intervals_cover_the_true_values_and_are_tight():
     sweep = build_sweep()
     fits = [sample_results(sweep, compute_power_law, s).fit()["fits"][0] for s in range(100)]
     thresholds = [fit["threshold_per_round"] for fit in fits]
     factors = [fit["suppression_factors"][-1] for fit in fits]
     for figures, expected in ((thresholds, 0.93), (factors, 0.07 / 0.02)):
-        assert np.mean([covers_value(figure, expected) for figure in figures]) >= 0.92
-        widths = [np.ptp(figure["confidence_interval"]) for figure in figures]
+        assert np.mean([covers_value(f, expected, "sampling_interval") for f in figures]) >= 0.92
+        widths = [np.ptp(figure["sampling_interval"]) for figure in figures]
         assert np.mean(widths) < 6 * np.std([figure["value"] for figure in figures])
+
+
+@pytest.mark.parametrize(("distance_count", "scatter"), [(2, 0.2), (3, 0.15), (3, 0.4), (5, 0.15)])
+def test_intervals_cover_the_true_values_with_scatter_between_cuts(distance_count, scatter):
+    coverage = measure_coverage("power law", distance_count, scatter, 300, seed=0)
+    assert coverage.threshold_count > 200
+    assert 0.92 <= coverage.threshold <= 0.995 and 0.92 <= coverage.suppression <= 0.995
+
+
+@pytest.mark.parametrize("distance_count", [3, 4, 6])
+def test_without_sampling_error_the_margin_is_that_of_student(distance_count):
+    distances = 3 + 2.0 * np.arange(distance_count)
+    log_rates = -distances + np.random.default_rng(0).normal(0, 0.01, distance_count)
+    slope = fit_slope(distances, log_rates, np.full(distance_count, 1e-6))
+    expected = stats.linregress(distances, log_rates)
+    assert slope.value == pytest.approx(expected.slope)
+    quantile = stats.t.ppf(0.975, distance_count - 2)
+    assert slope.margin == pytest.approx(quantile * expected.stderr, rel=0.07)
+
+
+def test_trend_that_reverses_because_a_distance_drops_out_is_no_threshold():
+    sweep = build_sweep(**{"link.fidelity": [0.9, 0.99]})
+    results = build_results(sweep, [(count,) for count in (2000, 100, 3000, 200, 100, 0)])
+    assert results.fit()["fits"][0]["threshold"] is None
 
 
 def test_majority_vote_has_its_threshold_at_one_half():
@@ -90,7 +115,11 @@ def test_curves_that_do_not_cross_give_a_reason_and_no_threshold():
     sweep = build_sweep(**{"link.fidelity": [0.97, 0.98, 1.0]})
     (fit,) = sample_results(sweep, compute_power_law).fit()["fits"]
     assert fit["threshold"] is fit["threshold_per_round"] is None
-    assert "better from fidelity=0.97 to fidelity=0.98" in fit["reason"]
+    assert fit["reason"] == (
+        "no significant crossing (the fitted rate falls with the distance at fidelity=0.97, 0.98; "
+        "there is no fit at fidelity=1)"
+    )
+    assert [(e["reason"], len(e["configurations"])) for e in fit["left_out"]] == [("no errors", 3)]
     assert [factor["x"] for factor in fit["suppression_factors"]] == [0.97, 0.98]
 
 

@@ -3,7 +3,7 @@ import json
 import pytest
 from scipy import stats
 
-from qpunet import InvalidInputError, Results, Sweep
+from qpunet import Results, Sweep
 from tests.support.results import SURFACE_CODE, build_results
 
 
@@ -54,12 +54,41 @@ def test_merged_results_merge_again_without_counting_twice(tmp_path):
         ({}, {"postselected_detectors": [0]}),
         ({"ebits": 9}, {}),
         ({"faults": 1.5}, {}),
+        ({"routing_digest": "0b"}, {}),
+        ({"engine_version": 1}, {}),
     ],
 )
 def test_different_experiments_stay_apart(outcome, keys):
     merged = run_once((1,)).merge(run_once({"errors": 2, **outcome}, seed=1, **keys))
     assert list_counts(merged) == [(1, 10_000), (2, 10_000)]
-    assert set(merged.compare()["varying_keys"]) > {"seed"}
+    assert len({row["label"] for row in merged.compare()["configurations"]}) == 2
+    assert len(merged.to_task_stats()) == 2
+
+
+@pytest.mark.parametrize("has_digest", [True, False])
+def test_partition_files_count_by_content_and_not_by_name(has_digest, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "a.stim").write_text("CX 0 1\nM 0 1")
+
+    def run_partition(name, qpus, seed):
+        (tmp_path / name).write_text(json.dumps(qpus))
+        plan = {"partition": name}
+        sweep = Sweep(circuit="a.stim", network={"qpu_count": 2}, plan=plan, seed=seed)
+        results = build_results(sweep, [{"errors": 10**seed, "partition": qpus}])
+        if not has_digest:
+            del results.configurations[0]["parameters"]["plan.partition_digest"]
+        return results
+
+    runs = [("cut.json", [0, 1], 0), ("cut.json", [1, 0], 1), ("copy.json", [0, 1], 2)]
+    merged = Results.merge(*(run_partition(*run) for run in runs))
+    assert list_counts(merged) == [(101, 20_000), (10, 10_000)]
+
+
+def test_seed_that_a_json_tool_rounded_counts_once():
+    original, rounded = (run_once((5,), seed=2**60 + offset) for offset in (1, 0))
+    assert list_counts(original.merge(rounded)) == [(5, 10_000)]
+    rounded.configurations[0]["outcome_digest"] = "0b"
+    assert list_counts(original.merge(rounded)) == [(10, 20_000)]
 
 
 def test_seeds_of_random_partitions_are_different_cuts():
@@ -81,11 +110,3 @@ def test_results_without_newer_keys_pool_with_their_defaults():
     for key in ("label", "link.pair_bias", "qpu.tick_barrier", "plan.effort", "plan.file"):
         del result["parameters"][key]
     assert list_counts(old.merge(run_once((2,), seed=1))) == [(3, 20_000)]
-
-
-def test_malformed_file_is_named_with_its_field(tmp_path):
-    document = dict(run_once((1,)))
-    document["configurations"][0]["errors"] = "many"
-    (tmp_path / "results.json").write_text(json.dumps(document))
-    with pytest.raises(InvalidInputError, match=r"results.json: .*configurations\[0\].errors"):
-        Results.from_file(tmp_path)

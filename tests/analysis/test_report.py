@@ -6,10 +6,9 @@ from playwright.sync_api import expect
 
 from qpunet import Sweep
 from tests.support.browser import download_file, measure_overflow, open_page, read_traces
-from tests.support.results import SURFACE_CODE, build_results
+from tests.support.results import BASES, SURFACE_CODE, build_results
 
 MARKUP = "</script><img src=x onerror=window.injected=1><a href='//x'>$title</a>"
-BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
 IS_INSIDE = """(elements, selector) => elements.map((element) => {
   const [inner, outer] = [element, element.closest(selector)].map((e) => e.getBoundingClientRect());
   return inner.top >= outer.top && inner.bottom <= outer.bottom && inner.right <= outer.right + 1;
@@ -36,13 +35,17 @@ def build_sweep(axes, **keys):
     return Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes, **keys)
 
 
+def list_cuts(labels):
+    return [{"label": label, "plan.max_imbalance": index} for index, label in enumerate(labels)]
+
+
 def export_svg_text(page, chart_id):
     _, content = download_file(page, page.locator(f"#{chart_id}").get_by_role("button", name="SVG"))
     return " ".join(ElementTree.fromstring(content).itertext())
 
 
 def test_report_compares_cuts(page, open_report):
-    axes = {"link.fidelity": [0.95, 0.99], "label": ["a", "b", "c"]}
+    axes = {"link.fidelity": [0.95, 0.99], "case": list_cuts("abc")}
     outcomes = [(200, 10), (100, 30), "needs 40 ebits", (0, 10), (0, 30, 0.5), (50, 20)]
     sweep = build_sweep(axes, uncut_reference=True)
     open_report(build_results(sweep, outcomes + [(1, 0)] * (len(sweep) - 6)))
@@ -95,12 +98,37 @@ def test_curves_follow_the_chosen_keys_and_export_what_is_visible(page, open_rep
     assert "circuit.distance" in name and content.startswith(b"\x89PNG")
 
 
+def test_estimated_references_and_changes_of_plan_are_marked(page, open_report):
+    sweep = build_sweep({"qpu.t2": [1, 2, 3]}, uncut_reference=True)
+    cuts = [(90,), (50,), {"errors": 70, "routing_digest": "0b"}]
+    open_report(build_results(sweep, [*cuts, (9,), {"estimated": 1e-6}, (0,)]))
+    traces = page.locator("#curves .plot").evaluate("plot => plot.data")
+    symbols = [
+        symbol
+        for trace in traces
+        if trace["name"] == "uncut (partly estimated)"
+        for symbol, y in zip(trace["marker"]["symbol"], trace["y"], strict=True)
+        if y
+    ]
+    assert symbols == ["circle", "circle-open", "triangle-down-open"]
+    assert read_traces(page, "curves")["other plan than at the lower value"] == ([3], [0.007])
+    assert "open markers: estimated" in export_svg_text(page, "curves")
+
+
+def test_report_shows_the_fit_of_pooled_seeds(page, open_report):
+    sweep = build_sweep({"circuit.distance": [3, 5], "circuit.rounds": [1], "seed": [0, 1]})
+    open_report(build_results(sweep, [(500,), (300,), (50,), (150,)]))
+    expect(page.locator("#fits .factor")).to_have_text([re.compile(r"^4 \(")])
+    expect(page.locator("#fits")).to_contain_text("Pooled seeds 0, 1 at every point")
+    expect(page.locator("#ranking tr[tabindex]")).to_contain_text(["20,000", "20,000"])
+
+
 @pytest.mark.parametrize("width", [1400, 360])
 def test_every_series_has_a_visible_label(page, open_report, width):
     labels = [f"cut {index} {'with a long name ' * (index == 3) * 5}" for index in range(40)]
-    sweep = build_sweep({"label": labels, "link.fidelity": [0.9, 0.99]})
+    sweep = build_sweep({"case": list_cuts(labels), "link.fidelity": [0.9, 0.99]})
     page.set_viewport_size({"width": width, "height": 800})
-    open_report(build_results(sweep, [(count,) for count in range(80)]))
+    open_report(build_results(sweep, [(count, count // 2 + 1) for count in range(80)]))
     assert page.locator("#curves .legendtext").evaluate_all(IS_INSIDE, ".plot") == [True] * 40
     assert page.locator("#curves .nsewdrag").first.bounding_box()["height"] > 250
     assert measure_overflow(page) <= 0
@@ -108,8 +136,8 @@ def test_every_series_has_a_visible_label(page, open_report, width):
 
 def test_printing_shows_every_row_and_column(page, open_report):
     labels = [name * 30 for name in "abc"]
-    sweep = build_sweep({"qpu.t2": range(1, 21), "label": labels})
-    open_report(build_results(sweep, [(count,) for count in range(60)]))
+    sweep = build_sweep({"qpu.t2": range(1, 21), "case": list_cuts(labels)})
+    open_report(build_results(sweep, [(count, count + 1) for count in range(60)]))
     page.set_viewport_size({"width": 700, "height": 900})
     page.emulate_media(media="print")
     page.evaluate("dispatchEvent(new Event('beforeprint'))")
@@ -135,9 +163,10 @@ def test_report_draws_real_plans(page, open_report):
 
 
 def test_users_text_stays_text(page, open_report, tmp_path):
-    (tmp_path / "a.stim").write_text("M 0")
-    circuits = [{"path": tmp_path / "a.stim", "name": name} for name in (MARKUP, "a")]
-    axes = {"circuit": circuits, "label": [MARKUP, "b"]}
+    circuits = [{"path": tmp_path / f"{i}.stim", "name": n} for i, n in enumerate((MARKUP, "a"))]
+    for index, circuit in enumerate(circuits):
+        circuit["path"].write_text(f"M {index}")
+    axes = {"circuit": circuits, "case": list_cuts([MARKUP, "b"])}
     sweep = Sweep(name=MARKUP, network={"qpu_count": 2}, sweep=axes)
     open_report(build_results(sweep, [(1,), (2,), (3,), MARKUP]))
     page.select_option("#group", "all")

@@ -1,6 +1,6 @@
 import pytest
 
-from qpunet import Results
+from qpunet import InvalidInputError, Results
 from tests.support.cluster import create_sweep
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -23,6 +23,10 @@ def test_command_line_python_and_http_merge_and_fit_alike(shared_cluster, tmp_pa
     assert errors[0].equals(errors[1] + errors[2]) and not errors[1].equals(errors[2])
     fit = read_json_output("fit", tmp_path / "all" / "results.json")
     assert fit == merged.fit() == client.request("GET", "/v1/fit", params=query).json()
+    with pytest.raises(InvalidInputError, match="vary = 't1': expected a key that varies"):
+        client.request("GET", "/v1/fit", params=query | {"vary": "t1"})
+    overview = client.request("GET", f"/v1/sweeps/{first.sweep_id}/comparison").json()
+    assert overview["fits"] == first.fit()["fits"]
     assert fit["fits"][0]["suppression_factors"][0]["confidence_interval"][0] > 1
 
 

@@ -38,3 +38,14 @@ def test_stored_sweep_files_keep_their_parameters(results_path):
     [plan] = sweep.plan(index=len(stored) - 1, worker_count=1).configurations
     assert len(sweep) == len(stored)
     assert_includes(plan["parameters"], stored[-1]["parameters"])
+
+
+def test_results_without_engine_version_are_told_apart_by_their_plans(results_path):
+    old = Results.from_file(results_path)
+    assert set(old.to_dataframe()["engine_version"].dropna()) == {1}
+    newer = json.loads(results_path.read_text())
+    planned = [result for result in newer["configurations"] if result["plan"]]
+    for result in planned:
+        result["plan"]["routing_digest"] = "0a"
+    versions = [result["engine_version"] for result in old.merge(newer).configurations]
+    assert versions.count(1) == versions.count(2) == len(planned)

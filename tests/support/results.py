@@ -1,10 +1,13 @@
 """Results documents with chosen counts, for tests that need no cluster."""
 
 from qpunet import Results
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.spec.batches import LinkStatistics, Tally
+from qpunet.spec.configuration import hash_circuit_text
 from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
 
 SURFACE_CODE = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}
+BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
 
 
 def build_plan(**changes):
@@ -12,6 +15,9 @@ def build_plan(**changes):
     qpu = {"qubit_count": 1, "comm_qubits": 4, "detector_count": 10, "pairs_per_shot": 8}
     return {
         "tick_s": 1e-6,
+        "qubit_count": 2,
+        "pairs_by_style": {"gate": 8},
+        "routing_digest": "0a",
         "observable_count": 1,
         "measurement_count": 3,
         "ebits_per_shot": 8,
@@ -57,16 +63,33 @@ def build_result(
     predicted=None,
     estimated=None,
     state="completed",
+    engine_version=ENGINE_VERSION,
+    **plan_changes,
 ):
+    """By default, configurations have one plan if they have the same `plan` options."""
     totals = CommittedTotals(
         Tally(shots, errors=errors, observable_errors=[errors]),
         LinkStatistics(duration=shots * 1000, link_ebit_count=[shots * ebits]),
         {"decoder_cpu_ns": 2 * 10**9, "link_bytes": 7},
     )
+    options = configuration.plan.model_dump_json(exclude={"partition_name"})
     plan = build_plan(
-        ebits_per_shot=ebits, expected_faults={"circuit": faults}, predicted_error_rate=predicted
+        ebits_per_shot=ebits,
+        expected_faults={"protocol": faults / 2, "circuit": faults / 2},
+        predicted_error_rate=predicted,
+        routing_digest=hash_circuit_text(options),
     )
-    estimate = estimated and build_estimate(estimated)
     return build_configuration_result(
-        index, configuration, state, plan=plan, totals=totals, estimate=estimate
+        index,
+        configuration,
+        state,
+        plan=plan | plan_changes,
+        engine_version=engine_version,
+        totals=totals,
+        estimate=estimated and build_estimate(estimated),
     )
+
+
+def list_cases(keys, *rows):
+    """Return a `case` list. `keys` are separated by spaces."""
+    return [dict(zip(keys.split(), row, strict=True)) for row in rows]

@@ -1,56 +1,116 @@
-"""Combines a memory experiment's X and Z bases into the probability of either logical error."""
+"""Combines an experiment's X and Z bases into the probability of either logical error."""
 
-import dataclasses
+import itertools
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Hashable, Iterator, Sequence
+from typing import NamedTuple
 
-from qpunet.analysis.dimensions import SAMPLING_KEYS
-from qpunet.analysis.rows import COST_METRICS, Point, Row, group_rows
+from qpunet.analysis.keys import DIGEST_KEYS, USED_DECODER_KEY
+from qpunet.analysis.rows import COST_METRICS, LABEL_SEPARATOR, Point, Row, group_by
 
-BASIS_LETTER = re.compile(r"(?<![a-z])[xz](?![a-z])(?!(?<=\d.)\d)", re.IGNORECASE)
+_BASIS_LETTER = re.compile(r"(?<![a-z])[xz](?![a-z])(?!(?<=\d.)\d)", re.IGNORECASE)
 """The basis in a circuit's name, as in `rotated_memory_x` or `Z_d5.stim`, but not in `3x3`."""
 
-COMBINED_BASIS = "x+z"
-_UNPAIRED_KEYS = ("circuit.generator", "circuit.digest", "label", *SAMPLING_KEYS)
+_COMBINED_BASIS = "x+z"
+_CIRCUIT_KEYS = ("circuit.generator", "circuit.digest")
+_FILE_KEYS = (*_CIRCUIT_KEYS, *DIGEST_KEYS.values())
 
 
-def _combine_points(metric: str, x: Point, z: Point) -> Point:
-    """Costs are averaged. The distances to the bounds of two rates add in quadrature."""
+class Combination(NamedTuple):
+    """The rows of X plus Z, and the pairs of bases that have none because their plans differ."""
+
+    rows: list[Row]
+    mismatches: list[tuple[Row, Row]]
+
+
+def get_basis(row: Row) -> str:
+    """Return "x", "z", "x+z", or "" for a circuit whose name has no basis."""
+    if len(row.results) > 1:
+        return _COMBINED_BASIS
+    return "".join(_BASIS_LETTER.findall(row.parameters["circuit"])).lower()[-1:]
+
+
+def _bound_correlation(x: Row, z: Row) -> float:
+    """Return an upper bound on the correlation of the errors of two bases' shots.
+
+    Shots that share their waits are independent given the waits. No wait raises the probability of
+    an error above m = 1 - 2^-observables, so the waits cause at most the share m of its variance.
+    """
+    x_digests, z_digests = (
+        {run.get("timeline_digest") for run in result.get("pooled_from", [result])} - {None}
+        for result in (*x.results, *z.results)
+    )
+    if x_digests.isdisjoint(z_digests):
+        return 0.0
+    return 1 - math.pow(0.5, max(len(row.results[0]["observable_errors"]) for row in (x, z)))
+
+
+def _combine_points(metric: str, x: Point, z: Point, correlation: float) -> Point:
+    """Costs are averaged. The margins of two rates add as standard deviations do."""
     if metric in (*COST_METRICS, "faults"):
         mean = (x.value + z.value) / 2
         return Point(mean, mean, mean)
+
+    def add_margins(x_margin: float, z_margin: float) -> float:
+        a, b = (1 - z.value) * x_margin, (1 - x.value) * z_margin
+        return math.sqrt(a * a + b * b + 2 * correlation * a * b)
+
     value = x.value + z.value - x.value * z.value
-    below = math.hypot((1 - z.value) * (x.value - x.low), (1 - x.value) * (z.value - z.low))
-    above = math.hypot((1 - z.value) * (x.high - x.value), (1 - x.value) * (z.high - z.value))
+    below = add_margins(x.value - x.low, z.value - z.low)
+    above = add_margins(x.high - x.value, z.high - z.value)
     is_estimated = x.is_estimated or z.is_estimated
     return Point(value, max(value - below, 0.0), min(value + above, 1.0), is_estimated)
 
 
 def _combine_rows(x: Row, z: Row) -> Row:
-    parameters = {
-        key: value if z.parameters.get(key) == value else None
-        for key, value in x.parameters.items()
+    parameters = dict(x.parameters)
+    for key in (*DIGEST_KEYS, *DIGEST_KEYS.values(), USED_DECODER_KEY):
+        if parameters[key] != z.parameters[key]:
+            parameters[key] = f"{parameters[key]}+{z.parameters[key]}"
+    letters = zip(x.parameters["circuit"], z.parameters["circuit"], strict=True)
+    name = "".join(a if a == b else _COMBINED_BASIS for a, b in letters)
+    parameters |= {
+        "circuit": name,
+        "circuit.generator": parameters["circuit.generator"] and name,
+        "label": LABEL_SEPARATOR.join(sorted({*x.labels, *z.labels})) or None,
     }
-    points = {m: _combine_points(m, x.points[m], z.points[m]) for m in x.points if m in z.points}
-    return Row(f"{x.index}+{z.index}", parameters, points, x.results + z.results)
+    correlation = _bound_correlation(x, z)
+    points = {
+        metric: _combine_points(metric, point, z.points[metric], correlation)
+        for metric, point in x.points.items()
+        if metric in z.points
+    }
+    index = f"{x.index}+{z.index}"
+    return Row(index, parameters, points, x.results + z.results, x.sources + z.sources)
 
 
-def _get_basis(row: Row) -> str:
-    return "".join(BASIS_LETTER.findall(row.results[0]["parameters"]["circuit"])).lower()[-1:]
+def _identify_pair(row: Row, ignored_keys: Sequence[str], letter_count: int) -> Hashable:
+    """Ignore the last `letter_count` basis letters of the circuit's name, or all for 0."""
+    name = _BASIS_LETTER.sub("\0", row.parameters["circuit"][::-1], letter_count)
+    has_values = tuple(row.settings[key] is not None for key in ignored_keys)
+    return name, has_values, row.identify_settings(ignored_keys)
 
 
-def _rename_circuit(row: Row) -> Row:
-    name = BASIS_LETTER.sub(COMBINED_BASIS, row.parameters["circuit"])
-    return dataclasses.replace(row, parameters={**row.parameters, "circuit": name})
+def _list_pairs(
+    rows: Sequence[Row], ignored_keys: Sequence[str], letter_count: int
+) -> Iterator[tuple[Row, Row]]:
+    for group in group_by(rows, lambda row: _identify_pair(row, ignored_keys, letter_count)):
+        x_rows, z_rows = ([row for row in group if get_basis(row) == basis] for basis in "xz")
+        yield from itertools.product(x_rows, z_rows)
 
 
-def combine_bases(rows: Sequence[Row]) -> list[Row]:
-    """Return a row for each two whose circuits' names differ in x and z, with all else equal."""
-    keys = {key for row in rows for key in row.parameters}
-    paired_keys = [key for key in keys if not key.startswith(_UNPAIRED_KEYS)]
-    combined: list[Row] = []
-    for group in group_rows(map(_rename_circuit, rows), paired_keys):
-        x_rows, z_rows = ([row for row in group if _get_basis(row) == basis] for basis in "xz")
-        combined += map(_combine_rows, x_rows, z_rows)
-    return combined
+def combine_bases(rows: Sequence[Row]) -> Combination:
+    """Pair the rows that have one plan, and differ only in the x and z of their circuits' names."""
+    unpaired = dict.fromkeys(row for row in rows if get_basis(row))
+    pairs = []
+    # Closest first: each basis may have its own plan file, and its own directory.
+    for letter_count, ignored_keys in itertools.product((1, 0), (_CIRCUIT_KEYS, _FILE_KEYS)):
+        for x, z in _list_pairs([*unpaired], ignored_keys, letter_count):
+            is_planned = x.routing and z.routing
+            is_match = x.routing == z.routing if is_planned else ignored_keys is _CIRCUIT_KEYS
+            if is_match and x in unpaired and z in unpaired:
+                del unpaired[x], unpaired[z]
+                pairs.append((x, z))
+    combined = [_combine_rows(*pair) for pair in sorted(pairs, key=lambda pair: pair[0].index)]
+    return Combination(combined, [*_list_pairs([*unpaired], _FILE_KEYS, 0)])

@@ -1,132 +1,193 @@
-"""Compares the cuts of a sweep. The terminal, the report and the dashboard all show this document.
+"""Compares the cuts of a sweep.
 
-Configurations are ranked within a group, in which only the cut differs. A configuration on one
-QPU is an uncut reference if its circuit is also cut, and is then outside every ranking.
+Rows are ranked within a group, which has one engine, one circuit and one set of hardware values. A
+row on one QPU is an uncut reference if its circuit is also cut, and is then outside every ranking.
 """
 
-import dataclasses
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
-from qpunet.analysis.bases import combine_bases
-from qpunet.analysis.dimensions import DEFAULT_PARAMETERS, SAMPLING_KEYS, ParameterSpace
-from qpunet.analysis.formatting import describe_parameters, format_parameter
-from qpunet.analysis.ranking import describe_estimate_command, rank_group
-from qpunet.analysis.rows import Row, build_rows, group_rows, identify_values
+from qpunet.analysis.axes import build_axes
+from qpunet.analysis.bases import Combination
+from qpunet.analysis.formatting import describe_parameters, format_list, format_parameter
+from qpunet.analysis.keys import (
+    DEFAULT_PARAMETERS,
+    ENGINE_KEY,
+    PLANNING_PREFIXES,
+    SAMPLING_KEYS,
+    USED_DECODER_KEY,
+)
+from qpunet.analysis.naming import list_varying_keys
+from qpunet.analysis.ranking import rank_group
+from qpunet.analysis.rows import Row, group_by, group_rows
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
 
-_PLAN_PREFIXES = ("plan.", "label", *SAMPLING_KEYS)
-_NETWORK_PREFIXES = (*_PLAN_PREFIXES, "network.")
-_OPTION_PREFIXES = (*_NETWORK_PREFIXES, "link.purification_rounds", "decoder", "budget.")
-_REFERENCE_IGNORED_PREFIXES = (*_NETWORK_PREFIXES, "link.", "budget.")
-_MAIN_KEYS = ("network.qpu_count", "link.fidelity", "qpu.t2")
-_CIRCUIT_KEYS = ("circuit", "circuit.digest", "circuit.distance", "circuit.rounds", "circuit.noise")
+_OPTION_PREFIXES = (*PLANNING_PREFIXES, "label", "decoder", USED_DECODER_KEY, "link.borrow_depth")
+_CUT_PREFIXES = (*_OPTION_PREFIXES, "network.")
+_CIRCUIT_PREFIXES = ("circuit", ENGINE_KEY)
+_REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.", "qpu.override")
+_COUNT_KEYS = ("requested_shots", "committed_shots", "discards", "errors")
 
 
-def split_references(rows: Sequence[Row]) -> tuple[list[Row], list[Row]]:
-    """Return the cuts and the uncut references among `rows`."""
-    reference_indices = set()
-    for group in group_rows(rows, _CIRCUIT_KEYS):
-        uncut = [row for row in group if row.parameters["network.qpu_count"] == 1]
+def is_appended_reference(row: Row) -> bool:
+    """Return whether `row` has the network of the configurations that `uncut_reference` appends."""
+    network = row.settings["network.qpu_count"], row.settings["network.data_qubits"]
+    return network == (1, MAX_QPU_SIZE)
+
+
+def _list_keys(rows: Sequence[Row], prefixes: tuple[str, ...]) -> list[str]:
+    keys = set[str]().union(*(table for row in rows for table in (row.parameters, row.settings)))
+    return [key for key in keys if key.startswith(prefixes)]
+
+
+def _find_references(rows: Sequence[Row]) -> set[Row]:
+    references = set[Row]()
+    for group in group_rows(rows, _list_keys(rows, _CIRCUIT_PREFIXES)):
+        uncut = [row for row in group if row.settings["network.qpu_count"] == 1]
         if len(uncut) == len(group):  # A small code fits one QPU, beside `uncut_reference`'s.
-            uncut = [r for r in uncut if r.parameters["network.data_qubits"] == MAX_QPU_SIZE]
+            uncut = [*filter(is_appended_reference, uncut)]
         if len(uncut) < len(group):
-            reference_indices |= {row.index for row in uncut}
-    return (
-        [row for row in rows if row.index not in reference_indices],
-        [row for row in rows if row.index in reference_indices],
-    )
+            references.update(uncut)
+    return references
 
 
-def _choose_group_keys(space: ParameterSpace, row_count: int) -> tuple[list[str], bool]:
-    """Hold as many keys fixed as leave something to compare. Circuits are never mixed.
+def _group_cuts(cuts: Sequence[Row], free_keys: Sequence[str]) -> list[list[Row]]:
+    return group_by(cuts, lambda row: row.identify_settings(free_keys))
 
-    Returns:
-        The keys, and whether the configurations of a group share their hardware values.
+
+def _choose_free_keys(cuts: Sequence[Row]) -> tuple[list[str], bool]:
+    """Return the keys that may differ in a group, and whether the hardware is not among them.
+
+    Each network has its own group only if all networks have the same two or more options, so that
+    no option is kept from a ranking. The hardware may differ only if nothing else does.
     """
-    for free_prefixes in (_PLAN_PREFIXES, _NETWORK_PREFIXES, _OPTION_PREFIXES):
-        keys = [key for key in space.varying_keys if not key.startswith(free_prefixes)]
-        if space.count_values(*keys) < row_count:
-            return keys, True
-    return [key for key in space.varying_keys if key.startswith("circuit")], False
+    option_keys, cut_keys = _list_keys(cuts, _OPTION_PREFIXES), _list_keys(cuts, _CUT_PREFIXES)
+    groups = [group for group in _group_cuts(cuts, cut_keys) if len(group) > 1]
+    if not groups:
+        return [k for k in _list_keys(cuts, ("",)) if not k.startswith(_CIRCUIT_PREFIXES)], False
+    for group in groups:
+        networks = _group_cuts(group, option_keys)
+        option_count = max(len(group_rows(group, option_keys)), 2)
+        if any(len(group_rows(network, option_keys)) < option_count for network in networks):
+            return cut_keys, True
+    return option_keys, True
+
+
+def _find_outsiders(groups: Sequence[list[Row]], free_keys: Sequence[str]) -> dict[Row, list[Row]]:
+    """Return, by the first row of each group, what its circuit has on other hardware only.
+
+    Those are the cuts that the group lacks, and the rows that are alone on their hardware.
+    """
+    members = {group[0]: group for group in groups}
+    outsiders = {}
+    for firsts in group_rows(members, _list_keys([*members], _CIRCUIT_PREFIXES)):
+        alone = [first for first in firsts if len(members[first]) == 1]
+        ranked = [row for first in firsts if len(members[first]) > 1 for row in members[first]]
+        cuts = [*map(set, group_rows(ranked, free_keys))]
+        for first in firsts:
+            absent = (row for cut in cuts if cut.isdisjoint(members[first]) for row in cut)
+            outsiders[first] = [*alone, *absent] if len(members[first]) > 1 else []
+    return outsiders
 
 
 def _describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence[str]) -> str:
     """Name the main values that all cuts share, and every other one that is not the default."""
+    main_keys = ("network.qpu_count", "link.fidelity", "qpu.t2")
     keys = [
         key
         for key, value in parameters.items()
-        if (key in _MAIN_KEYS or value != DEFAULT_PARAMETERS.get(key))
-        and key not in varying_keys
-        and not (key.startswith(SAMPLING_KEYS) or key.endswith(("digest", "generator")))
+        if (key in main_keys or value != DEFAULT_PARAMETERS.get(key))
+        and key not in (*varying_keys, *SAMPLING_KEYS, ENGINE_KEY, USED_DECODER_KEY)
+        and not key.endswith(("digest", "generator"))
     ]
     return describe_parameters(parameters, keys)
 
 
-def _compare_rows(
-    rows: Sequence[Row], space: ParameterSpace, group_keys: Sequence[str], estimate_hint: str
+@dataclass(frozen=True)
+class _Comparer:
+    """Builds the `configurations` and `groups` of the single bases, or of X plus Z."""
+
+    varying_keys: Sequence[str]
+    free_keys: Sequence[str]
+    references: set[Row]
+    estimate_hint: str
+
+    def _build_entry(self, row: Row, reference: Row | None, original: Row) -> Document:
+        is_uncut, parameters = row in self.references, row.parameters
+        row_keys = [key for key in self.varying_keys if key in self.free_keys]
+        return {
+            "index": row.index,
+            "indices": [source["index"] for source in row.sources],
+            "is_combined": len(row.results) > 1,
+            "is_uncut": is_uncut,
+            "reference": reference and reference.index,
+            "same_plan_as": original.index if row.routing and original is not row else None,
+            "label": "uncut" if is_uncut else describe_parameters(parameters, self.varying_keys),
+            "cut": parameters["label"] or describe_parameters(parameters, row_keys) or "cut",
+            "values": {k: format_parameter(k, parameters.get(k)) for k in self.varying_keys},
+            "parameters": {key: parameters.get(key) for key in self.varying_keys},
+            "state": min((r["state"] for r in row.results), key=lambda state: state == "completed"),
+            **{key: row.results[0][key] for key in _COUNT_KEYS if len(row.results) == 1},
+            "points": row.points,
+        }
+
+    def build_section(self, rows: Sequence[Row]) -> Document:
+        cuts = [row for row in rows if row not in self.references]
+        ignored = _list_keys(rows, _REFERENCE_IGNORED_PREFIXES)
+        by_settings = {r.identify_settings(ignored): r for r in rows[::-1] if r in self.references}
+        references = {row: by_settings.get(row.identify_settings(ignored)) for row in cuts}
+        originals: dict[Hashable, Row] = {row.identity.experiment: row for row in rows[::-1]}
+        groups = _group_cuts(cuts, self.free_keys)
+        group_keys = [key for key in self.varying_keys if key not in self.free_keys]
+        outsiders = _find_outsiders(groups, self.free_keys)
+        return {
+            "configurations": [
+                self._build_entry(row, references.get(row), originals[row.identity.experiment])
+                for row in rows
+            ],
+            "groups": [
+                {
+                    "label": describe_parameters(group[0].parameters, group_keys),
+                    **rank_group(group, self.estimate_hint, outsiders[group[0]]),
+                    "references": sorted({r.index for row in group if (r := references[row])}),
+                }
+                for group in groups
+            ],
+        }
+
+
+def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
+    notes = []
+    if len(versions := {row.settings[ENGINE_KEY] for row in rows}) > 1:
+        notes.append(
+            f"Engine versions {' and '.join(map(str, sorted(versions)))} simulate different "
+            "physical models, so their results are never ranked, pooled or fitted together."
+        )
+    if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
+        notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")
+    return notes
+
+
+def compare_rows(
+    rows: Sequence[Row], combination: Combination, swept_keys: Sequence[str], estimate_hint: str
 ) -> Document:
-    cuts, references = split_references(rows)
-    reference_indices = {row.index for row in references}
-    keys = {key for row in references for key in row.parameters}
-    shared_keys = [key for key in keys if not key.startswith(_REFERENCE_IGNORED_PREFIXES)]
-    by_values = {identify_values(r.parameters, shared_keys): r.index for r in references[::-1]}
-    row_references = {
-        r.index: by_values.get(identify_values(r.parameters, shared_keys)) for r in cuts
-    }
+    """Return the comparison of pooled `rows`. `swept_keys` only order the columns."""
+    references = _find_references([*rows, *combination.rows])
+    cuts = [row for row in rows if row not in references]
+    keys = list_varying_keys(cuts)
+    varying_keys = list(dict.fromkeys([*filter(keys.__contains__, swept_keys), *keys]))
+    free_keys, has_comparable_cuts = _choose_free_keys(cuts)
+    comparer = _Comparer(varying_keys, free_keys, references, estimate_hint)
+    combined_cuts = [row for row in combination.rows if row not in references]
     return {
-        "configurations": [
-            {
-                "index": row.index,
-                "is_uncut": row.index in reference_indices,
-                "has_different_plans": row.has_different_plans,
-                "reference": row_references.get(row.index),
-                "label": "uncut"
-                if row.index in reference_indices
-                else describe_parameters(row.parameters, space.varying_keys),
-                "values": {
-                    key: format_parameter(key, row.parameters.get(key))
-                    for key in space.varying_keys
-                },
-                "points": row.points,
-            }
-            for row in rows
-        ],
-        "groups": [
-            {
-                "label": describe_parameters(group[0].parameters, group_keys),
-                **rank_group(group, estimate_hint),
-                "references": sorted(
-                    {index for row in group if (index := row_references[row.index]) is not None}
-                ),
-            }
-            for group in group_rows(cuts, group_keys)
-        ],
-    }
-
-
-def compare_configurations(
-    results: Mapping[str, Any], sweep_argument: str | None = None
-) -> Document:
-    """Return the comparison of a results document, partial or final. The manual lists its fields.
-
-    Args:
-        sweep_argument: what names the sweep in `qpunet estimate`, if not its ID.
-    """
-    rows = build_rows(results["configurations"])
-    cuts, _ = split_references(rows)
-    space = ParameterSpace(cuts, results["swept_keys"])
-    group_keys, has_rival_cuts = _choose_group_keys(space, len(cuts))
-    estimate_hint = describe_estimate_command(
-        results["configurations"], sweep_argument or results["sweep_id"]
-    )
-    return {
-        "varying_keys": space.varying_keys,
-        "row_keys": [key for key in space.varying_keys if key not in group_keys],
-        "dimensions": [*map(dataclasses.asdict, space.dimensions)],
-        "fixed_label": _describe_fixed_values(cuts[0].parameters, space.varying_keys),
-        "has_rival_cuts": has_rival_cuts,
-        **_compare_rows(rows, space, group_keys, estimate_hint),
-        "combined": _compare_rows(combine_bases(rows), space, group_keys, estimate_hint),
+        "varying_keys": varying_keys,
+        "row_keys": [key for key in varying_keys if key in free_keys],
+        "axes": build_axes([*cuts, *combined_cuts], varying_keys),
+        "fixed_label": _describe_fixed_values(cuts[0].parameters, varying_keys),
+        "has_comparable_cuts": has_comparable_cuts,
+        "notes": _list_notes(rows, combination),
+        **comparer.build_section(rows),
+        "combined": comparer.build_section(combination.rows),
     }

@@ -1,84 +1,78 @@
 """Error rates by code distance, with their fits, as tables for a terminal or a notebook."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 
 from rich.console import Group, RenderableType
 from rich.text import Text
 
-from qpunet.analysis.curves import CurveFamily
-from qpunet.analysis.fitting import fit_family
 from qpunet.analysis.formatting import MISSING, format_parameter, make_printable, shorten_key
-from qpunet.analysis.rows import Point, Row
+from qpunet.analysis.rows import Point, group_by
 from qpunet.analysis.tables import build_table, format_point
 from qpunet.spec.aliases import Document
 
 _LEGEND = (
     "Brackets and +- give 95% intervals. <: an upper bound. est.: estimated, not sampled.\n"
-    "suppression: the factor by which the rate falls when the distance grows by 2."
+    "suppression: the factor by which the rate falls when the distance grows by 2.\n"
+    "A fit's interval includes the scatter between the cuts of different distances."
 )
 
 
-def _format_fitted_value(figure: Document | None) -> str:
+def _format_fitted_value(figure: Document | None, interval: str = "confidence_interval") -> str:
     """Show the digits that the interval resolves."""
     if figure is None:
         return MISSING
-    value, (low, high) = figure["value"], figure["confidence_interval"]
+    value, (low, high) = figure["value"], figure[interval]
     decimals = max(1 - math.floor(math.log10(min(high - low, value) or value)), 0)
     return f"{value:.{decimals}f} ({low:.{decimals}f}..{high:.{decimals}f})"
 
 
-def _format_cell(point: Point | None) -> str:
+def _format_cell(entry: Document) -> str:
+    point = entry["rate"] and Point(*entry["rate"])
     if point is None or not point.value:
         return format_point(point)
     return f"{format_point(point)} +-{(point.high - point.low) / 2 / point.value:.0%}"
 
 
-def describe_threshold(fit: Document) -> str:
-    """Return the thresholds of one entry of a fit's `fits`, or why there is none."""
-    sentences = [
-        f"Threshold of the rate per {unit}: {fit['x_key']} = {_format_fitted_value(fit[key])}."
-        for unit, key in (("shot", "threshold"), ("round", "threshold_per_round"))
-        if fit[key]
-    ]
-    if fit["reason"]:
-        sentences.insert(0, f"No threshold of the rate per shot: {fit['reason']}.")
-    return "\n".join(sentences)
+def _describe_thresholds(fit: Document) -> Iterator[str]:
+    for unit, suffix in (("shot", ""), ("round", "_per_round"))[: 1 + fit["is_per_round"]]:
+        if threshold := fit[f"threshold{suffix}"]:
+            yield (
+                f"Threshold of the rate per {unit}: {fit['x_key']} = "
+                f"{_format_fitted_value(threshold)}; with sampling error alone, "
+                f"{_format_fitted_value(threshold, 'sampling_interval')}."
+            )
+        else:
+            yield f"No threshold of the rate per {unit}: {fit[f'reason{suffix}']}."
 
 
-def _describe_shots(rows: Sequence[Row]) -> str:
-    counts = sorted({result["committed_shots"] for row in rows for result in row.results})
-    return " to ".join(f"{count:,}" for count in dict.fromkeys([counts[0], counts[-1]]))
-
-
-def _build_family(family: CurveFamily) -> Iterator[RenderableType]:
-    fit = fit_family(family)
+def _build_fit(fit: Document) -> Iterator[RenderableType]:
     factors = {factor["x"]: factor for factor in fit["suppression_factors"]}
-    rows = family.list_rows()
-    has_rounds = all(result["rounds"] for row in rows for result in row.results)
-    metric, unit = ("round_rate", "round") if has_rounds else ("rate", "shot")
+    x_key, unit = fit["x_key"], "round" if fit["is_per_round"] else "shot"
 
-    def format_cells(x: float | None, by_distance: Mapping[int, Row]) -> list[str]:
-        points = {distance: row.points.get(metric) for distance, row in by_distance.items()}
+    def format_cells(points: list[Document]) -> list[str]:
+        cells = {point["distance"]: _format_cell(point) for point in points}
         return [
-            format_parameter(family.x_key, x) if family.x_key else "",
-            *(_format_cell(points.get(distance)) for distance in family.distances),
-            _format_fitted_value(factors.get(x)),
+            format_parameter(x_key, points[0]["x"]) if x_key else "",
+            *(cells.get(distance, MISSING) for distance in fit["distances"]),
+            _format_fitted_value(factors.get(points[0]["x"])),
         ]
 
-    if family.label:
-        yield Text(make_printable(family.label), style="bold")
-    yield Text(f"Logical error rate per {unit}; {_describe_shots(rows)} committed shots each")
-    headers = [
-        shorten_key(family.x_key or ""),
-        *(f"d={d}" for d in family.distances),
-        "suppression",
-    ]
-    yield build_table(headers, (format_cells(*entry) for entry in family.rows.items()))
-    yield Text(f"{describe_threshold(fit)}\n" if family.x_key else "")
+    if fit["label"]:
+        yield Text(make_printable(fit["label"]), style="bold")
+    counts = sorted(point["committed_shots"] for point in fit["points"])
+    shots = " to ".join(f"{count:,}" for count in dict.fromkeys([counts[0], counts[-1]]))
+    yield Text(f"Logical error rate per {unit}; {shots} committed shots each")
+    distances = (f"d={distance}" for distance in fit["distances"])
+    headers = [shorten_key(x_key or ""), *distances, f"suppression per {unit}"]
+    yield build_table(headers, map(format_cells, group_by(fit["points"], lambda p: p["x"])))
+    if x_key:
+        yield from map(Text, _describe_thresholds(fit))
+    yield from map(Text, [*fit["notes"], ""])
 
 
-def build_curve_tables(families: Sequence[CurveFamily]) -> RenderableType:
-    """Return each family's rates by distance, its suppression factors and its threshold."""
-    parts = (part for family in families for part in _build_family(family))
-    return Group(*parts, Text(_LEGEND, style="dim"))
+def build_curve_tables(document: Document) -> RenderableType:
+    """Return the `fits` of `document` with their rates by distance, and its `left_out`."""
+    parts = (part for fit in document["fits"] for part in _build_fit(fit))
+    notes = (Text(entry["note"]) for entry in document["left_out"])
+    return Group(*parts, *notes, Text(_LEGEND, style="dim"))

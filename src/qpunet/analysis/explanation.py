@@ -14,7 +14,8 @@ from qpunet.analysis.formatting import (
     format_rate,
     make_printable,
 )
-from qpunet.analysis.rows import Result, predict_cpu_seconds, sum_expected_faults
+from qpunet.analysis.identity import Result
+from qpunet.analysis.rows import predict_cpu_seconds, sum_expected_faults
 from qpunet.analysis.tables import build_table
 from qpunet.spec.units import format_time
 
@@ -26,7 +27,7 @@ def _describe_budget(parameters: Mapping[str, Any]) -> str:
     return f"met ({limits})" if limits else "no limits"
 
 
-def _list_facts(result: Result) -> Iterator[tuple[str, str]]:
+def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
     plan, predicted = result["plan"], result["plan"]["predicted"]
     ebits, faults = format_number(result["ebits_per_shot"]), sum_expected_faults(result) or 0
     styles, sources = (format_figure(k, plan[k]) for k in ("pairs_by_style", "expected_faults"))
@@ -81,7 +82,7 @@ def _explain_plan(result: Result, swept_keys: Sequence[str]) -> Iterator[Rendera
     if result["plan"] is None:
         yield Text(make_printable(f"{result['state']}: {result['reason']}") + "\n")
         return
-    yield from (Text(f"{name:<18}{value}") for name, value in _list_facts(result))
+    yield from (Text(f"{name:<18}{value}") for name, value in _list_summary_fields(result))
     yield _build_section("Busiest QPUs", _sort_by_load(result["qpus"]))
     yield _build_section("Busiest links", _sort_by_load(result["links"]))
     yield _build_section("Alternatives considered", result["plan"]["alternatives"])

@@ -12,6 +12,8 @@ MISSING = "-"
 
 _TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "max_duration", "_s")
 _MAX_LIST_TEXT_LENGTH = 24
+_MAX_LISTED_COUNT = 8
+_DIGEST_LENGTH = 12
 _CPU_TIME_UNITS = ((3600, "hours"), (60, "minutes"), (1, "seconds"))
 
 
@@ -67,7 +69,9 @@ def _format_scalar(key: str, value: object) -> str:
     if isinstance(value, float):
         is_round_time = key.endswith(_TIME_SUFFIXES) and float(f"{value:.3g}") == value
         return format_time(value) if is_round_time else f"{value:.12g}"
-    return MISSING if value is None else make_printable(str(value))
+    if value is None:
+        return MISSING
+    return make_printable(str(value)[: _DIGEST_LENGTH if key.endswith("digest") else None])
 
 
 def shorten_key(key: str) -> str:
@@ -82,3 +86,10 @@ def describe_parameters(parameters: Mapping[str, Any], keys: Sequence[str]) -> s
         for key in keys
         if parameters.get(key) is not None
     )
+
+
+def format_list(items: Sequence[str], separator: str = ", ") -> str:
+    """Join the first of `items`, and count the others."""
+    listed = separator.join(items[:_MAX_LISTED_COUNT])
+    omitted_count = len(items) - _MAX_LISTED_COUNT
+    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed

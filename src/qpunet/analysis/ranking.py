@@ -4,23 +4,23 @@ import bisect
 import math
 from collections.abc import Iterable, Mapping, Sequence
 
-from qpunet.analysis.formatting import format_cpu_time
-from qpunet.analysis.rows import COST_METRICS, Point, Result, Row
+from qpunet.analysis.formatting import format_cpu_time, format_list
+from qpunet.analysis.identity import Result
+from qpunet.analysis.rows import COST_METRICS, Point, Row
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import DEFAULT_PRECISION
 from qpunet.spec.estimates import needs_estimate, predict_estimate_cpu_seconds
+from qpunet.spec.states import ACTIVE_STATES
 
 _PREDICTION_RESOLUTION = 1.3
 """The order of two predictions is reliable only if their ratio exceeds this."""
-
-_MAX_LISTED_COUNT = 8
-_ACTIVE_STATES = ("queued", "running")
 
 
 def are_distinguishable(first: Point, second: Point) -> bool:
     """Return whether the 95% interval of the difference of two rates excludes zero.
 
-    The interval combines both rates' own intervals in quadrature (Newcombe's method).
+    The interval combines both rates' own intervals in quadrature (Newcombe's method). Shared waits
+    correlate two rates positively, which only makes their difference more precise.
     """
     lower, higher = sorted((first, second))
     margin = math.hypot(lower.high - lower.value, higher.value - higher.low)
@@ -53,9 +53,7 @@ def _find_pareto_fronts(scored: Iterable[tuple[tuple[float, ...], Row]]) -> Docu
 
 
 def _list_indices(rows: Sequence[Row]) -> str:
-    listed = ", ".join(f"#{row.index}" for row in rows[:_MAX_LISTED_COUNT])
-    omitted_count = len(rows) - _MAX_LISTED_COUNT
-    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
+    return format_list([f"#{row.index}" for row in rows])
 
 
 def _lacks_estimate(result: Result) -> bool:
@@ -83,13 +81,13 @@ def describe_estimate_command(results: Iterable[Result], sweep_argument: str | N
 
 
 def _is_active(result: Mapping[str, object] | None) -> bool:
-    return bool(result and result["state"] in _ACTIVE_STATES)
+    return bool(result and result["state"] in ACTIVE_STATES)
 
 
 def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_hint: str) -> str:
     best = ranked[0]
     point = best.points.get("rate")
-    results = [result for row in ranked for result in row.results]
+    results = [result for row in ranked for result in row.sources]
     is_partial = any(_is_active(result) or _is_active(result.get("estimate")) for result in results)
     subject = f"{'So far, ' * is_partial}#{best.index}"
     if not tied:
@@ -122,51 +120,67 @@ def _are_tied(best: Row, other: Row) -> bool:
     )
 
 
-def rank_group(rows: Sequence[Row], estimate_hint: str) -> Document:
+def _get_rank_order(row: Row) -> tuple[object, ...]:
+    """Of equal scores, the tighter interval leads, so that the order of rows decides no tie."""
+    return _score_row(row), row.measured_point.width if row.measured_point else ()
+
+
+def _describe_outsiders(best: Row, outsiders: Iterable[Row]) -> str:
+    better = [
+        row
+        for row in outsiders
+        if bool(row.measured_point) == bool(best.measured_point)
+        and _score_row(row) < _score_row(best)
+        and not _are_tied(row, best)
+    ]
+    better.sort(key=lambda row: (_score_row(row), row.index))
+    return f"On other hardware, the rate is lower for {_list_indices(better)}." if better else ""
+
+
+def rank_group(rows: Sequence[Row], estimate_hint: str, outsiders: Iterable[Row] = ()) -> Document:
     """Return the ranking fields of a comparison's group.
 
-    Rows are ranked by their measured rates, or by their predictions while none has one. X plus
-    Z rows whose bases have different plans are not ranked.
+    Rows are ranked by their measured rates, or by their predictions while none has one. The
+    verdict also names those of `outsiders` that beat the group's best row.
     """
-    rivals = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
-    rivals = [row for row in rivals if not row.has_different_plans]
-    measured = [row for row in rivals if row.measured_point]
-    ranked = sorted(measured or [r for r in rivals if "predicted" in r.points], key=_score_row)
+    cuts = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
+    measured = [row for row in cuts if row.measured_point]
+    ranked = sorted(measured or [r for r in cuts if "predicted" in r.points], key=_get_rank_order)
     scores, ranking = [*map(_score_row, ranked)], {row.index: None for row in ranked}
-    tied = [row for row in ranked[1:] if _are_tied(ranked[0], row)]
-    is_sampling = measured or any(_is_active(r) for row in rivals for r in row.results)
-    missing = [r for r in rivals if not (r.measured_point if is_sampling else r.index in ranking)]
-    if len(rivals) < 2:
-        verdict = ""
-    elif missing and is_sampling:
-        verdict = f"No winner: there are no shots of {_list_indices(missing)}."
-    elif missing:
-        verdict = (
-            f"No winner: there is no reliable prediction for {_list_indices(missing)}. "
+    identical = [r for r in ranked if r.identity.experiment == ranked[0].identity.experiment]
+    tied = [row for row in ranked if row not in identical and _are_tied(ranked[0], row)]
+    is_sampling = measured or any(_is_active(r) for row in cuts for r in row.results)
+    missing = [r for r in cuts if not (r.measured_point if is_sampling else r.index in ranking)]
+    sentences, winner = [], None
+    if len(cuts) > 1 and missing:
+        sentences.append(
+            f"No winner: there are no shots of {_list_indices(missing)}."
+            if is_sampling
+            else f"No winner: there is no reliable prediction for {_list_indices(missing)}. "
             "Run the sweep to compare the cuts."
         )
-    elif measured:
-        verdict = _describe_measurements(ranked, tied, estimate_hint)
-    else:
-        verdict = _describe_predictions(ranked[0], tied)
-    winner = ranked[0].index if verdict and not missing and not tied else None
-    if mixed := [row for row in rows if row.has_different_plans]:
-        note = (
-            f"Not ranked, because the X and Z bases have different plans: {_list_indices(mixed)}."
-        )
-        verdict = f"{verdict} {note}".lstrip()
-    metrics = dict.fromkeys(m for row in rivals for m in row.points if m not in COST_METRICS)
+    elif len(identical) < len(ranked):
+        winner = None if tied else ranked[0].index
+        sentences += [
+            _describe_measurements(ranked, tied, estimate_hint)
+            if measured
+            else _describe_predictions(ranked[0], tied),
+            _describe_outsiders(ranked[0], outsiders),
+        ]
+    if len(identical) > 1:
+        sentences.append(f"{_list_indices(identical)} have the same plan.")
+    metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in COST_METRICS)
     return {
         "ranking": list(ranking),
         "ranks": [bisect.bisect_left(scores, score) + 1 for score in scores],
         "unranked": [row.index for row in rows if row.index not in ranking],
         "tied_with_best": [row.index for row in tied],
         "winner": winner,
-        "verdict": verdict,
+        "verdict": " ".join(filter(None, sentences)),
         "pareto_fronts": _find_pareto_fronts(zip(scores, ranked, strict=True)),
         "pareto_fronts_by_metric": {
             metric: _find_pareto_fronts(
-                ((row.points[metric].plotted_value,), row) for row in rivals if metric in row.points
+                ((row.points[metric].plotted_value,), row) for row in cuts if metric in row.points
             )
             for metric in metrics
         },

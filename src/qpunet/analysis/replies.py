@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from qpunet.analysis.report import build_overview
+from qpunet.analysis.overview import build_overview
 from qpunet.analysis.results import Results
 
 

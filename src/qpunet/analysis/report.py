@@ -10,10 +10,7 @@ from importlib import resources
 from string import Template
 from typing import Any
 
-from qpunet.analysis.comparison import compare_configurations
-from qpunet.analysis.curves import list_curve_families
-from qpunet.analysis.fitting import fit_family
-from qpunet.spec.results import remove_details
+from qpunet.analysis.overview import build_overview
 
 PLOTLY_ASSET = "plotly.min.js"
 VIEW_SCRIPTS = (
@@ -40,16 +37,6 @@ def read_asset(name: str) -> str:
     return resources.files(package).joinpath(directory).joinpath(name).read_text(encoding="utf-8")
 
 
-def build_overview(results: Mapping[str, Any]) -> dict[str, Any]:
-    """Return what a page needs to draw a sweep, besides one configuration's details at a time."""
-    configurations = [remove_details(result) for result in results["configurations"]]
-    return {
-        "results": {**results, "configurations": configurations},
-        "comparison": compare_configurations(results),
-        "fits": [*map(fit_family, list_curve_families(results))],
-    }
-
-
 def _embed_json(document: object) -> str:
     """Without a `<`, no text in `document` can end its script element."""
     return json.dumps(document, separators=(",", ":")).replace("<", "\\u003c")
@@ -60,14 +47,14 @@ def _compress_result(result: Mapping[str, Any]) -> str:
     return base64.b64encode(gzip.compress(json.dumps(result).encode(), 5, mtime=0)).decode()
 
 
-def build_report(results: Mapping[str, Any]) -> str:
-    """Return the report of a results document."""
+def build_report(results: Mapping[str, Any], sweep_argument: str | None = None) -> str:
+    """Return the report of a results document. The arguments are those of `SweepAnalysis`."""
     details = {result["index"]: _compress_result(result) for result in results["configurations"]}
     scripts = (PLOTLY_ASSET, *VIEW_SCRIPTS, "report.js")
     return Template(read_asset("report.html")).substitute(
         title=html.escape(results["name"]),
         style=read_asset("style.css"),
-        overview=_embed_json(build_overview(results)),
+        overview=_embed_json(build_overview(results, sweep_argument)),
         details=_embed_json(details),
         scripts="\n".join(f"<script>{read_asset(name)}</script>" for name in scripts),
     )

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Iterator, Mapping
+import shlex
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
@@ -69,10 +70,10 @@ class Results(Mapping[str, Any]):
         return list(self["configurations"])
 
     def compare(self) -> dict[str, Any]:
-        """Return the ranking of the cuts. See `compare_configurations`."""
-        from qpunet.analysis.comparison import compare_configurations
+        """Return the ranking of the cuts, with seeds pooled."""
+        from qpunet.analysis.overview import SweepAnalysis
 
-        return compare_configurations(self)
+        return SweepAnalysis(self).compare_cuts()
 
     def merge(self, *others: Mapping[str, Any], name: str | None = None) -> Results:
         """Return these results with `others`. Independent seeds pool, and no shot counts twice."""
@@ -80,16 +81,23 @@ class Results(Mapping[str, Any]):
 
         return Results(merge_results([self, *others], name))
 
-    def fit(self, *, x_key: str | None = None, min_distance: int = 2) -> dict[str, Any]:
+    def fit(
+        self, *, x_key: str | None = None, min_distance: int = 2, vary: Iterable[str] = ()
+    ) -> dict[str, Any]:
         """Return the thresholds and error-suppression factors of each cut and of X plus Z.
 
         Args:
-            x_key: the key of the threshold. By default, the continuous key with the most values.
+            x_key: the key of the threshold. By default, the physical key with the longest curve.
             min_distance: smaller codes are left out.
-        """
-        from qpunet.analysis.fitting import fit_family, list_pooled_families
+            vary: further keys that may differ between the points of one fit.
 
-        return {"fits": [*map(fit_family, list_pooled_families(self, x_key, min_distance))]}
+        Raises:
+            InvalidInputError: no cut has two distances. The message says what separates them.
+        """
+        from qpunet.analysis.overview import SweepAnalysis
+
+        keys = [vary] if isinstance(vary, str) else vary
+        return SweepAnalysis(self).fit_curves(x_key=x_key, min_distance=min_distance, vary=keys)
 
     def to_dataframe(
         self, level: Literal["configurations", "qpus", "links"] = "configurations"
@@ -97,6 +105,7 @@ class Results(Mapping[str, Any]):
         """Return a frame with a row for each configuration, or for each of their QPUs or links.
 
         The frame's index is the configuration's index. Parameters are columns with dotted names.
+        The rows of X plus Z follow, with an index such as "0+6" and `is_combined` set.
         """
         from qpunet.analysis.data_frames import build_data_frame
 
@@ -118,14 +127,22 @@ class Results(Mapping[str, Any]):
 
         return format_csv(self)
 
-    def to_html(self) -> str:
-        """Return the text of `report.html`, which needs no other file and no network."""
+    def to_html(self, *, source: str | os.PathLike[str] | None = None) -> str:
+        """Return the text of `report.html`, which needs no other file and no network.
+
+        Args:
+            source: the results file or output directory that the report's commands name. By
+                default they name the sweep's ID, which needs a running cluster.
+        """
         from qpunet.analysis.report import build_report
 
-        return build_report(self._document)
+        argument = shlex.quote(os.path.abspath(source)) if source and self.sweep_id else None
+        return build_report(self._document, argument)
 
     def write_files(self, output_directory: str | os.PathLike[str]) -> None:
         """Write `results.json`, `results.csv` and `report.html`."""
         write_output_file(Path(output_directory, "results.json"), self.to_json())
         write_output_file(Path(output_directory, "results.csv"), self.to_csv())
-        write_output_file(Path(output_directory, "report.html"), self.to_html())
+        write_output_file(
+            Path(output_directory, "report.html"), self.to_html(source=output_directory)
+        )

@@ -1,22 +1,27 @@
 """The figures of a configuration that rankings, fits and plots use."""
 
 import math
-import re
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, NamedTuple, TypeVar
 
+from qpunet.analysis.identity import (
+    Identity,
+    Result,
+    extract_settings,
+    identify_result,
+    identify_routing,
+    read_parameters,
+)
 from qpunet.spec.rates import compute_confidence_interval
 
-Result = Mapping[str, Any]
-"""One entry of a results document's `configurations`."""
-
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
-_PLAN_IDENTITY_KEYS = ("routing_digest", "partition", "pairs_by_style")
-"""Results stored by earlier versions have only the last two."""
-_CONTAINERS = {list, dict}
-_NUMBER = re.compile(r"(\d+)")
+LABEL_SEPARATOR = " | "
+"""Joins the labels of pooled runs."""
+
+_Item = TypeVar("_Item")
 
 
 class Point(NamedTuple):
@@ -38,31 +43,54 @@ class Point(NamedTuple):
         return self.high / self.low if self.low else math.inf, self.high
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Row:
-    """A configuration, or the X plus Z combination of two, whose `index` is such as "0+6".
+    """A result with its seeds pooled, or X plus Z of two, whose `index` is such as "0+6".
 
     Attributes:
+        parameters: as `read_parameters` returns them.
         points: by metric. A metric without a value is absent.
+        results: the pooled result of each basis.
+        sources: the document's results that the row stands for.
     """
 
     index: int | str
     parameters: Mapping[str, Any]
     points: Mapping[str, Point]
     results: tuple[Result, ...]
+    sources: tuple[Result, ...] = ()
+
+    @cached_property
+    def settings(self) -> Mapping[str, Any]:
+        return extract_settings(self.parameters)
+
+    @cached_property
+    def identity(self) -> Identity:
+        experiments, options = zip(
+            *(identify_result(result, self.settings) for result in self.results), strict=True
+        )
+        return Identity(experiments, options)
+
+    @cached_property
+    def routing(self) -> str | None:
+        return identify_routing(self.results[0])
+
+    @property
+    def labels(self) -> list[str]:
+        label: str | None = self.parameters["label"]
+        return label.split(LABEL_SEPARATOR) if label else []
 
     @property
     def measured_point(self) -> Point | None:
         """The logical error rate or, without observables, the fraction of impossible shots."""
         return self.points.get("rate") or self.points.get("impossible")
 
-    @property
-    def has_different_plans(self) -> bool:
-        """Whether it combines two bases whose plans differ, so that no plan has its rate."""
-        first, last = self.results[0]["plan"], self.results[-1]["plan"]
-        if not first or not last or first is last:
-            return False
-        return any(first.get(key) != last.get(key) for key in _PLAN_IDENTITY_KEYS)
+    def identify_settings(self, ignored_keys: Collection[str]) -> Hashable:
+        """Return a value that is equal for rows whose settings differ only in `ignored_keys`."""
+        settings = dict(self.settings)
+        for key in ignored_keys:
+            settings.pop(key, None)
+        return (*settings, *settings.values())
 
 
 def sum_expected_faults(result: Result) -> float | None:
@@ -99,6 +127,7 @@ def _read_points(result: Result) -> dict[str, Point]:
         "rate": read_rate(tightest),
         "round_rate": read_rate(tightest, "_per_round"),
         "sampled_rate": sampled,
+        "sampled_round_rate": read_rate(result, "_per_round"),
     }
     if (fraction := result.get("impossible_fraction")) is not None:
         kept_shots = result["committed_shots"] - result["discards"]
@@ -115,39 +144,23 @@ def _read_points(result: Result) -> dict[str, Point]:
 
 def build_row(result: Result) -> Row:
     """Return the row of `result`, with the tighter of the sampled and the estimated rate."""
-    return Row(result["index"], result["parameters"], _read_points(result), (result,))
+    return Row(result["index"], read_parameters(result), _read_points(result), (result,), (result,))
 
 
-def _name_circuit_family(rows: Sequence[Row]) -> Iterator[Row]:
-    """In names that differ only in numbers, write * for each number that follows the distance."""
-    names = [_NUMBER.split(row.parameters["circuit"]) for row in rows]
-    distances = [row.parameters.get("circuit.distance") for row in rows]
-    follows_distance = [
-        len(set(parts)) > 1 and len(set(zip(parts, distances, strict=True))) == len(set(distances))
-        for parts in zip(*names, strict=True)
-    ]
-    for row, parts in zip(rows, names, strict=True):
-        name = "".join("*" if follows_distance[i] else part for i, part in enumerate(parts))
-        yield replace(row, parameters={**row.parameters, "circuit": name})
-
-
-def build_rows(results: Iterable[Result]) -> list[Row]:
-    """Return the rows of `results`. `x_d3.stim` and `x_d5.stim` become one circuit, `x_d*.stim`."""
-    families = defaultdict(list)
-    for row in map(build_row, results):
-        families[_NUMBER.sub("0", row.parameters["circuit"])].append(row)
-    rows = (row for family in families.values() for row in _name_circuit_family(family))
-    return sorted(rows, key=lambda row: row.index)
-
-
-def identify_values(parameters: Mapping[str, Any], keys: Iterable[str]) -> tuple[Hashable, ...]:
-    """Return the values of `keys` in a hashable form."""
-    return tuple([repr(v) if type(v) in _CONTAINERS else v for v in map(parameters.get, keys)])
-
-
-def group_rows(rows: Iterable[Row], keys: Sequence[str]) -> list[list[Row]]:
-    """Return the rows that share the values of `keys`, in the order of first appearance."""
+def group_by(items: Iterable[_Item], get_key: Callable[[_Item], Hashable]) -> list[list[_Item]]:
+    """Return the lists of `items` with equal keys, in the order of first appearance."""
     groups = defaultdict(list)
-    for row in rows:
-        groups[identify_values(row.parameters, keys)].append(row)
+    for item in items:
+        groups[get_key(item)].append(item)
     return list(groups.values())
+
+
+def group_rows(rows: Iterable[Row], keys: Collection[str]) -> list[list[Row]]:
+    """Return the lists of `rows` that share the settings of `keys`."""
+    return group_by(rows, lambda row: tuple(map(row.settings.get, keys)))
+
+
+def is_function(pairs: Iterable[tuple[Hashable, object]]) -> bool:
+    """Return whether equal first members of `pairs` always have equal second members."""
+    values: dict[Hashable, object] = {}
+    return all(values.setdefault(argument, value) == value for argument, value in pairs)

@@ -8,7 +8,9 @@ from typing import Any
 
 import sinter
 
-from qpunet.analysis.rows import Result, count_impossible_shots
+from qpunet.analysis.identity import Result, get_engine_version
+from qpunet.analysis.keys import ENGINE_KEY
+from qpunet.analysis.rows import count_impossible_shots
 
 _MAX_OUTCOME_COUNT = 1024
 """sinter reads with Python's `csv`, which refuses a field of more than 128 KiB."""
@@ -33,7 +35,7 @@ def _build_custom_counts(result: Result) -> Counter[str]:
 
 
 def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
-    metadata = dict(result["parameters"])
+    metadata = result["parameters"] | {ENGINE_KEY: get_engine_version(result)}
     if result["state"] in ("refused", "failed"):
         metadata |= {"state": result["state"], "reason": result["reason"]}
     if "impossible_fraction" in result:

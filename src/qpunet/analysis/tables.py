@@ -1,6 +1,7 @@
 """The comparison of cuts as tables for a terminal or a notebook."""
 
 import io
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -12,12 +13,14 @@ from rich.text import Text
 from qpunet.analysis.formatting import (
     MISSING,
     format_figure,
+    format_list,
     format_rate,
     make_printable,
     shorten_key,
 )
+from qpunet.analysis.identity import Result
 from qpunet.analysis.ranking import rank_group
-from qpunet.analysis.rows import Point, Result
+from qpunet.analysis.rows import Point
 from qpunet.spec.aliases import Document
 
 UNLIMITED_WIDTH = 1000
@@ -84,19 +87,20 @@ def _format_ranks(group: Document) -> dict[int | str, str]:
     return ranks | dict.fromkeys(group["references"], "uncut")
 
 
-def _format_counts(result: Result) -> dict[str, str]:
+def _format_counts(entry: Document) -> dict[str, str]:
     return {
-        "shots": f"{result['committed_shots']:,}" if result["committed_shots"] else MISSING,
-        "discards": f"{result['discards']:,}" if result["discards"] else MISSING,
-        "errors": f"{result['errors']:,}" if result["confidence_interval"] else MISSING,
+        "shots": f"{entry['committed_shots']:,}" if entry["committed_shots"] else MISSING,
+        "discards": f"{entry['discards']:,}" if entry["discards"] else MISSING,
+        "errors": f"{entry['errors']:,}" if "sampled_rate" in entry["points"] else MISSING,
     }
 
 
-def _format_figures(points: Mapping[str, Point], result: Result | None) -> dict[str, str]:
-    """`result` is None for X plus Z. A prediction is shown where it decides the order."""
+def _format_figures(entry: Document) -> dict[str, str]:
+    """A prediction is shown where it decides the order."""
+    points = entry["points"]
     values = {metric: point.value for metric, point in points.items()}
     return {
-        **(_format_counts(result) if result else {"shots": MISSING}),
+        **({"shots": MISSING} if entry["is_combined"] else _format_counts(entry)),
         "error rate": "0" if values.get("rate") == 0 else format_point(points.get("rate")),
         "impossible": format_point(points.get("impossible")),
         "95% interval": _format_interval(points.get("rate") or points.get("impossible")),
@@ -105,7 +109,7 @@ def _format_figures(points: Mapping[str, Point], result: Result | None) -> dict[
         "ebits": format_figure("ebits_per_shot", values.get("ebits_per_shot")),
         "duration": format_figure("mean_duration_s", values.get("mean_duration_s")),
         "faults": format_figure("faults", values.get("faults")),
-        "state": result["state"] if result and result["state"] != "completed" else MISSING,
+        "state": entry["state"] if entry["state"] != "completed" else MISSING,
     }
 
 
@@ -133,13 +137,34 @@ def _build_unranked_group(entries: Collection[Document]) -> Document:
     }
 
 
+def _list_group_notes(
+    entries: Sequence[Document], results: Mapping[int | str, Result], changes: Sequence[Document]
+) -> Iterator[Text]:
+    entries = [entry for entry in entries if not entry["is_combined"]]
+    for entry in entries:
+        if others := [f"#{index}" for index in entry["indices"] if index != entry["index"]]:
+            yield Text(f"#{entry['index']} is pooled with {format_list(others)}.")
+        for index in entry["indices"]:
+            yield from list_notes(results[index])
+    indices = {entry["index"] for entry in entries}
+    if notes := [
+        f"#{change['before']} to #{change['after']}: {change['note']}"
+        for change in changes
+        if change["before"] in indices
+    ]:
+        yield Text(format_list(notes, "\n"))
+
+
 def _build_groups(
     comparison: Document, results: Mapping[int | str, Result]
 ) -> Iterator[RenderableType]:
     entries = {entry["index"]: entry for entry in comparison["configurations"]}
     groups, row_keys = comparison["groups"], comparison["row_keys"]
-    if len(groups) > 1 and not comparison["has_rival_cuts"]:
+    if len(groups) > 1 and not comparison["has_comparable_cuts"]:
         groups, row_keys = [_build_unranked_group(entries.values())], comparison["varying_keys"]
+    changes = defaultdict(list)
+    for change in (change for axis in comparison["axes"] for change in axis["plan_changes"]):
+        changes[change["after"]].append(change)
     for group in groups:
         indices = [*group["ranking"], *group["unranked"], *group["references"]]
         ranks = _format_ranks(group)
@@ -148,8 +173,10 @@ def _build_groups(
                 "rank": ranks.get(entry["index"], ""),
                 "#": str(entry["index"]),
                 **{key: "" if entry["is_uncut"] else entry["values"][key] for key in row_keys},
-                **_format_figures(entry["points"], results.get(entry["index"])),
-                "plans": "differ" if entry["has_different_plans"] else MISSING,
+                **_format_figures(entry),
+                "same plan as": ""
+                if entry["same_plan_as"] is None
+                else f"#{entry['same_plan_as']}",
             }
             for entry in map(entries.__getitem__, indices)
         ]
@@ -161,8 +188,8 @@ def _build_groups(
         if any(title):
             yield Text("; ".join(filter(None, title)), style="bold")
         yield _FittedTable(rows)
-        for index in filter(results.__contains__, indices):
-            yield from list_notes(results[index])
+        group_changes = [change for index in indices for change in changes[index]]
+        yield from _list_group_notes([entries[i] for i in indices], results, group_changes)
         yield Text(make_printable(group["verdict"]) + "\n" if group["verdict"] else "")
 
 

@@ -7,12 +7,11 @@ from typing import Any
 from rich.console import Group, RenderableType
 from rich.text import Text
 
-from qpunet.analysis.comparison import compare_configurations
 from qpunet.analysis.curve_tables import build_curve_tables
-from qpunet.analysis.curves import list_curve_families
 from qpunet.analysis.formatting import format_cpu_time, make_printable
-from qpunet.analysis.ranking import describe_estimate_command
-from qpunet.analysis.rows import Result, build_row, predict_cpu_seconds
+from qpunet.analysis.identity import Result
+from qpunet.analysis.overview import SweepAnalysis
+from qpunet.analysis.rows import predict_cpu_seconds
 from qpunet.analysis.tables import build_rankings, list_notes
 
 
@@ -45,23 +44,26 @@ def build_text_report(
         with_rankings: also rank a threshold sweep, whose curves hold every configuration.
         sweep_argument: what names the sweep in `qpunet estimate`, if not its ID.
     """
-    configurations = results["configurations"]
-    rates = [point for result in configurations if (point := build_row(result).points.get("rate"))]
-    families = list_curve_families(results) if rates else []
+    configurations, analysis = results["configurations"], SweepAnalysis(results, sweep_argument)
+    curves, comparison = analysis.summarize_fits(), analysis.compare_cuts()
     title = make_printable(f"{results['name']}: {_describe_origin(results)}")
-    parts: list[RenderableType] = [Text(f"{title}\n", style="bold")]
+    parts: list[RenderableType] = [
+        Text(title, style="bold"),
+        *map(Text, comparison["notes"]),
+        Text(),
+    ]
     if _describe_origin(results) == "plans":
         parts += _describe_costs(configurations)
-    if families:
-        parts += [build_curve_tables(families), Text()]
-    shown = {row.index for family in families if family.x_key for row in family.list_rows()}
-    sampled = {result["index"] for result in configurations if result["committed_shots"]}
+    if curves["fits"]:
+        parts += [build_curve_tables(curves), Text()]
+    fits = zip(curves["fits"], curves["fit_indices"], strict=True)
+    shown = {index for fit, indices in fits if fit["x_key"] for index in indices}
+    sampled = {row.index for row in analysis.rows if row.results[0]["committed_shots"]}
     if with_rankings or not shown or sampled - shown:
-        comparison = compare_configurations(results, sweep_argument)
         return Group(*parts, build_rankings(comparison, configurations))
     parts += [note for result in configurations for note in list_notes(result)]
-    if not all(point.value for point in rates):
-        command = describe_estimate_command(configurations, sweep_argument or results["sweep_id"])
-        parts.append(Text(make_printable(f"For rates in place of the upper bounds, {command}.")))
+    if not all(row.points["rate"].value for row in analysis.rows if "rate" in row.points):
+        hint = f"For rates in place of the upper bounds, {analysis.estimate_hint}."
+        parts.append(Text(make_printable(hint)))
     parts.append(Text("`qpunet results --rankings` lists every configuration.", style="dim"))
     return Group(*parts)

@@ -68,7 +68,8 @@ def write_report(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Write a sweep's self-contained HTML report."""
-    write_output_file(output, _load_results(source).to_html())
+    path = None if is_sweep_id(source) else source
+    write_output_file(output, _load_results(source).to_html(source=path))
     if output_format == Format.JSON:
         print_json({"path": str(output)})
     else:
@@ -93,18 +94,21 @@ def fit_results(
     sources: SourcesArgument,
     x_key: Annotated[
         str | None,
-        typer.Option(help="The threshold's key. Default: the continuous key with most values."),
+        typer.Option(help="The threshold's key. Default: the physical key with the longest curve."),
     ] = None,
     min_distance: Annotated[int, typer.Option(min=2, help="Leave out smaller codes.")] = 2,
+    vary: Annotated[
+        list[str] | None,
+        typer.Option(metavar="KEY", help="Let a key differ between a fit's points. Repeatable."),
+    ] = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Fit the threshold and the error-suppression factor, for each cut and for X plus Z."""
     first, *others = (_load_results(source, is_detailed=False) for source in sources)
-    merged = first.merge(*others)
+    document = first.merge(*others).fit(x_key=x_key, min_distance=min_distance, vary=vary or ())
     if output_format == Format.JSON:
-        print_json(merged.fit(x_key=x_key, min_distance=min_distance))
+        print_json(document)
     else:
         from qpunet.analysis.curve_tables import build_curve_tables
-        from qpunet.analysis.fitting import list_pooled_families
 
-        print_rich(build_curve_tables(list_pooled_families(merged, x_key, min_distance)))
+        print_rich(build_curve_tables(document))

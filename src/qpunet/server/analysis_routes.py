@@ -53,7 +53,7 @@ class _Analyzer:
         output: str,
         *,
         is_merged: bool = False,
-        **fit_options: str | int | None,
+        **fit_options: str | int | list[str] | None,
     ) -> Response:
         is_detailed = output in ("json", "html")
         async with _subprocess_slots:
@@ -100,8 +100,14 @@ async def fit_sweeps(
     sweeps: _Sweeps,
     x_key: str = "",
     min_distance: Annotated[int, Query(ge=2, le=100_000)] = 2,
+    vary: Annotated[tuple[str, ...], Query(max_length=64)] = (),
 ) -> Response:
     """Return the thresholds and error-suppression factors of the merged results of each `sweep`."""
     return await analyzer.build_response(
-        sweeps, "fit", is_merged=True, x_key=x_key or None, min_distance=min_distance
+        sweeps,
+        "fit",
+        is_merged=True,
+        x_key=x_key or None,
+        min_distance=min_distance,
+        vary=list(vary),
     )

@@ -25,7 +25,7 @@ class AnalysisTask(msgspec.Struct, frozen=True, tag=True):
     documents: list[bytes]
     output: str
     is_merged: bool
-    fit_options: dict[str, str | int | None]
+    fit_options: dict[str, str | int | list[str] | None]
 
 
 class Analysis(msgspec.Struct, frozen=True, tag=True):

@@ -1,9 +1,16 @@
 """A configuration's resolved values by dotted key, as results show them."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
-from qpunet.spec.configuration import Configuration
+import msgspec
+
+from qpunet.spec.configuration import Configuration, hash_circuit_text
+
+
+def hash_partition(qpus: Sequence[int | None]) -> str:
+    """Return the digest of an explicit partition, which lists the QPU of each qubit index."""
+    return hash_circuit_text(msgspec.json.encode(qpus))
 
 
 def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str, Any]:
@@ -24,6 +31,8 @@ def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str
         else:
             parameters[key] = value
     parameters["circuit"] = parameters.pop("circuit.name", parameters.get("circuit.generator"))
+    if isinstance(parameters["plan.partition"], list):
+        parameters["plan.partition_digest"] = hash_partition(parameters["plan.partition"])
     if partition_name := parameters.pop("plan.partition_name"):
         parameters["plan.partition"] = partition_name
     if plan_file := parameters.get("plan.file"):

@@ -47,7 +47,7 @@ function createDetailCharts(result, fixed) {
 }
 
 function createDetailView({ comparison, getRow }, result) {
-  const { label, reason } = getRow(result.index);
+  const [{ label }, { reason }] = [getRow(result.index), result];
   const formatValue = (value) => (Array.isArray(value) ? JSON.stringify(value).slice(0, 200) : `${value ?? MISSING}`);
   const parameters = Object.entries(result.parameters).map(([key, value]) => [key, formatValue(value)]);
   return createElement(

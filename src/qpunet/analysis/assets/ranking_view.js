@@ -6,6 +6,9 @@ function listNotes(row, group) {
   const { estimate } = row;
   const notes = [
     row.reason,
+    !row.is_combined && row.indices.length > 1 && `pooled with #${row.indices.slice(1).join(", #")}`,
+    row.same_plan_as != null && `same plan as #${row.same_plan_as}`,
+    ...row.planChanges.map((change) => change.note),
     estimate && (estimate.reason || estimate.state !== "completed") &&
       `estimate ${estimate.state}: ${estimate.reason ?? `${estimate.run_count} runs`}`,
     row.rank && group.tied_with_best.includes(row.index) && `not distinguishable from #${group.ranking[0]}`,
@@ -50,7 +53,7 @@ function listRankingColumns(keys) {
     ["Predicted", (row) => !row.points.rate?.[0] && formatPoint(row.points.predicted)],
     ["Shots", formatShots],
     ["Discards", (row) => formatNumber(row.discards || null)],
-    ["Errors", (row) => formatNumber(row.confidence_interval && row.errors)],
+    ["Errors", (row) => formatNumber(row.points.sampled_rate && row.errors)],
     ["Ebits", (row) => formatNumber(getHeight(row, "ebits_per_shot"))],
     ["Duration", (row) => formatTime(getHeight(row, "mean_duration_s"))],
     ["Faults", (row) => formatNumber(getHeight(row, "faults"))],
@@ -60,6 +63,7 @@ function listRankingColumns(keys) {
 
 /** `details` is the detailed result of the selected configuration, once it has loaded. */
 function createRankingTable({ comparison, getRow, isRanked }, groups, details) {
+  const planChanges = Map.groupBy(comparison.axes.flatMap((axis) => axis.plan_changes), (change) => change.after);
   const rows = groups.flatMap((group) => {
     const indices = [...group.ranking, ...group.unranked];
     if (!isRanked) indices.sort((a, b) => parseInt(a) - parseInt(b));
@@ -67,6 +71,7 @@ function createRankingTable({ comparison, getRow, isRanked }, groups, details) {
       ...getRow(index),
       group,
       position,
+      planChanges: (planChanges.get(index) ?? []).filter((change) => indices.includes(change.before)),
       rank: isRanked && group.ranks.length > 1 && group.ranks[position],
     }));
   });
@@ -75,7 +80,11 @@ function createRankingTable({ comparison, getRow, isRanked }, groups, details) {
     const id = `${row.group.label} #${row.index}`;
     const isSelected = String(row.index) === selected;
     const onclick = () => changeSettings({ selected: isSelected ? "" : row.index });
-    const onkeydown = (event) => event.key === "Enter" && onclick();
+    const onkeydown = (event) => {
+      if (!["Enter", " "].includes(event.key)) return;
+      event.preventDefault();
+      onclick();
+    };
     const createWideRow = (rowId, ...content) =>
       createElement("tr", { id: rowId }, createElement("td", { colSpan: cells.length }, createBlock("wide", content)));
     const { label, verdict } = row.group;

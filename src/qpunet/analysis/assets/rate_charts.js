@@ -34,6 +34,7 @@ function describeRow(row, metric) {
   const lines = [
     `#${row.index} ${row.label}`,
     low < high ? `${formatPoint(row.points[metric])} (${formatInterval([low, high])})` : formatNumber(value),
+    row.points.ebits_per_shot && `${formatNumber(row.points.ebits_per_shot[0])} ebits per shot`,
     row.confidence_interval && `${formatNumber(row.errors)} errors in ${formatShots(row)} shots`,
     row.reason,
   ];
@@ -136,17 +137,30 @@ function buildReferenceTraces(lines, metric, keys, options) {
   const drawn = lines.filter(([, rows]) => rows.some((row) => getHeight(row, metric)));
   const firstRows = drawn.map(([, rows]) => rows.find(Boolean));
   const namingKeys = keys.filter((key) => firstRows.some((row) => row.values[key] !== firstRows[0].values[key]));
-  return drawn.map(([x, rows], index) => {
-    const isBound = rows.every((row) => !row?.points[metric]?.[0]);
-    return {
-      name: ["uncut", describeValues(firstRows[index], namingKeys), isBound && "(upper bound)"].filter(Boolean).join(" "),
-      mode: listDistinct(rows).length > 1 ? "lines+markers" : "lines",
+  return drawn.flatMap(([x, rows], index) => {
+    const points = rows.map((row) => row?.points[metric]);
+    const isBound = points.every((point) => !point?.[0]);
+    const estimateCount = points.filter((point) => point?.[3]).length;
+    const kind = isBound ? "(upper bound)" : estimateCount && (estimateCount < points.length ? "(partly estimated)" : "(estimated)");
+    const isLevel = listDistinct(rows).length === 1 && rows.length > 1;
+    const buildTrace = (hasBounds) => ({
+      name: ["uncut", describeValues(firstRows[index], namingKeys), kind].filter(Boolean).join(" "),
+      legendgroup: `uncut-${index}`,
+      showlegend: hasBounds === isBound,
+      mode: hasBounds && !isLevel ? "markers" : isLevel && !kind ? "lines" : "lines+markers",
       x,
-      y: rows.map((row) => (isUpperBound(row?.points[metric]) === isBound ? getHeight(row, metric) : null)),
+      y: rows.map((row) => (isUpperBound(row?.points[metric]) === hasBounds ? getHeight(row, metric) : null)),
       line: { ...REFERENCE_LINE, dash: REFERENCE_DASHES[index % REFERENCE_DASHES.length] },
-      hoverinfo: "skip",
+      marker: {
+        color: REFERENCE_LINE.color,
+        size: 7,
+        symbol: points.map((point) => (hasBounds ? "triangle-down-open" : point?.[3] ? "circle-open" : "circle")),
+      },
+      hovertext: rows.map((row) => (row ? describeRow(row, metric) : "")),
+      hoverinfo: "text",
       ...options,
-    };
+    });
+    return [false, true].map(buildTrace).filter((trace) => trace.y.some(Boolean));
   });
 }
 
@@ -172,7 +186,7 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
     ...buildSeriesTraces(series, getCost, metric, "markers"),
     ...buildReferenceTraces(lines, metric, keys, { xaxis: "x2" }),
   ];
-  return buildMetricFigure(traces, rows, metric, METRIC_TITLES[cost], { exponentformat: "none" });
+  return buildMetricFigure(traces, [...rows, ...references], metric, METRIC_TITLES[cost], { exponentformat: "none" });
 }
 
 /** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. */
@@ -185,8 +199,26 @@ function chooseNumericAxis(rows, key) {
   return { type: isLogarithmic ? "log" : "linear", ...ticking };
 }
 
-/** `series` are [name, rows], whose rows differ in `key`. `getRow` takes an index. */
-function buildCurveFigure({ series, getRow, keys, metric, key }) {
+/** Returns a trace, if any, that frames each of `rows` whose plan differs from that of the row before it. */
+function buildPlanChangeTraces(changes, rows, getX, metric) {
+  const notes = new Map(changes.map((change) => [change.after, change.note]));
+  const changed = rows.filter((row) => notes.has(row.index) && row.points[metric]);
+  const trace = {
+    name: "other plan than at the lower value",
+    meta: "summary",
+    mode: "markers",
+    x: changed.map(getX),
+    y: changed.map((row) => getHeight(row, metric)),
+    marker: { color: "#9aa4b2", symbol: "square-open", size: 18 },
+    customdata: changed.map((row) => row.index),
+    hovertext: changed.map((row) => [describeRow(row, metric), ...wrapLabel(notes.get(row.index), 320)].join("<br>")),
+    hoverinfo: "text",
+  };
+  return changed.length ? [trace] : [];
+}
+
+/** `series` are [name, rows], whose rows differ in the key of `axis`. `getRow` takes an index. */
+function buildCurveFigure({ series, getRow, keys, metric, axis: { key, plan_changes: planChanges } }) {
   const getNumber = (row) => (row.parameters[key] === "inf" ? Number.MAX_VALUE : row.parameters[key]);
   const rows = series.flatMap(([, members]) => members);
   const isOrdered = rows.every((row) => typeof getNumber(row) === "number");
@@ -199,9 +231,11 @@ function buildCurveFigure({ series, getRow, keys, metric, key }) {
   const traces = [
     ...buildSeriesTraces(sorted, getX, metric, isOrdered ? "lines+markers" : "markers"),
     ...buildReferenceTraces(lines, metric, keys),
+    ...buildPlanChangeTraces(planChanges, rows, getX, metric),
   ];
+  const drawnRows = listDistinct([...rows, ...lines.flatMap(([, references]) => references)]).filter(Boolean);
   const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };
-  return buildMetricFigure(traces, rows, metric, key, isNumeric ? chooseNumericAxis(rows, key) : categories);
+  return buildMetricFigure(traces, drawnRows, metric, key, isNumeric ? chooseNumericAxis(rows, key) : categories);
 }
 
 function buildFaultFigure(allRows) {

@@ -3,16 +3,19 @@
 
 const ALL_GROUPS = "all";
 
-/** Returns what the views need of an overview. A row of X plus Z has two `results`. */
-function indexOverview({ results: { configurations }, comparison, fits }) {
-  const byIndex = new Map(configurations.map((result) => [String(result.index), result]));
+/** Returns what the views need of an overview. A row has the counts of each of its bases in `results`. */
+function indexOverview({ results: { configurations }, comparison, fits, left_out: leftOut }) {
+  const results = new Map(configurations.map((result) => [String(result.index), result]));
+  const rowsByIndex = new Map();
   const buildRow = (entry) => {
-    const results = String(entry.index).split("+").map((index) => byIndex.get(index));
-    const { parameters, state } = results.find((result) => result.state !== "completed") ?? results[0];
-    return { ...(results.length === 1 && results[0]), parameters, state, results, ...entry };
+    const result = results.get(String(entry.indices[0]));
+    const bases = entry.is_combined ? entry.index.split("+").map((index) => rowsByIndex.get(index)) : [entry];
+    const sources = entry.indices.map((index) => results.get(String(index)));
+    const row = { ...(!entry.is_combined && result), ...entry, results: bases, sources };
+    for (const index of entry.is_combined ? [entry.index] : entry.indices) rowsByIndex.set(String(index), row);
+    return row;
   };
   const rows = [...comparison.configurations, ...comparison.combined.configurations].map(buildRow);
-  const rowsByIndex = new Map(rows.map((row) => [String(row.index), row]));
   const groups = [...comparison.groups, ...comparison.combined.groups];
   const hasEstimates = rows.some((row) => row.points.rate?.[3]);
   const isOffered = (metric) => (metric !== "sampled_rate" || hasEstimates) && rows.some((row) => row.points[metric]);
@@ -21,8 +24,8 @@ function indexOverview({ results: { configurations }, comparison, fits }) {
     comparison,
     fits,
     groups,
-    cuts: rows.filter((row) => !row.is_uncut),
-    isRanked: comparison.has_rival_cuts || groups.length === 1,
+    leftOut,
+    isRanked: comparison.has_comparable_cuts || groups.length === 1,
     metrics: Object.keys(METRIC_TITLES).filter(isOffered),
     getRow: (index) => rowsByIndex.get(String(index)),
     onSelect: (index) => changeSettings({ selected: index, ...(findGroup(index) >= 0 && { group: findGroup(index) }) }),
@@ -34,8 +37,7 @@ function createGroupCharts({ comparison, metrics, getRow, isRanked, onSelect }, 
   const [ranked, references] = [listRows("ranking", "unranked"), listRows("references")];
   const fixed = [groups.length === 1 && groups[0].label, comparison.fixed_label].filter(Boolean).join(", ");
   const rows = ranked.toSorted((a, b) => parseInt(a.index) - parseInt(b.index)); // A cut keeps its colour as ranks change.
-  const dimensions = comparison.dimensions.filter(({ keys }) => keys.some((key) => comparison.row_keys.includes(key)));
-  const series = [...Map.groupBy(rows, (row) => nameSeries(row, dimensions))];
+  const series = [...Map.groupBy(rows, (row) => row.cut)];
   const options = metrics.filter((name) => !COST_METRICS.includes(name)).map((name) => [name, METRIC_TITLES[name]]);
   const createCostChart = (cost, name) => {
     const [metric, controls] = createChoice(`${name}.y`, "y axis", options);
@@ -97,7 +99,7 @@ class SweepView {
     const [choice, control] = createChoice("group", "Compare at", options);
     const groups = choice === ALL_GROUPS ? sweep.groups : [sweep.groups[choice]];
     const row = sweep.getRow(getSetting("selected")) ?? sweep.getRow(groups[0].ranking[0] ?? groups[0].unranked[0]);
-    const [result] = row.results;
+    const [result] = row.sources;
     this.requestDetails(result);
     const table = createRankingTable(sweep, isPrinting ? sweep.groups : groups, details?.index === result.index && details);
     const legend = "Select a row for its links, faults and plan. est.: estimated, not sampled.";
@@ -106,6 +108,7 @@ class SweepView {
     return [
       createElement("h1", {}, this.overview.results.name),
       createElement("p", { className: "muted" }, describeOrigin(this.overview.results)),
+      sweep.comparison.notes.map((note) => createElement("p", {}, note)),
       actions,
       sweep.fits.length ? [curves, createFitTable(sweep), ranking] : [ranking, curves],
       (sweep.isRanked || groups.length === 1) && createGroupCharts(sweep, groups),

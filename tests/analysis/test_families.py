@@ -1,0 +1,125 @@
+"""Which results one fit joins, and what it says about the others."""
+
+import itertools
+
+import pytest
+
+from qpunet import InvalidInputError, Sweep
+from tests.support.results import SURFACE_CODE, build_results, list_cases
+
+FIDELITIES = {"link.fidelity": [0.9, 0.95]}
+
+
+def run_cases(cases, axes=FIDELITIES, circuit=SURFACE_CODE):
+    sweep = Sweep(circuit=circuit, network={"qpu_count": 2}, sweep={"case": cases, **axes})
+    sizes = (2 * configuration.circuit.distance**2 - 1 for configuration in sweep.configurations)
+    return build_results(sweep, [{"errors": 100, "qubit_count": size} for size in sizes])
+
+
+def list_labels(results):
+    document = results.fit()
+    assert document["left_out"] == []
+    return [fit["label"] for fit in document["fits"]]
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("qpu.t1", 20),
+        ("link.attempt_time", 1),
+        ("link.purification_rounds", 1),
+        ("decoder", "bposd"),
+        ("plan.remote_gate", "state"),
+        ("network.topology", "line"),
+        ("postselected_detectors", "all"),
+        ("circuit.generator", "surface_code:unrotated_memory_x"),
+    ],
+)
+def test_different_experiments_are_joined_only_on_request(key, value):
+    results = run_cases([{"circuit.distance": 3, key: value}, {"circuit.distance": 5}])
+    key = key.removesuffix(".generator")
+    with pytest.raises(InvalidInputError, match=rf"the other distances differ in {key}\)"):
+        results.fit()
+    assert "suppression" not in str(results)
+    (axis,) = [axis for axis in results.compare()["axes"] if axis["key"] == "circuit.distance"]
+    assert len(axis["curves"]) == 4
+    assert key in results.fit(vary=[key])["fits"][0]["varies_with_distance"]
+
+
+def test_engines_are_never_fitted_together():
+    results = run_cases(list_cases("circuit.distance", [3], [5]), {})
+    results.configurations[0]["engine_version"] = 1
+    with pytest.raises(InvalidInputError, match="differ in engine_version"):
+        results.fit()
+    with pytest.raises(InvalidInputError, match="vary = 'engine_version'"):
+        results.fit(vary=["engine_version"])
+
+
+@pytest.mark.parametrize(
+    ("key", "series", "expected"),
+    [
+        ("circuit.rounds", [(3, 5, 9), (9, 15, 27)], ["rounds=3/5/9", "rounds=9/15/27"]),
+        ("circuit.rounds", [(3, 5, 9), (5, 5, 5)], ["rounds=3/5/9", "rounds=5"]),
+        ("circuit.rounds", [(n, n, n) for n in (3, 5, 9)], ["rounds=3", "rounds=5", "rounds=9"]),
+        ("network.qpu_count", [(1, 1, 4), (6, 6, 6)], ["qpu_count=1/4", "qpu_count=6"]),
+        ("network.qpu_count", [(2, 7, 7)], [""]),
+    ],
+)
+def test_each_rule_of_size_has_its_own_fit(key, series, expected):
+    pairs = (pair for values in series for pair in zip((3, 5, 9), values, strict=True))
+    assert list_labels(run_cases(list_cases(f"circuit.distance {key}", *pairs))) == expected
+
+
+def test_labels_decide_what_no_rule_does():
+    rows = [(3, 2, "few"), (5, 3, "few"), (3, 4, "many"), (5, 9, "many")]
+    keys = "circuit.distance network.qpu_count"
+    with pytest.raises(InvalidInputError, match=r"several values of network\.qpu_count"):
+        run_cases(list_cases(keys, *(row[:2] for row in rows))).fit()
+    fits = run_cases(list_cases(f"{keys} label", *rows)).fit()["fits"]
+    assert [fit["varies_with_distance"]["network.qpu_count"] for fit in fits] == [[2, 3], [4, 9]]
+
+
+def test_further_results_are_pooled_or_named_and_change_no_other_point():
+    grid = run_cases(list_cases("circuit.distance", [3], [5], [7]))
+    point = {"circuit.distance": 7, "link.fidelity": 0.9}
+    changes = [{"seed": 1, "label": "rerun"}, {"circuit.rounds": 70}, {"decoder": "bposd"}]
+    document = grid.merge(run_cases([point | change for change in changes], {})).fit()
+    (fit,) = document["fits"]
+    assert [p["committed_shots"] // 10_000 for p in fit["points"]] == [1, 1, 2, 1, 1, 1]
+    assert "Pooled seeds 0, 1 at distance=7, fidelity=0.9." in fit["notes"]
+    rounds, decoder = (entry["note"] for entry in document["left_out"])
+    assert "rounds=70" in rounds and "differ in decoder" in decoder
+    assert "below min_distance = 5" in grid.fit(min_distance=5)["left_out"][0]["note"]
+
+
+def test_quantities_in_a_fixed_ratio_are_one_noise_scale():
+    keys = "circuit.noise qpu.protocol_error link.fidelity qpu.t2"
+    rows = [(p, p, 1 - ratio * p, 0.01 / p) for ratio in (7, 10) for p in (0.001, 0.002, 0.003)]
+    fits = run_cases(list_cases(keys, *rows), {"circuit.distance": [3, 5]}).fit()["fits"]
+    assert [len(fit["points"]) for fit in fits] == [6, 6]
+    assert set(fits[0]["varies_with_x"]) == set(keys.split()) - {fits[0]["x_key"]}
+
+
+def test_quantities_that_merely_change_together_are_no_curve():
+    cases = list_cases("circuit.noise qpu.t1", (0.001, 7), (0.002, 100))
+    fits = run_cases(cases, {"circuit.distance": [3, 5]}).fit()["fits"]
+    assert [fit["label"] for fit in fits] == ["t1=7 s", "t1=100 s"]
+
+
+@pytest.mark.parametrize(
+    ("distances", "expected"),
+    [
+        ({"small": 3, "large": 5}, [""]),
+        ({"a3": 3, "a5": 5, "b7": 7, "b9": 9}, ["circuit=a*.stim", "circuit=b*.stim"]),
+        (
+            {f"d{d}_v{version}": d for d, version in itertools.product((3, 5), (3, 5))},
+            ["circuit=d*_v3.stim", "circuit=d*_v5.stim"],
+        ),
+    ],
+)
+def test_circuit_files_form_families(distances, expected, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for index, name in enumerate(distances):
+        (tmp_path / f"{name}.stim").write_text(f"M {index}")
+    cases = [{"circuit.path": f"{n}.stim", "circuit.distance": d} for n, d in distances.items()]
+    assert list_labels(run_cases(cases)) == expected
