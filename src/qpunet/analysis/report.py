@@ -47,14 +47,20 @@ def _compress_result(result: Mapping[str, Any]) -> str:
     return base64.b64encode(gzip.compress(json.dumps(result).encode(), 5, mtime=0)).decode()
 
 
-def build_report(results: Mapping[str, Any], sweep_argument: str | None = None) -> str:
-    """Return the report of a results document. The arguments are those of `SweepAnalysis`."""
-    details = {result["index"]: _compress_result(result) for result in results["configurations"]}
-    scripts = (PLOTLY_ASSET, *VIEW_SCRIPTS, "report.js")
+def build_page(title: str, overview: object, details: object, script_name: str) -> str:
+    """Return a page on which the asset `script_name` draws the embedded documents."""
+    scripts = (PLOTLY_ASSET, *VIEW_SCRIPTS, script_name)
     return Template(read_asset("report.html")).substitute(
-        title=html.escape(results["name"]),
+        title=html.escape(title),
         style=read_asset("style.css"),
-        overview=_embed_json(build_overview(results, sweep_argument)),
+        overview=_embed_json(overview),
         details=_embed_json(details),
         scripts="\n".join(f"<script>{read_asset(name)}</script>" for name in scripts),
     )
+
+
+def build_report(results: Mapping[str, Any], sweep_argument: str | None = None) -> str:
+    """Return the report of a results document. The arguments are those of `SweepAnalysis`."""
+    details = {result["index"]: _compress_result(result) for result in results["configurations"]}
+    overview = build_overview(results, sweep_argument)
+    return build_page(results["name"], overview, details, "report.js")
