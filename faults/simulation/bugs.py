@@ -66,6 +66,15 @@ BUGS = {
     "snapshot-before-blobs": Bug(
         LogWriter._install_snapshot, "record.position.index > page.durable_index", "False"
     ),
+    "old-disk-completes-quorum": Bug(
+        Poll.find_failure_reason, "r.membership_index <= head_index", "True"
+    ),
+    "pending-from-earlier-term": Bug(
+        Leader._can_acknowledge, "report.incarnation in self._admissions", "True"
+    ),
+    "intact-during-poll": Bug(
+        Election._require_leaderless_majority, "poll.reports[self._name].is_intact", "True"
+    ),
     "false-relay-reports": Bug(
         Follower.serve_relay_sync,
         "return await",
@@ -76,7 +85,10 @@ BUGS = {
 _RARE_BUG_NAMES = {
     "admission-below-head",
     "commit-of-earlier-epoch",
+    "intact-during-poll",
+    "old-disk-completes-quorum",
     "one-round-of-promises",
+    "pending-from-earlier-term",
     "snapshot-before-blobs",
 }
 DETECTABLE_BUG_NAMES = sorted(BUGS.keys() - _RARE_BUG_NAMES)

@@ -15,6 +15,7 @@ from qpunet.errors import UnavailableError
 from qpunet.ledger.records import Record
 from qpunet.network.members import Member
 from qpunet.network.methods import Method, PeerStoppedError
+from qpunet.replication.file_transfer import SNAPSHOT_TIMEOUT_S
 from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.errors import BlobLostError
 from qpunet.replication.protocol.etcd_layout import get_etcd_size
@@ -230,6 +231,9 @@ class SimulatedHost(Process):
 
     async def _download_snapshot(self, source: Member, name: str) -> list[Record]:
         await sleep(self.world.draw_latency())
+        server, deadline = self._cluster.hosts[source.name], self.world.now + SNAPSHOT_TIMEOUT_S
+        while server.is_paused and self.world.now < deadline:  # Its connections stay open.
+            await sleep(_MAINTENANCE_INTERVAL_S)
         peer = self._find_reachable_peer(source.name)
         if peer is None or peer.replica.is_damaged:
             raise UnavailableError(f"host {source.name} sends no snapshot")

@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import random
+import re
 import types
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any
@@ -10,6 +11,13 @@ from typing import Any
 from qpunet.errors import UnavailableError
 
 Callback = Callable[[Any], object]
+
+_STRING_SET_ITEMS = re.compile(r"(?<=\{)'[^']*'(, '[^']*')+(?=\})")
+
+
+def _sort_set_items(text: str) -> str:
+    """A set of strings prints in hash order, which differs between processes."""
+    return _STRING_SET_ITEMS.sub(lambda items: ", ".join(sorted(items[0].split(", "))), text)
 
 
 @types.coroutine
@@ -39,7 +47,7 @@ class World:
     def write_trace(self, *values: object) -> None:
         """Send `values` to `trace`, if there is one."""
         if self.trace:
-            self.trace(" ".join([f"{self.now:.5f}", *map(str, values)]))
+            self.trace(_sort_set_items(" ".join([f"{self.now:.5f}", *map(str, values)])))
 
     def call_later(
         self, delay_s: float, process: "Process", callback: Callback, argument: object = None

@@ -63,6 +63,27 @@ def test_a_paused_node_is_blamed_alone_and_cannot_corrupt_later_batches(program,
     assert [remove_costs(result) for result in asyncio.run(run())] == [expected] * 6
 
 
+def test_all_nodes_of_a_paused_host_are_found_together(program, tmp_path):
+    async def run():
+        async with (
+            start_pool(tmp_path, counts=(1, 1, 1)) as pool,
+            start_pool(tmp_path, host="host-1", counts=(10, 1, 1)) as paused_pool,
+        ):
+            await pool.run_batch(program, 0, 9001)
+            pids = [process.pid for process in paused_pool.list_processes()]
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            try:
+                return await pool.run_batch(program, 0, 9001)
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+
+    result = asyncio.run(run())
+    assert remove_costs(result) == compute_expected_result(program, 0, 9001)
+    assert 2 <= result.costs["attempt_count"] <= 3  # One gang at a time would need 4 or more.
+
+
 @contextlib.asynccontextmanager
 async def throttle_process(pid):
     """Let `pid` run for 2 ms in every 200."""

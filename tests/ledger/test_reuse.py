@@ -109,3 +109,14 @@ def test_irreproducible_batches_are_not_reused(ledger):
     source = run_configuration(ledger, "source")
     assert "not reproducible" in ledger.apply(create_batch(source.key, 0)).reason
     assert run_configuration(ledger, "again").reused_shots == 0
+
+
+def test_a_source_that_reaches_max_errors_before_its_last_batch_is_not_copied_whole(ledger):
+    error_counts = [create_shared_batch(None, index).result.tally.errors for index in range(20)]
+    batch_count = error_counts.index(0, 3) + 1
+    shots, max_errors = batch_count * BATCH_SIZE, sum(error_counts[:batch_count])
+    run_configuration(ledger, "source", shots=shots)
+    status = run_configuration(ledger, "limited", shots=shots, max_errors=max_errors)
+    totals, digest = compute_fresh_results(shots, max_errors)
+    assert (status.committed_shots, status.outcome_digest) == (totals.shot_count, digest)
+    assert status.committed_shots < shots

@@ -147,12 +147,12 @@ async def is_answered(address, port, context):
 
 @run_async
 async def test_ports_need_a_certificate_of_the_cluster_and_files_are_private(tmp_path):
-    (stranger,) = create_local_hosts(tmp_path / "other", 1)
+    (untrusted_host,) = create_local_hosts(tmp_path / "other", 1)
     async with LedgerCluster(tmp_path / "cluster", 1) as cluster:
         await cluster.start_configuration()
         (host,) = cluster.identities
         anonymous = ssl.create_default_context(cafile=host.credentials.ca_path)
-        foreign = stranger.credentials.create_context(is_server=False)
+        foreign = untrusted_host.credentials.create_context(is_server=False)
         foreign.load_verify_locations(host.credentials.ca_path)
         own = host.credentials.create_context(is_server=False)
         for port in (host.port + 1, host.port + 2):
@@ -160,8 +160,8 @@ async def test_ports_need_a_certificate_of_the_cluster_and_files_are_private(tmp
             answers = [await is_answered(host.address, port, context) for context in contexts]
             assert answers == [False, False, False, True]
 
-        stranger.credentials.ca_path.write_text(host.credentials.ca_path.read_text())
-        rpc = RpcEndpoint(stranger)
+        untrusted_host.credentials.ca_path.write_text(host.credentials.ca_path.read_text())
+        rpc = RpcEndpoint(untrusted_host)
         with pytest.raises(UnavailableError, match="connect"):
             await rpc.call(host.member, messages.REPORT, None, 30)
         await rpc.close()

@@ -52,18 +52,6 @@ def test_promises_hold_in_every_schedule(shard_index):
     assert min(counts["drawn faults"], counts["appends"], counts["reads"]) > 3 * len(seeds)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(98_022, id="host becomes intact during its poll"),
-        pytest.param(244_089, id="rolled-back host meets a host with an old membership"),
-        pytest.param(599_380, id="admission is pending from an earlier term"),
-    ],
-)
-def test_schedule_that_found_a_bug_has_no_violation(seed):
-    assert find_violating_seed([seed]) is None
-
-
 @pytest.mark.parametrize("name", DETECTABLE_BUG_NAMES)
 def test_simulation_finds_planted_bug(name):
     first_seed = FIRST_SEEDS.get(name, 0)
@@ -77,7 +65,6 @@ def test_seed_gives_the_same_trace_in_every_process():
     def replay_schedule(seed, hash_seed):
         command = [sys.executable, "-m", "faults.simulation", "replay", str(seed)]
         environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
-        trace = subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment)
-        return [sorted(line) for line in trace.splitlines()]  # A set prints in hash order.
+        return subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment)
 
     assert replay_schedule(1, 1) == replay_schedule(1, 2) != replay_schedule(2, 1)

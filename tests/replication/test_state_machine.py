@@ -5,15 +5,19 @@ import random
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from faults.simulation.bugs import plant_bug
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import UnavailableError
+from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import Replica
 from qpunet.replication import protocol
 from qpunet.replication.protocol import events, instructions, messages
 from qpunet.replication.protocol.host_state import HostSettings
 from qpunet.replication.protocol.machine import StateMachine
+from qpunet.replication.protocol.poll import Poll
 from tests.support.ledger_cluster import run_async
 from tests.support.ledger_entries import create_sweep
 
@@ -104,14 +108,20 @@ def test_blob_scan_during_a_write_keeps_its_absent_blobs_missing(machine, replic
     assert (report.head, report.has_blobs) == (request.records[0].id, False)
 
 
-def download_snapshot(machine, replica):
-    """Return the download of a snapshot with a pending record, and the fetch of its blob."""
+def start_download(machine, replica):
+    """Return a request with a pending record, the leader's page, and the snapshot's download."""
     request = create_sync_request(replica, [create_sweep("a", circuit=b"X 0")])
     head = request.records[0].id
     heartbeat = messages.SyncRequest(request.term, request.leader, head, [], 1, 1, None, None)
     [call] = find_instructions(send_request(machine, messages.SYNC, heartbeat), instructions.Call)
     page = messages.LogPage(None, head, 1)
-    [download] = finish_operation(machine, call, page)
+    output = finish_operation(machine, call, page)
+    return request, page, *find_instructions(output, instructions.DownloadSnapshot)
+
+
+def download_snapshot(machine, replica):
+    """Return the download of a snapshot with a pending record, and the fetch of its blob."""
+    request, page, download = start_download(machine, replica)
     [call] = finish_operation(machine, download, request.records)
     [fetch] = finish_operation(machine, call, page)
     assert fetch.digests == request.records[0].blob_digests
@@ -130,3 +140,110 @@ def test_host_claims_no_blobs_while_it_installs_a_snapshot(machine, replica):
     assert not get_response(send_request(machine, messages.REPORT)).has_blobs
     finish_operation(machine, install)
     assert get_response(send_request(machine, messages.REPORT)).has_blobs
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_download_from_a_paused_or_replaced_leader_is_abandoned(machine, replica, has_new_leader):
+    request, page, download = start_download(machine, replica)
+    leader = replica.members["host-2"]
+    heartbeat = replace(request, term=Position(1, 9), leader=leader, previous=page.head, records=[])
+    if has_new_leader:
+        send_request(machine, messages.SYNC, heartbeat)
+    output = machine.handle_events([events.TimerExpired()], now=1)
+    if not has_new_leader:
+        [probe] = find_instructions(output, instructions.Call)
+        finish_operation(machine, probe, UnavailableError("timeout"))
+    [call] = find_instructions(send_request(machine, messages.SYNC, heartbeat), instructions.Call)
+    assert (call.peer, call.method) == (leader, messages.READ_LOG)
+    assert finish_operation(machine, download, []) == [instructions.DeleteSnapshot(download.name)]
+
+
+def create_poll(machine, replica, *host_fields):
+    """Return a poll whose reports are this host's, each with some fields replaced."""
+    report = machine.host.get_report()
+    reports = {f"host-{i}": replace(report, **fields) for i, fields in enumerate(host_fields)}
+    return Poll(reports, replica.members)
+
+
+@pytest.mark.parametrize(
+    ("host_fields", "expected"),
+    [
+        ([{"admission": "admitted"}], "at least 2 are required; start or reconnect the others"),
+        ([{}, {"is_intact": False}], "at least 2 are required; start or reconnect the others"),
+        ([{}, {"is_intact": False}, {"is_intact": False}], "`qpunet cluster restore`"),
+        ([{}, {}], "`qpunet cluster recover`"),
+    ],
+)
+def test_advice_fits_what_is_known(machine, replica, host_fields, expected):
+    assert create_poll(machine, replica, *host_fields).find_failure_reason(False).endswith(expected)
+
+
+def run_elections(machine, replica, get_report, duration_s):
+    """Yield the instructions of `duration_s`. Each host answers with `get_report(member)`."""
+    now, new_events = 0, [events.Started()]
+    while now < duration_s:
+        output, new_events = machine.handle_events(new_events, now), []
+        yield from output
+        for instruction in output:
+            result = []
+            if isinstance(instruction, instructions.SetTimer):
+                deadline = instruction.deadline
+            elif isinstance(instruction, instructions.StoreRecords):
+                run_async(replica.store_records)(instruction.records, instruction.epoch)
+            elif isinstance(instruction, instructions.Call):
+                result = {
+                    messages.LIST_MEMBERS.name: replica.members,
+                    messages.READ_LOG.name: messages.LogPage([], replica.head, 1),
+                }.get(instruction.method.name) or get_report(instruction.peer)
+            is_endless = isinstance(instruction, instructions.MaintainEtcd)
+            if isinstance(instruction, instructions.Operation) and not is_endless:
+                new_events.append(events.OperationFinished(instruction, result))
+        if not new_events:
+            now, new_events = deadline, [events.TimerExpired()]
+
+
+def check_old_disk_completes_no_quorum(machine, replica):
+    """The third host knows of a membership change beyond every reachable log."""
+    assert create_poll(machine, replica, {}, {}, {"membership_index": 9}).find_failure_reason(False)
+
+
+def check_leader_resigns_beside_pending_hosts(machine, replica):
+    """After the election, both followers wait for an admission that an earlier leader began."""
+
+    def get_report(member):
+        admission = "pending" if machine.election.leader else "admitted"
+        report = replace(machine.host.get_report(), member=member, admission=admission)
+        return replace(report, incarnation=member.name, etcd=messages.EtcdReport(0, ""))
+
+    machine.host.is_admitted = True
+    output = list(run_elections(machine, replica, get_report, 4 * messages.LEADER_TIMEOUT_S))
+    assert find_instructions(output, instructions.MaintainEtcd)
+    assert find_instructions(output, instructions.DisconnectEtcd)
+
+
+def check_host_may_become_intact_during_its_poll(machine, replica):
+    def get_report(member):
+        run_async(replica.mark_intact)()
+        return replace(machine.host.get_report(), member=member, admission="admitted")
+
+    replica._database.update_metadata(is_intact=False)
+    output = list(run_elections(machine, replica, get_report, 2 * messages.RETRY_DELAY_S))
+    assert replica.is_intact
+    assert not find_instructions(output, instructions.ReportDefect)
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+@pytest.mark.parametrize(
+    ("bug_name", "check_rule"),
+    [
+        ("old-disk-completes-quorum", check_old_disk_completes_no_quorum),
+        ("pending-from-earlier-term", check_leader_resigns_beside_pending_hosts),
+        ("intact-during-poll", check_host_may_become_intact_during_its_poll),
+    ],
+)
+def test_rule_that_a_rare_schedule_once_broke(machine, replica, bug_name, check_rule, has_bug):
+    if has_bug:
+        with plant_bug(bug_name), pytest.raises(AssertionError):
+            check_rule(machine, replica)
+    else:
+        check_rule(machine, replica)

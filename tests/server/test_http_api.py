@@ -1,7 +1,9 @@
 """The HTTP API of a real cluster: tokens, permissions, limits and consistency."""
 
+import contextlib
 import http.client
 import json
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -69,13 +71,13 @@ def test_a_host_declines_a_position_that_it_cannot_reach(shared_cluster):
 
 def test_everyone_reads_but_only_the_owner_or_an_administrator_cancels(shared_cluster):
     owner_name, owner = open_user_session(shared_cluster)
-    _, colleague = open_user_session(shared_cluster, host_index=1)
+    _, other_user = open_user_session(shared_cluster, host_index=1)
     for canceller in (owner, shared_cluster.open_session()):
         body = encode_submission(shots=ENDLESS_SHOTS, batch_size=1 << 16)
         path = f"/v1/sweeps/{owner.post('/v1/sweeps', json=body).json()['sweep_id']}"
-        refused = colleague.post(f"{path}/cancel")
+        refused = other_user.post(f"{path}/cancel")
         assert (refused.status_code, owner_name in refused.json()["detail"]) == (403, True)
-        assert colleague.get(path).json()["state"] in ("queued", "running")
+        assert other_user.get(path).json()["state"] in ("queued", "running")
         assert canceller.post(f"{path}/cancel").json()["state"] == "cancelled"
 
 
@@ -191,3 +193,34 @@ def test_sweeps_are_searched_and_paged_and_show_their_rate(shared_cluster):
     assert client.cancel(sweep_id)["remaining_shots"] == 0
     [share] = [row for row in client.get_cluster_status()["users"] if row["user"] == user]
     assert 0 < share["recent_cpu_seconds"] < share["cpu_seconds"]
+
+
+@pytest.mark.parametrize("options", ["Upgrade, HTTP2-Settings", "Upgrade, close"])
+def test_a_request_that_offers_http2_is_served_with_its_body(shared_cluster, options):
+    endpoint, token = urlsplit(shared_cluster.settings.endpoints[0]), shared_cluster.settings.token
+    headers = {"Authorization": f"Bearer {token}", "Connection": options, "Upgrade": "h2c"}
+    body = json.dumps(encode_submission("upgrade", shots=1)).encode()
+    with contextlib.closing(http.client.HTTPConnection(endpoint.netloc)) as connection:
+        for content in (body, iter([body[:100], body[100:]]), body):  # An iterator is chunked.
+            connection.request("POST", "/v1/sweeps", content, headers)
+            reply = connection.getresponse()
+            assert (reply.status, list(json.load(reply))) == (201, ["sweep_id"])
+    lines = [f"{name}: {value}" for name, value in headers.items()]
+    lines = ["POST /v1/sweeps HTTP/1.1", "Host: localhost", f"Content-Length: {len(body)}", *lines]
+    with socket.create_connection((endpoint.hostname, endpoint.port)) as stream:
+        stream.sendall("\r\n".join([*lines, "", ""]).encode() + body)  # One segment.
+        assert stream.recv(1024).startswith(b"HTTP/1.1 201")
+
+
+def test_an_idempotency_key_makes_a_rerun_or_an_account_change_repeatable(shared_cluster):
+    client, sessions = shared_cluster.client, [*map(shared_cluster.open_session, range(2))]
+    headers, path = {"Idempotency-Key": "repeated"}, "/v1/users/repeated"
+    sweep_id = client.submit(create_sweep(shots=1))
+    replies = [s.post(f"/v1/sweeps/{sweep_id}/rerun", headers=headers).json() for s in sessions]
+    assert replies[0]["sweep_id"] == replies[1]["sweep_id"] != sweep_id
+    assert sessions[0].delete(path, headers=headers).status_code == 404
+    replies = [s.post("/v1/users", json={"name": "repeated"}, headers=headers) for s in sessions]
+    assert [reply.status_code for reply in replies] == [201, 409]  # The token is not stored.
+    assert sessions[1].delete(path, headers=headers).status_code == 404
+    user = shared_cluster.open_session(token=replies[0].json()["token"])
+    assert user.get("/v1/sweeps").status_code == 200

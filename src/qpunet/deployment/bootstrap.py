@@ -22,6 +22,11 @@ def get_bootstrap_directory(data_directory: Path) -> Path:
     return data_directory / "founding-ledger"  # A stored name: `cluster restore` creates it.
 
 
+def get_successor_file(data_directory: Path) -> Path:
+    """Return the `JoinFile` without seeds that a restore leaves if it keeps client files valid."""
+    return data_directory / "successor.json"
+
+
 def require_no_ledger(data_directory: Path) -> None:
     """Raise if a host in `data_directory` has a replica."""
     for path in data_directory.glob(f"*/ledger/{DATABASE_NAME}"):

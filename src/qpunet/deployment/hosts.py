@@ -1,12 +1,19 @@
 """Creates the hosts of a new cluster, and those that join one."""
 
+import dataclasses
 import re
 import secrets
 import socket
 from collections.abc import Sequence
 from pathlib import Path
 
-from qpunet.deployment.bootstrap import bootstrap_ledger
+from msgspec.structs import replace
+
+from qpunet.deployment.bootstrap import (
+    bootstrap_ledger,
+    get_bootstrap_directory,
+    get_successor_file,
+)
 from qpunet.durable_files import create_private_directory, write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import Entry
@@ -59,18 +66,31 @@ def _write_identity(host: HostIdentity, join_file: JoinFile, address_text: str) 
     write_durably(host.credentials.ca_path, join_file.authority.certificate.encode())
     write_durably(host.credentials.certificate_path, key_pair.certificate.encode())
     write_durably(host.credentials.key_path, key_pair.key.encode())
-    write_document(host.identity_directory / "host.json", HostFile(host.member, join_file.seeds))
+    if join_file.predecessors:
+        chain = [key_pair.certificate, *(p.cross_certificate for p in join_file.predecessors)]
+        path = dataclasses.replace(host, predecessors=join_file.predecessors).chain_path
+        write_durably(path, "".join(chain).encode())
+    host_file = HostFile(host.member, join_file.seeds, join_file.predecessors)
+    write_document(host.identity_directory / "host.json", host_file)
     return load_identity(host.data_directory, host.name)
+
+
+def read_successor_file(data_directory: Path) -> JoinFile | None:
+    """Return the contents of `get_successor_file`, if it exists."""
+    path = get_successor_file(data_directory)
+    return read_document(path, JoinFile) if path.exists() else None
 
 
 def _create_cluster(hosts: list[HostIdentity], initial_entries: Sequence[Entry]) -> JoinFile:
     """Write the ledgers of `hosts`, then the join file, which marks the cluster as created."""
     data_directory = hosts[0].data_directory
     members = {host.name: host.member for host in hosts}
-    join_file = JoinFile(create_authority(), list(members.values()))
+    join_file = read_successor_file(data_directory) or JoinFile(create_authority(), [])
+    join_file = replace(join_file, seeds=list(members.values()))
     ledger_directories = [host.ledger_directory for host in hosts]
     with bootstrap_ledger(data_directory, ledger_directories, members, initial_entries):
         write_document(data_directory / JOIN_FILE_NAME, join_file)
+    get_successor_file(data_directory).unlink(missing_ok=True)
     return join_file
 
 
@@ -133,6 +153,19 @@ def create_first_host(
     if _is_created(host):
         return load_identity(data_directory, host.name)
     return _write_identity(host, _create_cluster([host], initial_entries), address)
+
+
+def require_same_cluster(data_directory: Path, join_file: Path) -> None:
+    """Raise if `data_directory` holds anything of another cluster than that of `join_file`."""
+    authorities = {host.credentials.ca_path.read_text() for host in list_identities(data_directory)}
+    if (own_file := data_directory / JOIN_FILE_NAME).exists():
+        authorities.add(read_document(own_file, JoinFile).authority.certificate)
+    authorities.discard(read_document(join_file, JoinFile).authority.certificate)
+    if authorities or get_bootstrap_directory(data_directory).exists():
+        raise InvalidInputError(
+            f"--data-dir is {data_directory}, which belongs to another cluster than {join_file}; "
+            "join with a new or empty directory"
+        )
 
 
 def create_joining_host(

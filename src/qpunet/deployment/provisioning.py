@@ -7,7 +7,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from qpunet.deployment.client_file import ClientSettings
-from qpunet.deployment.hosts import create_first_host, create_joining_host, create_local_hosts
+from qpunet.deployment.hosts import (
+    create_first_host,
+    create_joining_host,
+    create_local_hosts,
+    read_successor_file,
+    require_same_cluster,
+)
 from qpunet.deployment.machine import (
     LOOPBACK_ADDRESS,
     DataDirectory,
@@ -28,7 +34,10 @@ def _add_administrator(directory: DataDirectory) -> list[AddUser]:
     """Return a new ledger's first entries. The token is stored first, so that it cannot be lost."""
     if not directory.token_file.exists():
         write_durably(directory.token_file, secrets.token_urlsafe(32).encode())
-    return [AddUser(ADMINISTRATOR_NAME, hash_token(directory.token_file.read_text()), True)]
+    name = ADMINISTRATOR_NAME
+    if successor := read_successor_file(directory.path):  # The former token stays valid.
+        name += f"-{len(successor.predecessors) + 1}"
+    return [AddUser(name, hash_token(directory.token_file.read_text()), True)]
 
 
 def provision_standalone(
@@ -68,6 +77,8 @@ def provision_member(
 
     The host listens on `port` for clients and on the next three ports for other hosts.
     """
+    if join_file:
+        require_same_cluster(directory.path, join_file)
     if settings := directory.read_settings():
         if (settings.address, [*settings.ports.values()]) == (address, [port]):
             return

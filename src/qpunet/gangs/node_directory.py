@@ -144,11 +144,13 @@ class NodeDirectory:
         Its cost follows the nodes that this coordinator uses, not those of the machine.
         """
         now_ns = time.monotonic_ns()
+        suspect_hosts = self._monitor_suspect_hosts(now_ns)
         groups: defaultdict[tuple[str, Role], list[NodeHandle]] = defaultdict(list)
         watched_groups = set()
         for node, watched_ns in list(self._monitored_nodes.items()):
             group_key = (node.address.machine, node.address.role)
             is_suspect = node.health.has_unanswered_probe or node.health.state != "running"
+            is_suspect |= node.address.host in suspect_hosts
             if node.attempts or node.has_cancelled_task or is_suspect:
                 self._monitored_nodes[node] = now_ns
                 watched_groups.add(group_key)
@@ -166,7 +168,7 @@ class NodeDirectory:
                 has_idle_peers=not is_local or len(nodes) < self.count_local_nodes(role),
             )
             for node, previous_state in zip(nodes, previous_states, strict=True):
-                _probe_node(node, now_ns)
+                _probe_node(node, now_ns, node.address.host in suspect_hosts)
                 if node.health.state not in ("running", previous_state):
                     health = node.health
                     _logger.warning(
@@ -174,6 +176,17 @@ class NodeDirectory:
                     )
                 if node.health.check_eviction():
                     node.fail_attempts(f"is {node.health.state}")
+
+    def _monitor_suspect_hosts(self, now_ns: int) -> set[str]:
+        """Return this machine's hosts with an unresponsive node, and monitor all of their nodes.
+
+        If a whole host is paused, each retry would otherwise wait for another of its idle nodes.
+        """
+        suspects = (n for n in self._monitored_nodes if n.is_local and n.health.may_be_stalled)
+        if hosts := {node.address.host for node in suspects} - {self._host}:
+            nodes = (node for node in self.list_local_nodes() if node.address.host in hosts)
+            self._monitored_nodes.update(dict.fromkeys(nodes, now_ns))
+        return hosts
 
     def close(self, dead_socket_names: list[str]) -> None:
         """Disconnect from every node, and remove `dead_socket_names`."""
@@ -274,11 +287,11 @@ def _select_nodes(
     return list(islice((node for node in nodes if node.health.state == state), max_count))
 
 
-def _probe_node(node: NodeHandle, now_ns: int) -> None:
+def _probe_node(node: NodeHandle, now_ns: int, is_suspect: bool) -> None:
     health = node.health
     if not health.has_unanswered_probe:
         is_awaited = any(attempt.is_waiting_for(node) for attempt in node.attempts.values())
-        spin_ns = health.start_probe(now_ns, is_awaited or node.has_cancelled_task)
+        spin_ns = health.start_probe(now_ns, is_awaited or is_suspect or node.has_cancelled_task)
         node.has_cancelled_task = False
         if spin_ns is not None:
             node.send(Probe(spin_ns))

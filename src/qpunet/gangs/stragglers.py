@@ -97,6 +97,11 @@ class NodeHealth:
     def has_unanswered_probe(self) -> bool:
         return self.unanswered_ticks is not None
 
+    @property
+    def may_be_stalled(self) -> bool:
+        """Whether the node is unresponsive, but not yet for long enough to be `stalled`."""
+        return self.state != "stalled" and self._unresponsive_ticks > 0
+
     def get_unanswered_ns(self) -> float:
         return (self.unanswered_ticks or 0) * TICK_S * 1e9
 

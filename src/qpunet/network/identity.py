@@ -2,7 +2,8 @@
 
 DATA_DIRECTORY/
   join.json            the CA with its key, and hosts to contact: the secret needed to join
-  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*,
+                       and chain.pem if the cluster has a `Predecessor`
   <name>/              the host's state, which it can rebuild from the other hosts
   <name>.fork-<position>/   a backup of what the host ran alone, after this directory's rollback
 """
@@ -31,15 +32,29 @@ PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
 
 
+class Predecessor(msgspec.Struct, frozen=True):
+    """A cluster that a restore has replaced, and whose client files stay valid.
+
+    Attributes:
+        cross_certificate: the next cluster's authority, signed by this one's.
+    """
+
+    ca_certificate: str
+    cross_certificate: str
+    members: tuple[Member, ...]
+
+
 class JoinFile(msgspec.Struct, frozen=True):
     authority: KeyPair
     seeds: list[Member]
+    predecessors: tuple[Predecessor, ...] = ()
     version: int = 1
 
 
 class HostFile(msgspec.Struct, frozen=True):
     member: Member
     seeds: list[Member]
+    predecessors: tuple[Predecessor, ...] = ()
     version: int = 1
 
 
@@ -61,6 +76,7 @@ class HostIdentity:
 
     Attributes:
         seeds: the hosts that it asks to join the cluster while its replica is empty.
+        predecessors: the latest first.
     """
 
     data_directory: Path
@@ -68,6 +84,7 @@ class HostIdentity:
     address: str
     port: int
     seeds: tuple[Member, ...] = ()
+    predecessors: tuple[Predecessor, ...] = ()
 
     @property
     def member(self) -> Member:
@@ -95,6 +112,12 @@ class HostIdentity:
         names = ("ca.pem", "certificate.pem", "key.pem", "revoked.txt", "revoked.crl")
         return Credentials(*(self.identity_directory / name for name in names))
 
+    @property
+    def chain_path(self) -> Path:
+        """The certificates for clients. Between hosts, the chain would admit replaced ones."""
+        path = self.credentials.certificate_path
+        return path.with_name("chain.pem") if self.predecessors else path
+
     def get_split_brain_directory(self, position_token: str) -> Path:
         """Return the directory for the backup of a split brain that ended at `position`."""
         return self.data_directory / f"{self.name}.fork-{position_token}"
@@ -115,7 +138,9 @@ def load_identity(data_directory: Path, name: str) -> HostIdentity:
     """Return the identity of host `name`."""
     host = read_document(data_directory / "identity" / name / "host.json", HostFile)
     address, port = host.member.address, host.member.port
-    return HostIdentity(data_directory.absolute(), name, address, port, tuple(host.seeds))
+    return HostIdentity(
+        data_directory.absolute(), name, address, port, tuple(host.seeds), host.predecessors
+    )
 
 
 def list_identities(data_directory: Path) -> list[HostIdentity]:

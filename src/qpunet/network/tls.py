@@ -1,5 +1,6 @@
 """The cluster's certificate authority, and mutual TLS between hosts and to etcd."""
 
+import secrets
 import ssl
 from collections.abc import Set
 from dataclasses import dataclass
@@ -83,17 +84,27 @@ def get_server_name(host_name: str) -> str:
     return f"{host_name}.qpunet.internal"
 
 
+def _build_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _read_subject(key_pair: KeyPair) -> x509.Name:
+    return x509.load_pem_x509_certificate(key_pair.certificate.encode()).subject
+
+
 def _create_key_pair(
-    name: str, authority: KeyPair | None, extensions: list[x509.ExtensionType]
+    subject: x509.Name,
+    authority: KeyPair | None,
+    extensions: list[x509.ExtensionType],
+    key: ec.EllipticCurvePrivateKey | None = None,
 ) -> KeyPair:
-    """Return a new key with a certificate from `authority`, or a self-signed CA if that is None."""
-    key = ec.generate_private_key(ec.SECP256R1())
-    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    """Return `key` or a new one, signed by `authority` or by itself. A CA has no `extensions`."""
+    key = key or ec.generate_private_key(ec.SECP256R1())
     issuer, issuer_key = subject, key
     if authority:
-        issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
+        issuer = _read_subject(authority)
         issuer_key = _load_key(authority.key.encode())
-    is_authority = authority is None
+    is_authority = not extensions
     key_usage = x509.KeyUsage(
         digital_signature=True,
         content_commitment=False,
@@ -125,8 +136,14 @@ def _create_key_pair(
 
 
 def create_authority() -> KeyPair:
-    """Return a new certificate authority."""
-    return _create_key_pair("qpunet cluster CA", None, [])
+    """Return a new certificate authority. Its name is unique, as a chain of authorities needs."""
+    return _create_key_pair(_build_name(f"qpunet cluster CA {secrets.token_hex(4)}"), None, [])
+
+
+def cross_sign_authority(authority: KeyPair, signer: KeyPair) -> str:
+    """Return a certificate through which whoever trusts `signer` also trusts `authority`."""
+    key = _load_key(authority.key.encode())
+    return _create_key_pair(_read_subject(authority), signer, [], key).certificate
 
 
 def issue_host_certificate(
@@ -139,4 +156,4 @@ def issue_host_certificate(
     ]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     extensions = [x509.SubjectAlternativeName(names), x509.ExtendedKeyUsage(usages)]
-    return _create_key_pair(host_name, authority, extensions)
+    return _create_key_pair(_build_name(host_name), authority, extensions)

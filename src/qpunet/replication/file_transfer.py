@@ -27,8 +27,9 @@ from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.errors import BlobLostError
 from qpunet.replication.protocol.messages import ChunkRequest, FetchRequest
 
-_SNAPSHOT_TIMEOUT_S = 300.0
+SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
+_AVOIDANCE_PERIOD_S = 30.0
 _CONCURRENT_FETCH_COUNT = 8
 _CONCURRENT_DISTRIBUTION_COUNT = 2
 """A distribution makes a call to every host, and all hosts may have several plans at once."""
@@ -57,7 +58,7 @@ async def download_blob(
 
 async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> None:
     """Write a snapshot of the replica of `source` to `target`."""
-    snapshot_id = await rpc.call(source, messages.CREATE_SNAPSHOT, None, _SNAPSHOT_TIMEOUT_S)
+    snapshot_id = await rpc.call(source, messages.CREATE_SNAPSHOT, None, SNAPSHOT_TIMEOUT_S)
     try:
         target.touch(mode=0o600)
         with target.open("wb") as file:
@@ -86,6 +87,8 @@ class FileTransfer:
         self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
+        self._avoidance_deadlines: dict[str, float] = {}
+        """Until when each host that has failed to answer is the last source of blobs."""
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
         rpc.register(messages.CREATE_SNAPSHOT, self._serve_create_snapshot)
         rpc.register(messages.READ_CHUNK, self._serve_read_chunk)
@@ -119,6 +122,7 @@ class FileTransfer:
         return chunk
 
     async def _serve_fetch_blobs(self, request: FetchRequest) -> None:
+        self._avoidance_deadlines.pop(request.source.name, None)
         await self.fetch_blobs(request.checksums, request.source, request.checksums)
 
     def delete_snapshot(self, name: str) -> None:
@@ -150,12 +154,14 @@ class FileTransfer:
         ]
         answer_count = 0
         async with self._fetch_semaphore:
-            for source in sources:
+            now, deadlines = time.monotonic(), self._avoidance_deadlines
+            for source in sorted(sources, key=lambda host: deadlines.get(host.name, 0) > now):
                 try:
-                    with suppress(UnavailableError):
-                        if await download_blob(self._rpc, source, digest, self._blobs, checksum):
-                            return
-                        answer_count += 1
+                    if await download_blob(self._rpc, source, digest, self._blobs, checksum):
+                        return
+                    answer_count += 1
+                except UnavailableError:
+                    deadlines[source.name] = time.monotonic() + _AVOIDANCE_PERIOD_S
                 except OSError as error:
                     raise StorageFullError(f"cannot store blob {digest}: {error}") from error
         if answer_count == len(sources):

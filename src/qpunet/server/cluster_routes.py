@@ -1,6 +1,8 @@
 """Routes that describe the cluster: status, health and metrics."""
 
 import asyncio
+import contextlib
+import time
 
 import msgspec
 import prometheus_client
@@ -9,7 +11,9 @@ from fastapi import APIRouter, Request, Response, status
 from qpunet.deployment.agent import Agent, AgentStatus
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.process_history import MAX_EVENT_COUNT
+from qpunet.errors import UnavailableError
 from qpunet.replication.etcd.binary import DEGRADED
+from qpunet.replication.protocol.messages import LIST_CONTACTS, Contact
 from qpunet.scheduler.leases import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
@@ -17,6 +21,8 @@ from qpunet.server.context import AgentDependency, ViewsDependency, require_user
 
 _SHARES_TIMEOUT_S = 1.0
 """A busy leader takes longer than reads of results wait for it."""
+
+_REMOVAL_ADVICE_DELAY_S = 30.0
 
 router = APIRouter(tags=["cluster"])
 
@@ -31,15 +37,31 @@ def _describe_failure(agent: Agent, name: str) -> str | None:
     return cause and f"it restarts after a failure: {cause}"
 
 
-def _summarize_host(agent: Agent, name: str, found: AgentStatus | None) -> models.HostSummary:
-    is_leader = name == agent.host.leader_name
-    if found is None:
-        reason = _describe_failure(agent, name) or "it does not answer"
-        if agent.host.leader_name:
+async def _summarize_silent_hosts(
+    agent: Agent, names: set[str], started_at: float
+) -> dict[str, models.HostSummary]:
+    """One missed call proves little, so ask the leader, whose heartbeats reach every host."""
+    contacts: dict[str, Contact] = {}
+    if names:
+        with contextlib.suppress(UnavailableError):
+            contacts = await agent.host.call_leader(LIST_CONTACTS, None, _SHARES_TIMEOUT_S)
+    summaries = {}
+    for name in names:
+        contact, failure = contacts.get(name, Contact(0.0, None)), _describe_failure(agent, name)
+        state, reason = "unreachable", failure or "it does not answer"
+        if contact.admission and contact.silence_s < time.monotonic() - started_at:
+            state = "running" if contact.admission == "admitted" else "starting"
+            reason = "it answers the leader, but its list of processes did not arrive in time"
+        elif failure or contact.silence_s > _REMOVAL_ADVICE_DELAY_S:
             reason += f"; if it is lost for good, run `qpunet cluster leave --host {name}`"
-        return models.HostSummary(
-            host=name, state="unreachable", is_leader=is_leader, reason=reason
+        summaries[name] = models.HostSummary(
+            host=name, state=state, is_leader=name == agent.host.leader_name, reason=reason
         )
+    return summaries
+
+
+def _summarize_host(agent: Agent, name: str, found: AgentStatus) -> models.HostSummary:
+    is_leader = name == agent.host.leader_name
     member = agent.host.state.members.get(name)
     if not _is_serving(found.reason) or member is None or not member.is_voter:
         state = "starting"
@@ -76,6 +98,7 @@ async def get_cluster_status(
     agent: AgentDependency, views: ViewsDependency
 ) -> models.ClusterStatus:
     """Return the hosts, their processes and the users' shares. It works without a quorum."""
+    started_at = time.monotonic()
     host_statuses, scheduler_status = await asyncio.gather(
         agent.gather_statuses(), views.fetch_scheduler_status(_SHARES_TIMEOUT_S)
     )
@@ -83,22 +106,25 @@ async def get_cluster_status(
     names = sorted(statuses.keys() | agent.host.state.members.keys(), key=lambda n: (len(n), n))
     processes = [p for name in names if name in statuses for p in statuses[name].processes]
     events = sorted((e for found in host_statuses for e in found.events), key=lambda e: e.time)
+    silent = await _summarize_silent_hosts(agent, names - statuses.keys(), started_at)
     reason = statuses[agent.host.name].reason
     return models.ClusterStatus(
         is_ready=_is_serving(reason),
         reason=None if _is_serving(reason) else reason,
-        hosts=[_summarize_host(agent, name, statuses.get(name)) for name in names],
+        hosts=[silent.get(name) or _summarize_host(agent, name, statuses[name]) for name in names],
         processes=msgspec.to_builtins(processes),
         users=_list_user_shares(agent, scheduler_status),
         events=msgspec.to_builtins(events[::-1][:MAX_EVENT_COUNT]),
     )
 
 
-@router.get("/health", response_model=models.Health, responses={503: {"model": models.Health}})
+@router.get(
+    "/health", response_model=models.HealthReply, responses={503: {"model": models.HealthReply}}
+)
 async def get_health(agent: AgentDependency) -> Response:
     """Reply 200 if this host can serve and run sweeps, else 503. It needs no token."""
     reason = agent.get_unready_reason()
-    health = models.Health(
+    health = models.HealthReply(
         is_ready=reason is None,
         reason=reason and (_describe_failure(agent, agent.host.name) or reason),
         host=agent.host.name,

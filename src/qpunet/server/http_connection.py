@@ -1,5 +1,8 @@
 """One HTTP connection of a bounded listener."""
 
+from typing import Any
+
+import httptools
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
@@ -8,7 +11,55 @@ from qpunet.network.listener import AcceptedConnection
 _MAX_HEADER_BYTES = 64 << 10
 
 
-class HttpConnection(HttpToolsProtocol):
+class _RequestParser(httptools.HttpRequestParser):
+    """Parses a request again without its `Upgrade` header, if `protocol` has declined that."""
+
+    def __init__(self, protocol: "_UpgradeDecliningProtocol") -> None:
+        super().__init__(protocol)
+        self.set_dangerous_leniencies(lenient_data_after_close=True)  # As uvicorn's parser does.
+        self._protocol = protocol
+
+    def feed_data(self, data: Any) -> None:
+        protocol = self._protocol
+        while True:
+            try:
+                return httptools.HttpRequestParser.feed_data(protocol.parser, data)
+            except httptools.HttpParserUpgrade as upgrade:
+                if not protocol.plain_head:
+                    raise
+                data = protocol.plain_head + data[upgrade.args[0] :]
+                protocol.parser, protocol.plain_head = _RequestParser(protocol), b""
+
+
+class _UpgradeDecliningProtocol(HttpToolsProtocol):
+    """Serves a request that offers HTTP/2, as curl and Java do. httptools would skip its body.
+
+    Attributes:
+        plain_head: the request line and the other headers of such a request, until it is parsed.
+    """
+
+    plain_head = b""
+
+    def connection_made(self, transport: Any) -> None:
+        self.parser = _RequestParser(self)
+        super().connection_made(transport)
+
+    def on_headers_complete(self) -> None:
+        headers = [b"%s: %s" % header for header in self.headers if header[0] != b"upgrade"]
+        is_offer = self.parser.should_upgrade() and len(headers) < len(self.headers)
+        if is_offer and not self._should_upgrade():
+            version = self.parser.get_http_version().encode()
+            request_line = b"%s %s HTTP/%s" % (self.parser.get_method(), self.url, version)
+            self.plain_head = b"\r\n".join([request_line, *headers, b"\r\n"])
+        else:
+            super().on_headers_complete()
+
+    def on_message_complete(self) -> None:
+        if not self.plain_head:
+            super().on_message_complete()
+
+
+class HttpConnection(_UpgradeDecliningProtocol):
     """Its requests find it as `connection` in their ASGI state."""
 
     def __init__(self, server: uvicorn.Server, accepted: AcceptedConnection) -> None:

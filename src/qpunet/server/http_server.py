@@ -83,7 +83,7 @@ async def serve_http(agent: Agent) -> None:
         server_header=False,
         proxy_headers=False,
         timeout_keep_alive=_KEEP_ALIVE_S,
-        ssl_certfile=credentials.certificate_path if credentials else None,
+        ssl_certfile=agent.identity.chain_path if credentials else None,
         ssl_keyfile=credentials.key_path if credentials else None,
     )
     config.load()

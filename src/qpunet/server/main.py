@@ -10,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from qpunet.deployment import retirement
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
@@ -21,8 +22,15 @@ _logger = logging.getLogger("qpunet.server.main")
 
 
 async def _run_agent(directory: DataDirectory, name: str) -> None:
+    async def serve_clients() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
+            await serve_http(agent)
+
+    retirement.require_not_retired(directory.path)
     agent = Agent(directory, name)
-    task = asyncio.create_task(agent.serve(lambda: serve_http(agent)))
+    retirement.serve_retirement(agent.host, directory)
+    task = asyncio.create_task(agent.serve(serve_clients))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     with contextlib.suppress(asyncio.CancelledError):
         await task

@@ -175,7 +175,7 @@ class ClusterStatus(BaseModel):
     events: list[ProcessEventSummary]
 
 
-class Health(BaseModel):
+class HealthReply(BaseModel):
     """One host's readiness. `machine` identifies the data directory that it runs from."""
 
     is_ready: bool

@@ -1,8 +1,8 @@
 """What the leader knows of one follower."""
 
 from qpunet.network.members import Member
-from qpunet.replication.protocol.messages import ReplicaReport
-from qpunet.replication.protocol.term import Progress, Term
+from qpunet.replication.protocol.messages import Contact, ReplicaReport
+from qpunet.replication.protocol.term import LeaderProgress, Term
 
 
 class FollowerLink:
@@ -24,7 +24,7 @@ class FollowerLink:
         self.confirmed_round = 0
         self.answer_time = self.progress_time = term.host.runner.now
         self._term = term
-        self._answered_progress: Progress | None = None
+        self._answered_progress: LeaderProgress | None = None
 
     @property
     def acknowledged_index(self) -> int:
@@ -32,12 +32,17 @@ class FollowerLink:
         is_admitted = self.report is not None and self.report.admission == "admitted"
         return self.synced_index if is_admitted else 0
 
-    def has_reached(self, progress: Progress) -> bool:
+    def get_contact(self) -> Contact:
+        """Return when and how the host last answered."""
+        admission = self.report.admission if self.report and self._answered_progress else None
+        return Contact(self._term.host.runner.now - self.answer_time, admission)
+
+    def has_reached(self, progress: LeaderProgress) -> bool:
         """Return whether the host has answered a request at `progress`, and synced its head."""
         is_synced = self.report is not None and self.report.head == progress.head
         return is_synced and self._answered_progress == progress
 
-    def accept_report(self, report: ReplicaReport, progress: Progress) -> None:
+    def accept_report(self, report: ReplicaReport, progress: LeaderProgress) -> None:
         """Count `report`, the host's answer to a request that was sent at `progress`."""
         term, replica = self._term, self._term.host.replica
         if report.term != term.position or report.promised_epoch != term.position.epoch:

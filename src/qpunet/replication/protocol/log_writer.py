@@ -12,6 +12,9 @@ from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.errors import BlobLostError
 from qpunet.replication.protocol.host_state import HostState
 
+_PROBE_INTERVAL_S = 0.5
+_PROBE_TIMEOUT_S = 2 * messages.LEADER_TIMEOUT_S
+
 _logger = logging.getLogger(__name__)
 
 
@@ -100,7 +103,7 @@ class LogWriter:
         _logger.info("installing a snapshot of host %s", source.name)
         runner, name = self._runner, self._host.create_token()
         try:
-            records = await runner.execute(instructions.DownloadSnapshot(source, name))
+            records = await self._download_snapshot(source, name)
             # During a long download, records become durable and their blobs may be collected.
             page = await runner.call(source, messages.READ_LOG, RecordId(), TRANSFER_TIMEOUT_S)
             for record in records:
@@ -109,6 +112,32 @@ class LogWriter:
             await self._replace_replica(name, epoch)
         finally:
             runner.emit(instructions.DeleteSnapshot(name))
+
+    async def _download_snapshot(self, source: Member, name: str) -> list[Record]:
+        """A large snapshot takes minutes, so only a silent `source` or a new leader ends the wait.
+
+        An abandoned download changes nothing: only its installation would.
+        """
+        host, runner, term, is_awaited = self._host, self._runner, self._host.term, True
+
+        async def download_file() -> list[Record]:
+            try:
+                return await runner.execute(instructions.DownloadSnapshot(source, name))
+            finally:
+                if not is_awaited:
+                    runner.emit(instructions.DeleteSnapshot(name))
+
+        download = host.procedures.start(download_file())
+        try:
+            while not await runner.wait_until(
+                download.finished, lambda: download.is_done, _PROBE_INTERVAL_S
+            ):
+                if host.term != term and host.leader and host.leader.name != source.name:
+                    raise UnavailableError(f"host {source.name} no longer leads")
+                await runner.call(source, messages.REPORT, None, _PROBE_TIMEOUT_S)
+        finally:
+            is_awaited = False
+        return await runner.wait_for_result(download)
 
     async def _replace_replica(self, snapshot_name: str, epoch: int) -> None:
         self._host.open_snapshot_count += 1

@@ -29,6 +29,7 @@ PEER_METHODS: tuple[Method[Any, Any], ...] = (
     messages.REQUIRE_SPACE,
     messages.CONFIRM_POSITION,
     messages.LEADER_CHANGE_MEMBER,
+    messages.LIST_CONTACTS,
 )
 """The methods that other hosts call on the state machine."""
 
@@ -65,6 +66,7 @@ class StateMachine:
             messages.REQUIRE_SPACE.name: self._serve_require_space,
             messages.CONFIRM_POSITION.name: lambda _: self.get_own_leader().confirm_position(),
             messages.LEADER_CHANGE_MEMBER.name: self._serve_change_member,
+            messages.LIST_CONTACTS.name: self._serve_list_contacts,
             events.OPEN.name: lambda _: writer.open_replica(),
             events.OBSERVE_EPOCH.name: self._serve_observe_epoch,
             events.PROPOSE.name: lambda request: self.get_own_leader().serve_proposal(request),
@@ -121,6 +123,11 @@ class StateMachine:
 
     async def _serve_require_space(self, _: None) -> None:
         self.get_own_leader().require_space()
+
+    async def _serve_list_contacts(self, _: None) -> dict[str, messages.Contact]:
+        links = self.get_own_leader().replicator.links
+        contacts = {name: link.get_contact() for name, link in links.items()}
+        return contacts | {self.host.member.name: messages.Contact(0.0, self.host.admission)}
 
     async def _serve_change_member(self, change: messages.MemberChange) -> Outcome:
         if self.election.membership is None:

@@ -208,6 +208,18 @@ class AppendResponse(msgspec.Struct, frozen=True, array_like=True):
     position: Position
 
 
+class Contact(msgspec.Struct, frozen=True, array_like=True):
+    """The leader's view of a host.
+
+    Attributes:
+        silence_s: the time since its last answer, or since the start of the term.
+        admission: None until it has answered in this term.
+    """
+
+    silence_s: float
+    admission: Admission | None
+
+
 class MemberChange(msgspec.Struct, frozen=True):
     """A change to the membership. For any `action` but `join`, only `member.name` is used.
 
@@ -238,6 +250,7 @@ APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, rela
 COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[RpcReply])
 REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
+LIST_CONTACTS = Method("ledger.list_contacts", NoneType, dict[str, Contact])
 LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)
 
 # Served by every host, for the operator's commands and for joining hosts.

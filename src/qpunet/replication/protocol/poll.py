@@ -57,18 +57,16 @@ class Poll:
         required_count = majority_size if is_forced else min(len(voters), majority_size + 1)
         if self.has_admitted_majority or intact_count >= required_count:
             return None
-        reason = (
-            f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, "
-            f"and {required_count} are required"
-        )
+        reason = f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, and "
         if intact_count >= majority_size:
-            reason += (
-                " after a restart; if the others are lost and no disk of these hosts was rolled "
-                "back, run `qpunet cluster recover`"
+            return reason + (
+                f"{required_count} are required after a restart; if the others are lost and no "
+                "disk of these hosts was rolled back, run `qpunet cluster recover`"
             )
-        else:
-            reason += "; start the others, or use `qpunet cluster restore` if their disks are lost"
-        return reason
+        reason += f"at least {majority_size} are required; "
+        if len(voters) - sum(not report.is_intact for report in reports) < majority_size:
+            return reason + "too many disks are lost, so use `qpunet cluster restore`"
+        return reason + "start or reconnect the others"
 
 
 async def create_poll(host: HostState, reports: dict[str, ReplicaReport]) -> Poll:

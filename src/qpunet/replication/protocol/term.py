@@ -16,7 +16,7 @@ _PACING_PER_HOST_S = 0.0006
 _logger = logging.getLogger(__name__)
 
 
-class Progress(NamedTuple):
+class LeaderProgress(NamedTuple):
     """The leader's state when it sends a request. A change is a reason for another request."""
 
     head: RecordId
@@ -74,9 +74,9 @@ class Term:
         """Whether the cluster is large enough for a second hop to save time."""
         return self.follower_count > _UNPACED_HOST_COUNT
 
-    def get_progress(self) -> Progress:
+    def get_progress(self) -> LeaderProgress:
         """Return the values whose change is a reason to call the followers."""
-        return Progress(self.host.replica.head, self.announced_index, self.round_number)
+        return LeaderProgress(self.host.replica.head, self.announced_index, self.round_number)
 
     def request_count(self) -> None:
         """Make the leader count acknowledgements soon."""

@@ -1,0 +1,82 @@
+"""Stops the hosts of a cluster that a restore has replaced while keeping its client files valid.
+
+They cannot call the restored cluster, which has another authority. But client files still list
+them, so a majority of them could accept sweeps and show counts of a separate history.
+"""
+
+import asyncio
+import logging
+import os
+import signal
+import ssl
+from contextlib import suppress
+from pathlib import Path
+from types import NoneType
+
+from qpunet.deployment.machine import DataDirectory
+from qpunet.durable_files import write_durably
+from qpunet.errors import QpunetError, UnavailableError
+from qpunet.network.identity import HostIdentity
+from qpunet.network.members import Member
+from qpunet.network.methods import Method
+from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication.host import LedgerHost
+
+_RETIRE = Method("retire", str, NoneType)
+"""The request is the caller's address."""
+
+_MARKER_NAME = "replaced-by"
+_CALL_INTERVAL_S = 0.5
+_CALL_TIMEOUT_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _PredecessorEndpoint(RpcEndpoint):
+    """Trusts only the replaced clusters' authorities, and presents the chain that leads to them."""
+
+    def __init__(self, identity: HostIdentity) -> None:
+        super().__init__(identity)
+        authorities = "".join(cluster.ca_certificate for cluster in identity.predecessors)
+        context = self._client_context = ssl.create_default_context(cadata=authorities)
+        context.load_cert_chain(identity.chain_path, identity.credentials.key_path)
+
+
+def require_not_retired(data_directory: Path) -> None:
+    """Raise if a restored cluster has retired the hosts of `data_directory`."""
+    if (marker := data_directory / _MARKER_NAME).exists():
+        raise QpunetError(
+            f"the restored cluster at {marker.read_text()} has replaced the one in "
+            f"{data_directory}; run `qpunet cluster join` with its join.json and a new --data-dir"
+        )
+
+
+def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
+    """Let a restored cluster stop all hosts of `directory` for good. Their data stays."""
+
+    async def retire_hosts(address: str) -> None:
+        _logger.error("stopping: the restored cluster at %s has replaced this one", address)
+        write_durably(directory.path / _MARKER_NAME, address.encode())
+        if watchdog_pid := directory.get_watchdog_pid():
+            os.kill(watchdog_pid, signal.SIGTERM)
+
+    host.register(_RETIRE, retire_hosts)
+
+
+async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
+    """Call each replaced host while `host` leads, until it has answered once."""
+
+    async def retire_member(member: Member) -> None:
+        while True:
+            used_ports = {(other.address, other.port) for other in host.state.members.values()}
+            if host.is_leader and (member.address, member.port) not in used_ports:
+                with suppress(UnavailableError):
+                    return await rpc.call(member, _RETIRE, identity.address, _CALL_TIMEOUT_S)
+            await asyncio.sleep(_CALL_INTERVAL_S)
+
+    if members := {member for cluster in identity.predecessors for member in cluster.members}:
+        rpc = _PredecessorEndpoint(identity)
+        try:
+            await asyncio.gather(*map(retire_member, members))
+        finally:
+            await rpc.close()

@@ -1,0 +1,41 @@
+"""An upgrade of the code or of a library that computes results changes every reuse key."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import qpunet
+
+SCRIPT = """
+from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
+from qpunet.spec.plans import ConfigurationKey, Plan
+plan = add_reuse_keys(Plan(b"", "{}", "programs", 1, 7, 100, 2), "{}")
+print(plan.input_digest, plan.reuse_key, format_runs_key(ConfigurationKey("sweep", 0), plan))
+"""
+
+
+def test_keys_follow_the_installation(tmp_path):
+    def compute_keys():
+        environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+        return set(subprocess.check_output([sys.executable, "-c", SCRIPT], env=environment).split())
+
+    def append_text(name, text="# A change.\n"):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        with (tmp_path / name).open("a") as file:
+            file.write(text)
+
+    ignore_caches = shutil.ignore_patterns("__pycache__")
+    shutil.copytree(Path(qpunet.__file__).parent, tmp_path / "qpunet", ignore=ignore_caches)
+    keys = compute_keys()
+    append_text("qpunet/cli/__init__.py")
+    assert compute_keys() == keys
+    for change in [
+        ("qpunet/spec/__init__.py",),
+        ("qpunet/decoding/__init__.py",),
+        ("ldpc-99.dist-info/METADATA", "Name: ldpc\nVersion: 99\n"),
+    ]:
+        append_text(*change)
+        previous_keys, keys = keys, compute_keys()
+        assert len(keys - previous_keys) == 3, change
