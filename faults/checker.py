@@ -115,10 +115,12 @@ def _check_sweeps(calls: Sequence[Call]) -> Iterator[Violation]:
 
 
 def _check_account(calls: Sequence[Call]) -> Iterator[Violation]:
-    """One client adds the user, tries its token, revokes it and tries again, in that order."""
-    is_revoked = False
+    """One client adds and revokes the user's tokens, and tries one after each change."""
+    revoked_indices = set()
     for call in calls:
-        is_revoked |= call.operation == "revoke_user"
+        if call.operation == "revoke_user":
+            revoked_indices.add(call.argument)
+        is_revoked = call.argument in revoked_indices
         is_wrong = call.is_successful if is_revoked else call.status == 401
         if call.operation == "authenticate" and is_wrong:
             yield _report("lost_acknowledgement", call, f"{call.status}, is_revoked = {is_revoked}")

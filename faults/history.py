@@ -17,7 +17,8 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
         operation: a key of `ROUTES` in session.py.
         key: the idempotency key, and the name, of the sweep that the request is about. For an
             account, the user's name.
-        argument: the configuration names of a submission, or a configuration's index.
+        argument: the configuration names of a submission, a configuration's index, or the
+            number of tokens that an account has had before.
         status: the HTTP status, or `NO_REPLY`.
         reply: the fields of the body that the checker reads, or the text of an error.
     """

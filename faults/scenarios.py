@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import psutil
 
 from faults import client_outages, etcd_outages
+from faults.delayed_duplicates import delay_changes_on_every_host
 from faults.deployment import Deployment, Host
 from faults.etcd_outages import install_etcd_wrapper
 from faults.expected_results import CONFIGURATION_NAMES, build_submission
@@ -363,6 +364,7 @@ CAMPAIGN_SCENARIOS = {
     "idle-connections": Scenario(client_outages.hold_idle_connections, 1, True, restrict_resources),
     "rolling-restart": Scenario(client_outages.restart_hosts_in_turn, 3),
     "resource-limits": Scenario(client_outages.restart_hosts_in_turn, 3, False, restrict_resources),
+    "delayed-duplicates": Scenario(delay_changes_on_every_host, 3),
     "paused-replay": Scenario(client_outages.pause_host_during_replay, 3),
     "broken-etcd": Scenario(etcd_outages.break_etcd_program, 3, prepare=install_etcd_wrapper),
     "mixed-etcd": Scenario(etcd_outages.mix_etcd_versions, 3, prepare=install_etcd_wrapper),

@@ -10,7 +10,7 @@ import httpx
 
 from faults.expected_results import ESTIMATE_PRECISION, build_submission, extract_counts
 from faults.history import NO_REPLY, Call, History
-from qpunet.deployment.client_file import POSITION_HEADER, ClientSettings
+from qpunet.deployment.client_file import IDEMPOTENCY_HEADER, POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
 _RESULT_KEYS = (
@@ -97,11 +97,14 @@ class Session:
         url = endpoint + path.format(key=key, sweep_id=sweep_id, argument=argument)
         body = build_submission(key, argument) if operation == "submit" else None
         headers = {POSITION_HEADER: "{}.{}".format(*self._position)} if self._position else {}
+        token_name = f"{key}{argument or ''}"
+        if operation in ("add_user", "revoke_user"):
+            headers[IDEMPOTENCY_HEADER] = token_name
         if operation == "add_user":
-            body = {"name": key, "token": self._derive_token(key)}
+            body = {"name": key, "token": self._derive_token(token_name)}
         elif operation == "estimate":
             body = {"precision": ESTIMATE_PRECISION}
-        if user_name := key if operation == "authenticate" else self.user_name:
+        if user_name := token_name if operation == "authenticate" else self.user_name:
             headers["Authorization"] = f"Bearer {self._derive_token(user_name)}"
         start_s = self._history.get_time()
         call = Call(self.name, endpoint, operation, key, argument, start_s, 0.0, NO_REPLY, None)

@@ -26,6 +26,13 @@ _REQUEST_TIMEOUT_S = 2.0
 _REQUEST_INTERVAL_S = 0.15
 _CANCEL_PROBABILITY = 0.15
 _ESTIMATE_PROBABILITY = 0.3
+_ACCOUNT_STEPS = (
+    ("add_user", 0),
+    ("revoke_user", 0),
+    ("add_user", 1),
+    ("revoke_user", 0),  # A delayed duplicate.
+    ("revoke_user", 1),
+)
 _REPLAY_COUNT = 4
 """Batches that each host replays at the end, for which it needs their circuits and plans."""
 
@@ -171,25 +178,31 @@ class Workload:
         send_request("submit")
 
     def _write_account(
-        self, session: Session, operation: str, name: str, router: random.Random
+        self,
+        session: Session,
+        operation: str,
+        name: str,
+        router: random.Random,
+        token_index: int = 0,
     ) -> bool:
         """Repeat `operation` until it succeeds, and return False if the clients stop first."""
         while not session.call(
-            router.choice(self.settings.endpoints), operation, name
+            router.choice(self.settings.endpoints), operation, name, argument=token_index
         ).is_successful:
             if not self._wait_for_next_request():
                 return False
         return True
 
     def _change_account(self, session: Session, generator: random.Random) -> None:
-        """Add a user and revoke it, and try its token on other hosts after each step."""
+        """Give a user two tokens in turn, and try the latest on every host after each step."""
         name = f"user-{generator.getrandbits(32):08x}"
-        router = random.Random(name)
-        for operation in ("add_user", "revoke_user"):
-            if not self._write_account(session, operation, name, router):
+        router, latest_index = random.Random(name), 0
+        for operation, token_index in _ACCOUNT_STEPS:
+            if not self._write_account(session, operation, name, router, token_index):
                 return
+            latest_index = max(latest_index, token_index)
             for endpoint in self.settings.endpoints:
-                session.call(endpoint, "authenticate", name)
+                session.call(endpoint, "authenticate", name, argument=latest_index)
                 self._wait_for_next_request()
 
     def _read_any_sweep(self, session: Session, generator: random.Random) -> None:

@@ -59,7 +59,8 @@ wrong or lost answer. `relays-12` was stopped after 1,071 s, and its history che
 - **A paused leader once stopped commits for 5.5 s**, against a target of 5 s. The next term began after 1.85 s. But
   the paused host's nodes were found stalled in three successive rounds of 1.8 s, because each retry picked another of
   them. Nine pauses took 1.9 s six times, 3.7 s twice and 5.5 s once. Probing all nodes of a host once one stalls
-  should remove the later rounds. That is not built.
+  should remove the later rounds. That was built later: with a paused host of 10 QPU nodes, a batch took
+  5 attempts without it, and takes at most 3.
 - **One submission and read took 5.7 s** while the leader stopped, although the next term began after 0.6 s. The other
   seven took at most 1.3 s. The cause is unknown.
 

@@ -58,6 +58,21 @@ three pairs, for no known reason. 128 hosts were not measured.
 - **Two short periods in which a host claimed blobs that it lacked**, found by reading: when the periodic scan ran
   during a write, and between installing a snapshot and scanning it.
 
+## Later stalls and wrong advice
+
+- **A wiped host waited 301 s for a snapshot from a paused former leader.** The simulation missed it, because its
+  download failed at once. Starting a second catch-up for the new term would be unsafe: the first could still install
+  an older log later. Cancelling the first is unsafe during an installation. So only the download is abandoned, when
+  its source misses a probe or another host leads. Blobs had the same kind of stall, one timeout for each blob, so a
+  host that has failed to answer is now asked last.
+- **The status asked for 3 of 3 hosts and suggested `restore` during a pause.** Unreachable hosts may still be admitted,
+  so a majority may suffice. It now names `restore` only if hosts that answer with empty disks leave no majority.
+- **It advised removing running hosts.** The advice followed one missed call of 1 s. It now needs 30 s without an answer
+  to the leader's heartbeats. The original case, on 128 hosts, was not repeated.
+
+The three seeds above stopped testing their bugs whenever a draw changed. Each is now a scripted test of the state
+machine, which must fail with its bug planted.
+
 ## Planted bugs
 
 `python -m faults.simulation bugs` gives the first seed that finds each:

@@ -47,6 +47,13 @@ def _plant_lost_acknowledgement() -> None:
     _wrap_function(LedgerHost, "append", append)
 
 
+def _plant_repeated_change() -> None:
+    """The ledger applies every copy of a request."""
+    from qpunet.ledger import transitions
+
+    _wrap_function(transitions, "_apply_once", lambda _, *args: transitions._apply_entry(*args))
+
+
 def _plant_stale_read() -> None:
     """A host answers every request for a sweep's results with its previous reply."""
     from qpunet.server.views import SweepViews
@@ -137,6 +144,7 @@ def _plant_clock_seeded_link() -> None:
 _DEFECTS = {
     "double-count": (_AGENT_MODULE, _plant_double_count),
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
+    "repeated-change": (_AGENT_MODULE, _plant_repeated_change),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
     "false-relay-reports": (_AGENT_MODULE, _plant_false_relay_reports),

@@ -81,14 +81,16 @@ def test_a_killed_leader_returns_with_an_empty_disk(cluster, sweep_id):
 
 
 def test_the_leases_of_a_paused_host_move_to_the_others(cluster, barriers, sweep_id):
-    index = 1 if cluster.get_leader_name() == "host-0" else 0
-    endpoints = cluster.settings.endpoints
-    [agent] = cluster.list_processes(host=f"host-{index}", role="agent")
+    agent, *_ = wait_until(barriers.last_batch.list_blocked_processes)  # It holds a lease.
+    endpoints = list(cluster.settings.endpoints)
+    del endpoints[cluster.list_processes(role="agent").index(agent)]
     agent.suspend()
     barriers.last_batch.open()
     try:
-        with Client(ClientSettings(endpoints[index + 1 :], cluster.settings.token)) as client:
+        with Client(ClientSettings(tuple(endpoints), cluster.settings.token)) as client:
             assert client.wait_for_results(sweep_id).state == "completed"
+            hosts = client.get_cluster_status()["hosts"]
+            assert [host["state"] for host in hosts].count("unreachable") == 1
     finally:
         agent.resume()
 

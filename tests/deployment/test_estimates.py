@@ -65,3 +65,14 @@ def test_cancelling_keeps_a_partial_estimate(shared_cluster):
     assert estimate["run_count"] >= run_count
     assert estimate["logical_error_rate"] > 0
     assert client.cancel(client.submit_or_resume(sweep))["sweep_id"] != sweep_id
+
+
+def test_a_repeated_cancellation_keeps_a_later_estimate(shared_cluster):
+    client, headers = shared_cluster.client, {"Idempotency-Key": "cancel"}
+    sweep_id = client.run(create_sweep(seed=1303, shots=50))["sweep_id"]
+    path = f"/v1/sweeps/{sweep_id}/cancel"
+    sessions = [shared_cluster.open_session(index) for index in range(2)]
+    sessions[0].post(path, headers=headers).raise_for_status()
+    client.estimate(sweep_id)
+    sessions[1].post(path, headers=headers).raise_for_status()
+    assert client.wait_for_results(sweep_id).configurations[0]["estimate"]["state"] == "completed"

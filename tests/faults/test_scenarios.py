@@ -51,6 +51,7 @@ def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, ex
     [
         ("double-count", "wrong_count"),
         ("lost-acknowledgement", "lost_acknowledgement"),
+        ("repeated-change", "lost_acknowledgement"),
         ("stale-read", "stale_read"),
         ("partial-commit", "wrong_digest"),
         ("clock-seeded-link", "wrong_digest"),

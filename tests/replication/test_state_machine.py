@@ -213,7 +213,7 @@ def check_leader_resigns_beside_pending_hosts(machine, replica):
     def get_report(member):
         admission = "pending" if machine.election.leader else "admitted"
         report = replace(machine.host.get_report(), member=member, admission=admission)
-        return replace(report, incarnation=member.name, etcd=messages.EtcdReport(0, ""))
+        return replace(report, incarnation=member.name + admission, etcd=messages.EtcdReport(0, ""))
 
     machine.host.is_admitted = True
     output = list(run_elections(machine, replica, get_report, 4 * messages.LEADER_TIMEOUT_S))
