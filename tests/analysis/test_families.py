@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+import stim
 
 from qpunet import InvalidInputError, Sweep
 from tests.support.results import SURFACE_CODE, build_results, list_cases
@@ -29,6 +30,8 @@ def list_labels(results):
         ("link.attempt_time", 1),
         ("link.purification_rounds", 1),
         ("decoder", "bposd"),
+        ("circuit.noise_model", "si1000"),
+        ("circuit.alternate_rounds", True),
         ("plan.remote_gate", "state"),
         ("network.topology", "line"),
         ("postselected_detectors", "all"),
@@ -123,3 +126,29 @@ def test_circuit_files_form_families(distances, expected, tmp_path, monkeypatch)
         (tmp_path / f"{name}.stim").write_text(f"M {index}")
     cases = [{"circuit.path": f"{n}.stim", "circuit.distance": d} for n, d in distances.items()]
     assert list_labels(run_cases(cases)) == expected
+
+
+def test_files_with_their_own_noise_have_a_threshold(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    circuits, outcomes = [], []
+    for basis, distance, noise in itertools.product("xz", (3, 5), (0.005, 0.008, 0.02)):
+        path = f"{basis}_d{distance}_p{noise}.stim"
+        stim.Circuit.generated(
+            f"surface_code:rotated_memory_{basis}",
+            distance=distance,
+            rounds=2,
+            after_clifford_depolarization=noise,
+        ).to_file(path)
+        circuits.append({"path": path, "distance": distance, "included_noise": noise})
+        outcomes.append((round(500 * (noise / 0.01) ** ((distance + 1) / 2)),))
+    sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
+    fits = build_results(sweep, outcomes).fit()["fits"]
+    assert [fit["label"] for fit in fits] == [f"circuit={b}_d*_p*.stim" for b in ("x", "z", "x+z")]
+    assert [fit["threshold"]["value"] for fit in fits] == pytest.approx([0.01] * 3, rel=0.02)
+
+    (unlabelled,) = Sweep(network={"qpu_count": 2}, circuit=path).configurations
+    assert unlabelled.circuit.digest == sweep.configurations[-1].circuit.digest
+    with pytest.raises(InvalidInputError, match=r"remove circuit\.noise = 0\.1"):
+        Sweep(network={"qpu_count": 2}, circuit=circuits[0] | {"noise": 0.1})
+    with pytest.raises(InvalidInputError, match="included_noise"):
+        Sweep(network={"qpu_count": 2}, circuit=SURFACE_CODE | {"included_noise": 0.1})

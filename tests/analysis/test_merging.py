@@ -109,4 +109,8 @@ def test_results_without_newer_keys_pool_with_their_defaults():
         del result[key]
     for key in ("label", "link.pair_bias", "qpu.tick_barrier", "plan.effort", "plan.file"):
         del result["parameters"][key]
+    del (
+        result["parameters"]["circuit.noise_model"],
+        result["parameters"]["circuit.alternate_rounds"],
+    )
     assert list_counts(old.merge(run_once((2,), seed=1))) == [(3, 20_000)]

@@ -1,5 +1,6 @@
 """Chooses the keys and the text that tell rows or lists of rows apart. No figure depends on it."""
 
+import itertools
 import re
 from collections.abc import Iterable, Sequence
 
@@ -26,10 +27,10 @@ def list_varying_keys(rows: Sequence[Row]) -> list[str]:
         return []
     first, all_keys = rows[0].parameters, set[str]().union(*(row.parameters for row in rows))
     common_keys = all_keys.intersection(*(row.parameters for row in rows))
+    keys = [*filter(common_keys.__contains__, first), *sorted(all_keys - common_keys)]
+    columns = zip(*([*map(row.parameters.get, keys)] for row in rows), strict=True)
     keys = [
-        key
-        for key in [*filter(common_keys.__contains__, first), *sorted(all_keys - common_keys)]
-        if any(row.parameters.get(key) != first.get(key) for row in rows)
+        k for k, column in zip(keys, columns, strict=True) if column.count(column[0]) < len(rows)
     ]
     hidden = {"circuit.generator", *SAMPLING_KEYS}
     if len({row.settings["seed"] for row in rows} - {None}) > 1:
@@ -50,7 +51,8 @@ def list_varying_keys(rows: Sequence[Row]) -> list[str]:
 
 def summarize_values(rows: Iterable[Row], key: str) -> str:
     """Return the values of `key`, such as `3/5/7`. `d3.stim` and `d5.stim` become `d*.stim`."""
-    texts = list(dict.fromkeys(format_parameter(key, row.parameters.get(key)) for row in rows))
+    values = (value for value, _ in itertools.groupby(row.parameters.get(key) for row in rows))
+    texts = list(dict.fromkeys(format_parameter(key, value) for value in values))
     if key in DIGEST_KEYS and len(texts) > 1:
         names = [*map(split_numbers, texts)]
         if all(name[::2] == names[0][::2] for name in names):

@@ -124,8 +124,9 @@ def _override_settings(base: Settings, points: Iterable[Settings]) -> Settings:
 
 def _list_swept_keys(axes: list[list[Settings]]) -> tuple[str, ...]:
     keys = (key for axis in axes for point in axis for key in point)
-    circuit_keys = (*_CIRCUIT_KINDS, "circuit.name")
-    return tuple(dict.fromkeys("circuit" if key in circuit_keys else key for key in keys))
+    names = dict.fromkeys((*_CIRCUIT_KINDS, "circuit.name"), "circuit")
+    names["circuit.included_noise"] = "circuit.noise"
+    return tuple(dict.fromkeys(names.get(key, key) for key in keys))
 
 
 def _build_uncut_reference(configuration: Configuration) -> Configuration:
@@ -223,15 +224,30 @@ class _ConfigurationBuilder:
         return self._base_directory / os.path.expanduser(path)
 
     def _store_circuit(
-        self, path: object = None, name: Any = None, distance: Any = None, **values: object
+        self,
+        path: object = None,
+        name: Any = None,
+        distance: Any = None,
+        included_noise: Any = None,
+        **values: object,
     ) -> StoredCircuit:
         if path is None:
             raise InvalidInputError("circuit is required: a path, or a table with a generator")
         if generator_keys := values.keys() - CircuitOptions.model_fields:
             raise InvalidInputError(f"circuit.{min(generator_keys)} needs circuit.generator")
         table = _FileTable.model_validate(
-            {"circuit.name": name, "circuit.distance": distance, "circuit": values}
+            {
+                "circuit.name": name,
+                "circuit.distance": distance,
+                "circuit.included_noise": included_noise,
+                "circuit": values,
+            }
         )
+        if table.included_noise is not None and table.options.noise is not None:
+            raise InvalidInputError(
+                f"circuit.included_noise = {table.included_noise} describes a file that has noise, "
+                f"so remove circuit.noise = {table.options.noise}, which adds noise"
+            )
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
         if (identity, table.options) not in self._digests:
@@ -248,7 +264,8 @@ class _ConfigurationBuilder:
             digest=digest,
             name=table.name or default_name,
             distance=table.distance,
-            **table.options.model_dump(exclude={"dt"}),
+            noise=table.options.noise if table.included_noise is None else table.included_noise,
+            **table.options.model_dump(exclude={"dt", "noise"}),
         )
 
 
@@ -260,6 +277,7 @@ class _FileTable(FrozenModel):
     name: Label | None = Field(alias="circuit.name")
     options: CircuitOptions = Field(alias="circuit")
     distance: Distance | None = Field(alias="circuit.distance")
+    included_noise: Probability | None = Field(alias="circuit.included_noise")
 
 
 def _expand_tables(

@@ -46,6 +46,7 @@ CONFIGURATION_KEYS = tuple(
         "circuit.path",
         "circuit.name",
         "circuit.dt",
+        "circuit.included_noise",
     )
     if key != "plan.partition_name"
 )
