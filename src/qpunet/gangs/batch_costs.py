@@ -4,8 +4,8 @@ import math
 
 from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.gangs.batch_program import BatchProgram
+from qpunet.leases.cpu_costs import update_cost_estimate
 from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
-from qpunet.scheduler.cpu_costs import update_cost_estimate
 
 TILE_SHOTS = 4096
 """Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""

@@ -49,11 +49,13 @@ class Prepared(_Report, frozen=True):
 
     Attributes:
         target_count: how many of their batches or runs in flight fill this executor.
+        memory_bytes: what one of those holds.
     """
 
     key: ConfigurationKey
     phase: Phase
     target_count: _PositiveCount
+    memory_bytes: _Count = 0
 
 
 class Released(_Report, frozen=True):

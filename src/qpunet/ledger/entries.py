@@ -186,6 +186,18 @@ class CommitEstimateRun(_Entry, frozen=True):
     result: RunResult
 
 
+class CommitResults(_Entry, frozen=True):
+    """Commits the packed batches and the runs that one host has collected, each by itself.
+
+    Attributes:
+        worker_results: one that differs from the recorded result is dropped, and fails nothing.
+    """
+
+    is_bulk = True
+    host_results: list[CommitBatch | CommitEstimateRun]
+    worker_results: list[CommitBatch | CommitEstimateRun]
+
+
 class PublishEstimate(_Entry, frozen=True):
     """Records the leader's judgement of the first `run_count` runs. A final `state` ends them.
 
@@ -275,6 +287,7 @@ Entry = (
     | EndConfiguration
     | RequestEstimates
     | CommitEstimateRun
+    | CommitResults
     | PublishEstimate
     | EndEstimate
     | AddUser

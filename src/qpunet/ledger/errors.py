@@ -9,3 +9,7 @@ class RejectionError(Exception):
 
 class CorruptReplicaError(UnavailableError):
     """This host's stored data failed a checksum."""
+
+
+class MismatchError(RejectionError):
+    """A repeated batch or run has another result than the recorded one."""

@@ -13,7 +13,7 @@ from qpunet.ledger.entries import (
     ReuseBatches,
     ReuseConfiguration,
 )
-from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
     BatchFormat,
     ConfigurationKey,
@@ -107,31 +107,31 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
     return APPLIED
 
 
-def commit_batch(state: LedgerState, entry: CommitBatch) -> Outcome:
-    """Apply `entry`. A repeated batch with different shots fails even a completed configuration."""
+def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool = True) -> Outcome:
+    """Apply `entry`. A trusted repetition with other shots fails even a completed configuration."""
     key, batch_index = entry.key, entry.batch_index
     status = require_status(state, key)
     batch_format = state.get_batch_format(key)
     if batch_format is None:
         raise RejectionError(f"configuration {format_row_key(key)} has no plan")
-    _require_complete_batch(entry, status, batch_format)
+    require_complete_batch(entry, status, batch_format)
     if status.has_batch(batch_index):
         digest = (
             state.get_batch_digest(key, batch_index)
             or state.held_results[format_row_key(key, batch_index)].shot_digest
         )
-        _require_digest(state, entry, digest, batch_format)
+        _require_digest(state, entry, digest, batch_format, is_trusted)
         return DUPLICATE
     require_active(status)
     if shared := reuse.find_batch(state, key, batch_index):
-        _require_digest(state, entry, shared.result.shot_digest, batch_format)
+        _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
     elif batch_format.reuse_key:
         reuse.share_batch(state, status, batch_format.reuse_key, entry)
     _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
 
 
-def _require_complete_batch(
+def require_complete_batch(
     entry: CommitBatch, status: ConfigurationStatus, batch_format: BatchFormat
 ) -> None:
     """Reject `entry` unless it holds every QPU's record and a tally of all of the batch's shots."""
@@ -154,7 +154,11 @@ def _require_complete_batch(
 
 
 def _require_digest(
-    state: LedgerState, entry: CommitBatch, recorded_digest: str, batch_format: BatchFormat
+    state: LedgerState,
+    entry: CommitBatch,
+    recorded_digest: str,
+    batch_format: BatchFormat,
+    is_trusted: bool,
 ) -> None:
     if recorded_digest == entry.result.shot_digest:
         return
@@ -162,10 +166,10 @@ def _require_digest(
         f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
         f"{recorded_digest} and {entry.result.shot_digest}"
     )
-    if require_status(state, entry.key).state != "failed":
+    if is_trusted and require_status(state, entry.key).state != "failed":
         finish_configuration(state, entry.key, "failed", reason)
     reuse.mark_disputed(state, batch_format.reuse_key)
-    raise RejectionError(reason)
+    raise MismatchError(reason)
 
 
 def _add_batch(

@@ -16,6 +16,7 @@ from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
     CommitPlan,
+    CommitResults,
     EndConfiguration,
     EndEstimate,
     Entry,
@@ -32,7 +33,7 @@ from qpunet.ledger.entries import (
     SetMembers,
     SubmitSweep,
 )
-from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
     Certificate,
     ConfigurationKey,
@@ -67,6 +68,8 @@ def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
 def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
     try:
         match entry:
+            case CommitResults():
+                return _commit_results(state, entry)
             case CommitBatch():
                 return sampling.commit_batch(state, entry)
             case CommitPlan():
@@ -107,6 +110,23 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 assert_never(entry)
     except RejectionError as error:
         return Outcome("rejected", str(error))
+
+
+def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
+    """The outcome has the reason of the last result that was not reproducible, if any."""
+    reason = None
+    for results, is_trusted in ((entry.host_results, True), (entry.worker_results, False)):
+        for result in results:
+            try:
+                if isinstance(result, CommitBatch):
+                    sampling.commit_batch(state, result, is_trusted)
+                else:
+                    estimates.commit_run(state, result, is_trusted)
+            except MismatchError as error:
+                reason = f"configuration {format_row_key(result.key)}: {error}"
+            except RejectionError:  # The configuration has ended since its host checked it.
+                continue
+    return Outcome("applied", reason)
 
 
 def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:

@@ -10,7 +10,15 @@ import msgspec
 
 from qpunet.durable_files import create_private_directory
 from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.entries import CommitBatch, Entry, Outcome, RequestEntry, SetMembers, SubmitSweep
+from qpunet.ledger.entries import (
+    CommitBatch,
+    CommitResults,
+    Entry,
+    Outcome,
+    RequestEntry,
+    SetMembers,
+    SubmitSweep,
+)
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
@@ -299,7 +307,11 @@ class LedgerHost:
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
 
         is_distributed = not entry.blob_digests
-        method = messages.APPEND_BATCH if isinstance(entry, CommitBatch) else messages.APPEND
+        method = (
+            messages.APPEND_BATCH
+            if isinstance(entry, CommitBatch | CommitResults)
+            else messages.APPEND
+        )
 
         async def attempt() -> Outcome:
             # Without a leader, offers on every retry would load the hosts too much to elect one.
@@ -324,6 +336,26 @@ class LedgerHost:
         if data is None:
             raise UnavailableError(f"host {self.name} cannot read blob {digest}")
         return data
+
+    async def get_compressed_blob(self, digest: str) -> bytes:
+        """Return the stored form of a blob, unverified. See `get_blob`."""
+        driver = self._driver
+        if not driver.blobs.retain(digest):
+            await driver.transfer.fetch_blobs([digest], driver.leader)
+        try:
+            return await asyncio.to_thread(driver.blobs.get_path(digest).read_bytes)
+        except OSError as error:
+            raise UnavailableError(f"host {self.name} cannot read a blob: {error}") from error
+
+    async def put_compressed_blob(self, digest: str, compressed: bytes) -> None:
+        """Verify and store a blob on this host, for a later `append` of an entry that names it."""
+        blobs = self._driver.blobs
+        try:
+            is_stored = blobs.retain(digest) or await blobs.put_compressed(digest, compressed)
+        except OSError as error:
+            raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
+        if not is_stored:
+            raise UnavailableError(f"the blob does not have the digest {digest:.64}")
 
     async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
         """Join, drain, resume or remove a host."""

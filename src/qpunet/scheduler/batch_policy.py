@@ -1,54 +1,108 @@
-"""Chooses a host's next batches, among the configurations whose programs its machine holds."""
+"""Forms a lease of batches from the programs that a machine holds."""
 
-from qpunet.scheduler.hosts import Host, HostTable
+import math
+from collections.abc import Callable
+from itertools import takewhile
+
+from qpunet.scheduler.machines import Machine, Task
 from qpunet.scheduler.work import Work
-from qpunet.scheduler.work_queue import MIN_CREDIT_SECONDS, PRIORITY_SECONDS, WorkQueue
+from qpunet.spec.plans import ConfigurationKey
 
-LEASE_SECONDS = 1.0
-"""The CPU time to which a lease of short batches is filled."""
+_MIN_LEASE_SECONDS, _MAX_LEASE_SECONDS = 1.0, 4.0
+"""The CPU time to which a lease of short batches is filled, in a small and in a large cluster."""
 
-MAX_LEASE_BATCH_COUNT = 64
-_MAX_PRIORITY_LOAD = 2.0
-_MAX_FIRST_BATCH_LOAD = 1.5
+_LEASES_PER_SECOND = 400
+"""Leases grow so that the whole cluster needs about this many."""
+
+_MAX_LEASE_BATCH_COUNT = 64
+_MAX_MEMBER_COUNT = 16
+_MAX_SKIPPED_BATCH_COUNT = 256
+"""How far a member may run ahead of its own first pending batch. The ledger lists each such one."""
+
+IsReusable = Callable[[ConfigurationKey, int], bool]
 
 
-def choose_batch_work(queue: WorkQueue, hosts: HostTable, host: Host) -> tuple[Work, int] | None:
-    """Return the work for the next lease of `host`, with its target batch count.
+def _list_members(machine: Machine, lead: Work) -> dict[Work, int]:
+    """Map `lead` and the held works that can share its timeline to their first pending batches."""
+    members = {lead: lead.find_pending_batch() or 0}
+    groups, is_long = {lead.group}, lead.is_long
+    for family in machine.families[lead.sweep.user] if lead.timeline else ():
+        for work in family.works if family.sweep is lead.sweep else ():
+            if (
+                work.timeline == lead.timeline
+                and work.group not in groups
+                and work in machine.held
+                and work.is_long == is_long
+                and (index := work.find_pending_batch()) is not None
+            ):
+                members[work] = index
+                groups.add(work.group)
+                if len(members) == _MAX_MEMBER_COUNT:
+                    return members
+    return members
 
-    Each user's most due sweep competes with the virtual time of the middle of its batch, so a short
-    batch passes the long ones of users who are equally due. The offset stays below the credit, or
-    `limit_credit` would starve a user with very long batches.
+
+def _choose_batch(members: dict[Work, int]) -> tuple[int, list[Work]]:
+    """Return the lowest batch index that the most `members` can run together, and those members.
+
+    A member whose plan came late thus joins the others at once, and runs its first batches last.
     """
-    if host.batch_load >= _MAX_PRIORITY_LOAD:
-        return None
-    runnable = hosts.list_runnable(host.machine)
-    works = [work for work in runnable if host.batch_load < _get_max_load(work)]
-    if not works:
-        return None
-    works.sort(key=lambda work: (work.sweep.user.get_rank(work.sweep), work.key), reverse=True)
-    work = min(
-        {work.sweep.user: work for work in works}.values(),
-        key=lambda work: (
-            queue.get_virtual_time(work.sweep.user)
-            + min(work.batch_seconds, MIN_CREDIT_SECONDS) / 2
-        ),
-    )
-    return work, host.report.prepared.get(work.key, runnable[work])
+    best_index, best_works = 0, list[Work]()
+    for index, owner in sorted({index: work for work, index in members.items()}.items()):
+        shot_count = owner.get_shot_count(index)
+        works = [
+            work
+            for work, first_index in members.items()
+            if index - first_index <= _MAX_SKIPPED_BATCH_COUNT
+            and work.is_pending(index)
+            and work.get_shot_count(index) == shot_count
+        ]
+        if len(works) > len(best_works):
+            best_index, best_works = index, works
+    return best_index, best_works
 
 
-def choose_lease_size(hosts: HostTable, work: Work) -> int:
+def _choose_batch_count(works: list[Work], core_count: int) -> int:
     """A lease's batches run in sequence, so leases shrink until each core can have several."""
-    if work.measured_shot_seconds is None:
-        return 1
-    by_duration = int(LEASE_SECONDS / max(work.batch_seconds, 1e-6))
-    by_remainder = work.count_pending_batches() // (4 * hosts.count_cores(work.holders))
-    return max(1, min(by_duration, by_remainder, MAX_LEASE_BATCH_COUNT))
+    seconds = sum(work.batch_seconds if work.is_measured else math.inf for work in works)
+    lease_seconds = min(
+        max(core_count / _LEASES_PER_SECOND, _MIN_LEASE_SECONDS), _MAX_LEASE_SECONDS
+    )
+    by_duration = int(lease_seconds / max(seconds, 1e-6))
+    by_remainder = works[0].count_pending_batches() // (4 * works[0].family.core_count)
+    return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT // len(works)))
 
 
-def _get_max_load(work: Work) -> float:
-    """A priority sweep without a lease overloads a host for a cheap batch, or for its first one."""
-    sweep = work.sweep
-    if sweep.batch_lease_count or sweep not in sweep.user.priority_sweeps:
-        return 1.0
-    is_cheap = max(work.batch_seconds, sweep.cpu_seconds) < PRIORITY_SECONDS
-    return _MAX_PRIORITY_LOAD if is_cheap else _MAX_FIRST_BATCH_LOAD
+def build_batch_task(
+    machine: Machine, lead: Work, core_count: int, is_reusable: IsReusable
+) -> Task:
+    """Return the next batches of the timeline of `lead`, which is held and has a pending batch.
+
+    A sweep's first batch runs alone if it is not tiny, so that its result comes sooner.
+
+    Args:
+        core_count: of the cluster.
+    """
+
+    def can_reuse(work: Work, index: int) -> bool:
+        return work.group.reuse_key is not None and is_reusable(work.key, index)
+
+    index, works = _choose_batch(_list_members(machine, lead))
+    for work in works:
+        if can_reuse(work, index):
+            indices = filter(work.is_pending, range(index, index + _MAX_LEASE_BATCH_COUNT))
+            return Task("reuse", (work,), tuple(i for i in indices if can_reuse(work, i)))
+    is_first = not (lead.sweep.has_result or lead.sweep.run_count)
+    if is_first and lead.batch_seconds * len(works) > _MIN_LEASE_SECONDS:
+        del works[1:]
+
+    def can_follow(next_index: int) -> bool:
+        return all(
+            work.is_pending(next_index)
+            and work.get_shot_count(next_index) == work.batch_size
+            and not can_reuse(work, next_index)
+            for work in works
+        )
+
+    following = range(index + 1, index + _choose_batch_count(works, core_count))
+    return Task("run", tuple(works), (index, *takewhile(can_follow, following)))

@@ -1,47 +1,68 @@
-"""Runs the scheduler on the leader: feeds it the ledger and the hosts' reports."""
+"""Runs the scheduler on the leader: feeds it the ledger and the gateways' updates."""
 
 import asyncio
 import contextlib
+import secrets
 import time
-
-import msgspec
+from dataclasses import dataclass, field
+from functools import partial
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, Position
+from qpunet.leases.reports import Prepared
+from qpunet.ledger.entries import EndConfiguration, EndEstimate
 from qpunet.ledger.reuse import find_batch
-from qpunet.network.methods import Method
+from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.estimate_publisher import EstimatePublisher
-from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease, SchedulerStatus
+from qpunet.scheduler.failures import Verdict
 from qpunet.scheduler.ledger_feed import LedgerFeed
+from qpunet.scheduler.protocol import (
+    HOST_TIMEOUT_S,
+    UPDATE,
+    WAKE,
+    Assignment,
+    Empty,
+    Grant,
+    HostUpdate,
+)
 from qpunet.scheduler.scheduler import Scheduler
+from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
+from qpunet.scheduler.work import Work
+from qpunet.spec.plans import ConfigurationKey
 
+_TICK_S, _IDLE_TICK_S = 0.05, 0.5
+"""The longest time between two rounds of offers, with and without queued work."""
 
-class Empty(msgspec.Struct):
-    """A request or response without contents."""
+_OFFER_DUTY_CYCLE = 0.2
+"""The largest fraction of the leader's time for the offers that no update has asked for."""
 
+_REVIEW_INTERVAL_S = 0.5
+_ADOPTION_TIMEOUT_S = 0.3
+"""How long a new leader waits for the other hosts' leases before it grants any."""
 
-class Grant(msgspec.Struct, frozen=True):
-    """New leases, and the ledger position that a host needs to run them."""
-
-    leases: list[Lease]
-    position: Position
-
-
-REPORT = Method("report", HostReport, Grant, relay_interval_s=0.075)
-WAKE = Method("wake", Empty, Empty)
-"""Asks a host to report now, because there is work for it."""
-
-GET_SCHEDULER_STATUS = Method("get_scheduler_status", Empty, SchedulerStatus)
-
-_WAKE_DUTY_CYCLE = 0.1
-"""The largest fraction of the leader's time that goes into looking for hosts to wake."""
-
-_FULL_DUTY_HOST_COUNT = 16
-"""A larger cluster searches proportionally less, because its leader has more other work."""
+_SEARCH_COPY_COUNT = 5
+"""This many hosts keep every search result, for the next leader."""
 
 _TIME_SLICE_S = 0.005
 """After this long, background work lets the event loop serve heartbeats and requests."""
+
+
+@dataclass
+class _Stream:
+    stream_id: int
+    updated_at: float
+    next_number: int = 0
+
+
+@dataclass
+class _Term:
+    """The state of one leadership. `streams` is by host name."""
+
+    scheduler: Scheduler
+    feed: LedgerFeed
+    started_at: float
+    reviewed_at: float = 0.0
+    streams: dict[str, _Stream] = field(default_factory=dict)
 
 
 class Dispatcher:
@@ -50,89 +71,143 @@ class Dispatcher:
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._publisher = EstimatePublisher(host)
-        self._current: tuple[Scheduler, LedgerFeed] | None = None
+        self._term: _Term | None = None
         self._changed = asyncio.Event()
-        self._waking: set[str] = set()
-        host.register(REPORT, self._handle_report)
+        self._tasks = TaskSet()
+        host.register(UPDATE, self._handle_update)
         host.register(GET_SCHEDULER_STATUS, self._get_status)
         host.subscribe(self._handle_ledger_change)
 
     async def serve(self) -> None:
-        """Load the queue, expire unresponsive hosts and wake those with work, until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._publisher.serve())
-            while True:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(REPORT_INTERVAL_S / 2):
-                        await self._changed.wait()
-                self._changed.clear()
-                while self._load_slice():
-                    await asyncio.sleep(0)
-                if self._current:
-                    busy_s = await self._wake_hosts(self._current[0], tasks)
-                    scale = max(1, len(self._host.state.members) / _FULL_DUTY_HOST_COUNT)
-                    await asyncio.sleep(scale * busy_s / _WAKE_DUTY_CYCLE)
+        """Load the queue, expire unresponsive hosts and wake those with leases, until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._publisher.serve())
+                while True:
+                    has_work = self._term and self._term.scheduler.queue.users
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(_TICK_S if has_work else _IDLE_TICK_S):
+                            await self._changed.wait()
+                    self._changed.clear()
+                    self._load_slice()
+                    started_at = time.thread_time()
+                    if self._term:
+                        self._review_term(self._term)
+                        self._grant_leases(self._term)
+                    await asyncio.sleep((time.thread_time() - started_at) / _OFFER_DUTY_CYCLE)
+        finally:
+            await self._tasks.cancel()
 
-    def _load_slice(self) -> bool:
-        """Load deferred configurations for one time slice, and return whether more are left."""
+    def _load_slice(self) -> None:
+        """Load deferred configurations for one time slice."""
         deadline = time.monotonic() + _TIME_SLICE_S
         try:
-            while self._current and self._current[1].update_next():
+            while self._term and self._term.feed.update_next():
                 if time.monotonic() > deadline:
-                    return True
-        except UnavailableError:  # The replica is damaged. The next report starts a new queue.
-            self._current = None
-        return False
+                    self._changed.set()
+                    return
+        except UnavailableError:  # The replica is damaged. The next update starts a new queue.
+            self._term = None
 
-    async def _wake_hosts(self, scheduler: Scheduler, tasks: asyncio.TaskGroup) -> float:
-        """Return the CPU time of the search."""
-        scheduler.expire_hosts(time.monotonic())
-        scheduler.decay_recent_usage(time.monotonic())
-        busy_s = 0.0
-        for name in set(scheduler.list_host_names()) - self._waking:
-            started_at = time.thread_time()
-            if scheduler.has_work_for(name, time.monotonic()):
-                self._waking.add(name)
-                tasks.create_task(self._wake_host(name))
-            busy_s += time.thread_time() - started_at
-            await asyncio.sleep(0)
-        return busy_s
+    def _review_term(self, term: _Term) -> None:
+        now, state = time.monotonic(), self._host.state
+        if now < term.reviewed_at + _REVIEW_INTERVAL_S:
+            return
+        term.reviewed_at = now
+        for name, stream in list(term.streams.items()):
+            if now > stream.updated_at + HOST_TIMEOUT_S:
+                del term.streams[name]
+                term.scheduler.remove_host(name)
+        term.scheduler.decay_recent_usage(now)
+        lacks_hosts = not state.members.keys() <= term.streams.keys()
+        term.scheduler.review_restrictions(lacks_hosts or state.accepts_workers(time.time()))
 
-    async def _wake_host(self, name: str) -> None:
-        with contextlib.suppress(UnavailableError):
-            await self._host.call(name, WAKE, Empty(), timeout=REPORT_INTERVAL_S)
-        self._waking.remove(name)
+    def _grant_leases(self, term: _Term, caller: str | None = None) -> None:
+        """Decide, and wake the hosts with a grant. `caller` gets its own in a reply."""
+        scheduler, now = term.scheduler, time.monotonic()
+        has_all_hosts = len(term.streams) >= len(self._host.state.members)
+        if has_all_hosts or now > term.started_at + _ADOPTION_TIMEOUT_S:
+            scheduler.grant_leases(now)
+        for name in scheduler.grants:
+            if name != caller:
+                call = partial(self._host.call, name, WAKE, Empty())
+                self._tasks.start_once(f"wake {name}", call)
+        while scheduler.verdicts:
+            work, verdict = scheduler.verdicts.popitem()
+            self._tasks.start_once(f"end {work.key}", partial(self._end_work, work, verdict))
 
-    def _get_current(self) -> tuple[Scheduler, LedgerFeed]:
+    async def _end_work(self, work: Work, verdict: Verdict) -> None:
+        """If this fails, the scheduler's next review repeats the verdict."""
+        if work.has_ended:
+            return
+        if work.phase == "sample":
+            await self._host.append(EndConfiguration(work.key, *verdict))
+        else:
+            request_id = secrets.token_hex(16)
+            await self._host.append(EndEstimate(work.key, *verdict, request_id=request_id))
+
+    def _get_term(self) -> _Term:
         if not self._host.is_leader:
             raise UnavailableError(f"{self._host.name} is not the leader")
-        if self._current is None:
+        if self._term is None:
             state = self._host.state
-            scheduler = Scheduler(lambda key, batch: find_batch(state, key, batch) is not None)
-            self._current = scheduler, LedgerFeed(scheduler.queue, state)
+            scheduler = Scheduler(
+                lambda key, batch: find_batch(state, key, batch) is not None, secrets.randbits(62)
+            )
+            self._term = _Term(scheduler, LedgerFeed(scheduler, state), time.monotonic())
             self._changed.set()
-        return self._current
+        return self._term
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         if keys is None or not self._host.is_leader:
-            self._current = None
-        elif self._current and keys:
-            self._current[1].handle_change(keys)
-            self._changed.set()
+            self._term = None
+        elif self._term and keys:
+            scheduler = self._term.scheduler
+            work_count = len(scheduler.queue.works)
+            self._term.feed.handle_change(keys)
+            if scheduler.has_changes or len(scheduler.queue.works) != work_count:
+                self._changed.set()
 
-    async def _handle_report(self, report: HostReport) -> Grant:
-        scheduler, feed = self._get_current()
-        for key in (*report.prepared, *(lease.key for lease in report.leases)):
-            if key not in scheduler.queue.works:  # The feed may not have reached it yet.
-                feed.update_key(key)
-        leases = scheduler.handle_report(report, time.monotonic())
-        if leases or report.usage:
-            self._changed.set()
-        # Waiting for a position costs the host a read, which a prepared configuration never needs.
-        is_prepared = all(
-            lease.kind == "sample" and lease.key in report.prepared for lease in leases
-        )
-        return Grant(leases, Position() if is_prepared else self._host.state.position)
+    async def _load_named_works(self, update: HostUpdate) -> None:
+        """Load the configurations that `update` names, if the feed has not reached them yet."""
+        deadline = time.monotonic() + _TIME_SLICE_S
+        for _, event in update.events:
+            if isinstance(event, Prepared | Assignment):
+                term = self._get_term()
+                for key in (event.key,) if isinstance(event, Prepared) else event.keys:
+                    if key not in term.scheduler.queue.works:
+                        term.feed.update_key(key)
+                if time.monotonic() > deadline:
+                    await asyncio.sleep(0)
+                    deadline = time.monotonic() + _TIME_SLICE_S
+
+    async def _handle_update(self, update: HostUpdate) -> Grant:
+        await self._load_named_works(update)
+        term, host, now = self._get_term(), update.host, time.monotonic()
+        scheduler = term.scheduler
+        if update.sequence_number == 0:
+            scheduler.remove_host(host)
+            term.streams[host] = _Stream(update.stream_id, now)
+        stream = term.streams.get(host)
+        position = update.stream_id, update.sequence_number
+        if stream is None or position != (stream.stream_id, stream.next_number):
+            raise UnavailableError(f"the leader does not have the previous update of {host}")
+        stream.next_number, stream.updated_at = stream.next_number + 1, now
+        for search_key, content in update.search_results.items():
+            if search_key not in scheduler.searches.results:
+                scheduler.add_search_result(search_key, content)
+                for name in set(sorted(term.streams)[:_SEARCH_COPY_COUNT]) - {host}:
+                    scheduler.grants[name].search_results[search_key] = content
+        try:
+            for session_id, event in update.events:
+                scheduler.handle_event(host, session_id, event, now)
+            self._grant_leases(term, host)
+        except Exception:  # The state may be inconsistent, and the next update builds it again.
+            self._term = None
+            raise
+        grant = scheduler.grants.pop(host, None) or Grant()
+        grant.position = self._host.state.position
+        return grant
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
-        return self._get_current()[0].get_status()
+        return self._get_term().scheduler.get_status(time.monotonic())

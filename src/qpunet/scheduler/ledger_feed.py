@@ -4,22 +4,17 @@ import math
 from collections import deque
 from collections.abc import Iterator
 
-import msgspec
-
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
 from qpunet.ledger.state import LedgerState
-from qpunet.scheduler.leases import SHOTS_PER_RUN
+from qpunet.scheduler.protocol import SHOTS_PER_RUN
+from qpunet.scheduler.scheduler import Scheduler
+from qpunet.scheduler.traits import derive_traits, predict_shot_seconds
 from qpunet.scheduler.work import Work
-from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.estimates import MIN_RUN_COUNT
 
 _MIN_RUN_SECONDS = 0.3
 _MAX_PREFIX_GROWTH = 8
 _MAX_IMMEDIATE_KEY_COUNT = 1000
-
-
-class _PlanCosts(msgspec.Struct):
-    cpu_s_per_shot: dict[str, float | None] = {}
 
 
 def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
@@ -33,10 +28,11 @@ def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
 
 
 class LedgerFeed:
-    """Fills the empty `queue` from `state`, through calls of `update_next` that alternate users."""
+    """Fills a new `scheduler` from `state`, through calls of `update_next` that alternate users."""
 
-    def __init__(self, queue: WorkQueue, state: LedgerState) -> None:
-        self._queue = queue
+    def __init__(self, scheduler: Scheduler, state: LedgerState) -> None:
+        self._scheduler = scheduler
+        self._queue = scheduler.queue
         self._state = state
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
 
@@ -67,14 +63,17 @@ class LedgerFeed:
             phase = None  # The leader may still skip it.
         if phase is None:
             if work:
-                self._queue.remove_work(key)
+                self._scheduler.remove_work(work)
             return
-        if work is None or work.kind != phase:
+        if work is None or work.phase != phase:
             work = self._add_work(key, phase)
+        previous_limit = work.batch_limit
         if phase == "estimate":
             self._update_estimate(work)
         elif (status := self._state.active_statuses[key]).batch_size:
             self._update_sampling(work, status)
+        if work.batch_limit > previous_limit:
+            self._scheduler.wake_holders(work)
 
     def _iterate_keys(self, owner: str) -> Iterator[ConfigurationKey]:
         for sweep in self._state.sweeps.iterate_newest_active(owner):
@@ -89,22 +88,26 @@ class LedgerFeed:
             self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
-        work = self._queue.add_work(key, shot_count, phase)
+        work = self._scheduler.add_work(key, shot_count, phase, derive_traits(self._state, key))
         if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.
             work.sweep.user.update_indices()
         return work
 
-    def _predict_shot_seconds(self, key: ConfigurationKey) -> float:
-        plan = self._state.get_plan(key)
+    def _set_plan(self, work: Work) -> None:
+        plan = self._state.get_plan(work.key)
         assert plan is not None
-        costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
-        return sum(filter(None, costs.values()))
+        seconds = predict_shot_seconds(plan)
+        if work.phase == "sample":
+            timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
+            self._scheduler.set_plan(work, plan.batch_size, seconds, timeline, plan.reuse_key)
+        else:
+            seconds += _MIN_RUN_SECONDS / SHOTS_PER_RUN
+            runs_key = self._state.active_estimates[work.key].runs_key
+            self._scheduler.set_plan(work, SHOTS_PER_RUN, seconds, reuse_key=runs_key)
 
     def _update_sampling(self, work: Work, status: ConfigurationStatus) -> None:
         if not work.batch_size:
-            work.set_plan(status.batch_size, self._predict_shot_seconds(work.key))
-            if (batch_format := self._state.get_batch_format(work.key)) and batch_format.reuse_key:
-                self._queue.join_reuse_group(work, batch_format.reuse_key)
+            self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         work.batch_limit = get_batch_limit(status, totals.tally.errors if totals else 0)
         work.set_committed(status.prefix_length, status.later_batches)
@@ -112,9 +115,7 @@ class LedgerFeed:
     def _update_estimate(self, work: Work) -> None:
         estimate = self._state.active_estimates[work.key]
         if not work.batch_size:
-            shot_seconds = self._predict_shot_seconds(work.key) + _MIN_RUN_SECONDS / SHOTS_PER_RUN
-            work.set_plan(SHOTS_PER_RUN, shot_seconds)
-            self._queue.join_reuse_group(work, estimate.runs_key)
+            self._set_plan(work)
         work.batch_limit, run_count = estimate.target_run_count, estimate.run_count
         runs = self._state.get_estimate_runs(estimate.runs_key)
         work.set_committed(run_count, (index for index in runs if index >= run_count))

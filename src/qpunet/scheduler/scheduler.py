@@ -1,189 +1,283 @@
-"""The leader's scheduler: reports in, leases out. It has no I/O and reads no clock."""
+"""The leader's scheduler: events in, leases out. It has no I/O and reads no clock."""
 
 import math
-from collections import Counter
-from collections.abc import Callable, Iterator
-from itertools import takewhile
+from collections import defaultdict
 
-from qpunet.ledger.model import ConfigurationKey
-from qpunet.scheduler.batch_policy import (
-    MAX_LEASE_BATCH_COUNT,
-    choose_batch_work,
-    choose_lease_size,
-)
-from qpunet.scheduler.compile_policy import CompilePolicy
-from qpunet.scheduler.hosts import Host, HostTable
-from qpunet.scheduler.leases import HOST_TIMEOUT_S, HostReport, Lease, SchedulerStatus, Usage
-from qpunet.scheduler.work import Work
-from qpunet.scheduler.work_queue import PRIORITY_SECONDS, WorkQueue
-
-_PRIORITY_INTERVAL_S = 0.5
-"""The shortest time between two compilations that a host starts beyond its slots."""
-
-_SHARE_CHECK_INTERVAL_S = 0.02
-"""Comparing every user's work with the user's share takes about 1 ms, too long for every report."""
+from qpunet.leases.reports import Availability, LeaseEnded, MemberFailed, Prepared, Released
+from qpunet.scheduler.batch_policy import IsReusable
+from qpunet.scheduler.failures import Restriction, Verdict, get_retry_delay
+from qpunet.scheduler.grants import Granter
+from qpunet.scheduler.lease_table import LeaseTable
+from qpunet.scheduler.machines import ActiveLease, Executor, MachineTable, Task
+from qpunet.scheduler.placement import Placement
+from qpunet.scheduler.protocol import Assignment, Event, LeaseUsage, SessionOpened
+from qpunet.scheduler.searches import SearchTable
+from qpunet.scheduler.status import SchedulerStatus
+from qpunet.scheduler.stragglers import get_first_index, is_straggler
+from qpunet.scheduler.work import Work, WorkTraits
+from qpunet.scheduler.work_queue import WorkQueue
+from qpunet.spec.plans import ConfigurationKey, Phase
 
 _RECENT_USAGE_DECAY_S = 60.0
+_STRAGGLER_EXCLUSION_S = 10.0
+_TOLERATED_FAILURE_COUNT = 3
+"""A worker with more consecutive failures is suspended, for longer after each."""
+
+_QUEUE_SUM_AGE_S_PER_WORK = 2e-4
+"""Summing the queue visits every configuration, so the sum is kept for this long for each."""
 
 
 class Scheduler:
     """Leases the work in `queue`, which the caller keeps equal to the ledger.
 
+    Every `now` is a monotonic time in seconds.
+
     Args:
         is_reusable: returns whether the ledger already has the result of a configuration's batch.
+        first_lease_id: far from the IDs of any other leader.
+
+    Attributes:
+        grants: by host, what `grant_leases` has decided. The caller sends and removes them.
+        verdicts: the works that must end. The caller commits and removes them.
     """
 
     def __init__(
-        self, is_reusable: Callable[[ConfigurationKey, int], bool] = lambda key, batch: False
+        self, is_reusable: IsReusable = lambda key, batch: False, first_lease_id: int = 0
     ) -> None:
-        self.queue = WorkQueue()
-        self._is_reusable = is_reusable
-        self._hosts = HostTable()
-        self._compile_policy = CompilePolicy(self.queue, self._hosts)
-        self._next_share_check_time = self._decayed_at = -math.inf
-        self._cpu_seconds: dict[str, float] = {}
-        self._recent_cpu_seconds: dict[str, float] = {}
+        queue = self.queue = WorkQueue()
+        searches = self.searches = SearchTable()
+        machines = self._machines = MachineTable()
+        self._leases = LeaseTable(queue, machines, searches)
+        placement = Placement(queue, searches, is_reusable)
+        self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
+        self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
+        self.wake_holders = machines.wake_holders
+        self.verdicts: dict[Work, Verdict] = {}
+        self._sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
+        self._restrictions: dict[Work, Restriction] = {}
+        self._wait_reasons: dict[ConfigurationKey, str] = {}
+        self._decayed_at = self._queue_summed_at = -math.inf
+        self._queued_seconds = 0.0
 
-    def handle_report(self, report: HostReport, now: float) -> list[Lease]:
-        """Adopt a host's state and return its new leases. `now` is a monotonic time in seconds."""
-        is_new = report.host not in self._hosts.by_name
-        host = self._hosts.by_name.setdefault(report.host, Host(report))
-        if report.sent_at_ns < host.report.sent_at_ns:
-            return []
-        is_resized = report.core_count != host.report.core_count
-        host.report, host.reported_at = report, now
-        if is_new or is_resized:
-            self._hosts.index_machines()
-        self._adopt_report(host)
-        return [*self._grant_batches(host), *self._grant_compilations(host, now)]
+    @property
+    def has_changes(self) -> bool:
+        """Whether a grant is unsent, or a machine may get one because of a change."""
+        return bool(self.grants or self._machines.changed)
 
-    def expire_hosts(self, now: float) -> None:
-        """Take back the leases of hosts that have stopped reporting."""
-        for name, host in list(self._hosts.by_name.items()):
-            if now - host.reported_at > HOST_TIMEOUT_S:
-                host.report = HostReport(name, host.machine, 0, 0, math.inf, None)
-                self._adopt_report(host)
-                del self._hosts.by_name[name]
-                self._hosts.index_machines()
+    def add_work(
+        self, key: ConfigurationKey, shot_count: int, phase: Phase, traits: WorkTraits
+    ) -> Work:
+        """Add a configuration to its sweep. It replaces any work with the same `key`."""
+        previous = self.queue.works.get(key)
+        work = self.queue.add_work(key, shot_count, phase, traits)
+        if previous:
+            self.remove_work(previous)
+        if traits.decoder:
+            self._restrict_work(work).decoder = traits.decoder
+        return work
+
+    def remove_work(self, work: Work) -> None:
+        """Remove a work that has ended. The hosts cancel its leases."""
+        machines = dict(work.machines)
+        for machine, count in machines.items():
+            machine.attach_work(work, -count)
+        self.queue.remove_work(work)
+        self._restrictions.pop(work, None)
+        for machine in machines:
+            machine.update_held(work)
+
+    def set_plan(
+        self,
+        work: Work,
+        batch_size: int,
+        shot_seconds: float,
+        timeline: str | None = None,
+        reuse_key: str | None = None,
+    ) -> None:
+        """Record the committed plan of `work`, and open its programs where it was compiled."""
+        self.queue.set_plan(work, batch_size, shot_seconds, reuse_key)
+        work.timeline = timeline
+        if work.traits.plan_key:
+            self.searches.plan_sources[work.traits.plan_key] = work.key
+        for lease in [x for machine in work.machines for x in machine.compilations]:
+            if lease.works[0] is work:
+                task, is_urgent = Task("prepare", (work,)), lease.assignment.is_urgent
+                self._granter.add_lease(lease.executor, task, is_urgent).is_cached = True
+
+    def add_search_result(self, search_key: str, content: bytes) -> None:
+        """Let the configurations that have the search `search_key` go on."""
+        self.searches.results[search_key] = content
+        self._leases.end_search(search_key)
+
+    def remove_host(self, host: str) -> None:
+        """Close the sessions of `host`."""
+        for executor in self._sessions.pop(host, {}).values():
+            self._close_session(executor)
+        self.grants.pop(host, None)
+
+    def handle_event(self, host: str, session_id: int, event: Event, now: float) -> None:
+        """Apply an event of a session of `host`."""
+        sessions = self._sessions[host]
+        if isinstance(event, SessionOpened):
+            sessions[session_id] = self._machines.add_executor(host, session_id, event)
+            return
+        executor = sessions[session_id]
+        machine = executor.machine
+        self._machines.changed[machine] = None
+        if isinstance(event, LeaseUsage | LeaseEnded | MemberFailed):
+            if lease := executor.leases.get(event.lease_id):
+                self._handle_lease_event(lease, event, now)
+        elif isinstance(event, Prepared | Released):
+            if work := self.queue.works.get(event.key):
+                executor.prepared.pop(work, None)
+                is_usable = work.batch_size and machine.can_run(work, now)
+                if isinstance(event, Prepared) and event.phase == work.phase and is_usable:
+                    executor.prepared[work] = event
+                machine.update_held(work)
+        elif isinstance(event, Availability):
+            executor.accepts_compilations = event.accepts_compilations and event.accepts_runs
+            executor.accepts_runs = event.accepts_runs
+            machine.update_capacity()
+        elif isinstance(event, Assignment):
+            self._adopt_lease(executor, event, now)
+        else:
+            self._close_session(sessions.pop(session_id))
+
+    def review_restrictions(self, may_gain_machines: bool) -> None:
+        """Find the works that no machine can run. Without `may_gain_machines`, they end."""
+        machines, hosts = self._machines.by_name.values(), self._machines.hosts
+        self._wait_reasons = {}
+        runnable: dict[object, bool] = {}
+        for work, restriction in self._restrictions.items():
+            if hosts and not restriction.failures:
+                continue
+            if restriction.failures and (verdict := restriction.review(machines, hosts)):
+                self.verdicts[work] = verdict
+            needs = restriction.decoder, restriction.memory_bytes, *restriction.failures
+            if needs not in runnable:
+                runnable[needs] = restriction.has_machine(hosts) or restriction.has_machine(
+                    machines
+                )
+            if runnable[needs]:
+                continue
+            self._wait_reasons[work.key] = restriction.describe_wait()
+            if not may_gain_machines and restriction.reason:
+                is_refused = restriction.decoder and not restriction.memory_bytes
+                self.verdicts[work] = restriction.verdict or Verdict(
+                    "refused" if is_refused else "failed", restriction.reason
+                )
 
     def decay_recent_usage(self, now: float) -> None:
         """Age the status's `recent_cpu_seconds`. Call it at least every few seconds."""
         factor = math.exp((self._decayed_at - now) / _RECENT_USAGE_DECAY_S)
         self._decayed_at = now
-        for user in self._recent_cpu_seconds:
-            self._recent_cpu_seconds[user] *= factor
+        for user in self._leases.recent_cpu_seconds:
+            self._leases.recent_cpu_seconds[user] *= factor
 
-    def list_host_names(self) -> list[str]:
-        """Return the hosts that report."""
-        return list(self._hosts.by_name)
-
-    def has_work_for(self, host_name: str, now: float) -> bool:
-        """Return whether the host would get a lease if it reported now."""
-        host = self._hosts.by_name.get(host_name)
-        return host is not None and bool(
-            choose_batch_work(self.queue, self._hosts, host)
-            or self._choose_compile_work(host, now, checks_shares=False)
-        )
-
-    def get_status(self) -> SchedulerStatus:
+    def get_status(self, now: float) -> SchedulerStatus:
         """Return the users' CPU time under this leader, and what is leased."""
-        batch_counts: Counter[str] = Counter()
-        uncommitted_shots: Counter[ConfigurationKey] = Counter()
-        compiling = set()
-        for host in self._hosts.by_name.values():
-            uncommitted_shots.update(host.report.uncommitted_shots)
-            for lease, (work, _) in host.leases.items():
-                batch_counts[work.sweep.user.name] += len(lease.indices)
-                if lease.kind == "compile":
-                    compiling.add(lease.key)
+        leases = self._leases
+        if now >= self._queue_summed_at + _QUEUE_SUM_AGE_S_PER_WORK * len(self.queue.works):
+            self._queue_summed_at = now
+            self._queued_seconds = self.queue.estimate_pending_seconds()
+        uncommitted_shots: dict[ConfigurationKey, int] = {}
+        for lease in leases.decoding:
+            for key, count in lease.decoded_shots if lease.is_claiming else ():
+                uncommitted_shots[key] = uncommitted_shots.get(key, 0) + count
         return SchedulerStatus(
-            dict(self._cpu_seconds),
-            dict(batch_counts),
-            frozenset(compiling),
-            dict(uncommitted_shots),
-            dict(self._recent_cpu_seconds),
+            dict(leases.cpu_seconds),
+            {name: count for name, count in leases.batch_counts.items() if count},
+            frozenset(lease.works[0].key for lease in leases.compilations),
+            uncommitted_shots,
+            dict(leases.recent_cpu_seconds),
+            self._queued_seconds,
+            self._wait_reasons,
+            bool(self._machines.by_name),
         )
 
-    def _adopt_report(self, host: Host) -> None:
-        report, works = host.report, self.queue.works
-        host.batch_load, host.free_compile_slots = report.batch_load, report.free_compile_slots
-        host.update_prepared(works)
-        for usage in report.usage:
-            self._record_usage(host, usage)
-        for lease in report.leases - host.leases.keys():
-            if (work := works.get(lease.key)) and _belongs_to(lease, work):
-                self._add_lease(host, work, lease)
-        for lease in host.leases.keys() - report.leases:
-            self._remove_lease(host, lease)
+    def _close_session(self, executor: Executor) -> None:
+        for lease in list(executor.leases.values()):
+            self._leases.remove_lease(lease)
+        self._machines.remove_executor(executor)
 
-    def _remove_lease(self, host: Host, lease: Lease) -> None:
-        work, estimate = host.leases.pop(lease)
-        work.update_leases(lease, host.machine, -1)
-        self.queue.charge(work.sweep, -estimate)
+    def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
+        works = tuple(
+            work
+            for work in map(self.queue.works.get, assignment.keys)
+            if work and work.phase == assignment.phase
+        )
+        if works:
+            lease = self._leases.add_lease(executor, assignment, works, now)
+            lease.is_adopted = True
 
-    def _record_usage(self, host: Host, usage: Usage) -> None:
-        for totals in (self._cpu_seconds, self._recent_cpu_seconds):
-            totals[usage.user] = totals.get(usage.user, 0) + usage.cpu_seconds
-        self.queue.record_usage(usage)
-        if usage.kind == "compile" and (lease := Lease(usage.key)) in host.leases:
-            work, estimate = host.leases[lease]
-            refund = min(estimate, usage.cpu_seconds)
-            host.leases[lease] = work, estimate - refund
-            self.queue.charge(work.sweep, -refund)
-
-    def _add_lease(self, host: Host, work: Work, lease: Lease) -> Lease:
-        if lease in host.leases:  # It belongs to earlier work with the same key.
-            self._remove_lease(host, lease)
-        if lease.kind == "compile":
-            estimate = work.sweep.compile_seconds or PRIORITY_SECONDS
-            work.compile_user_count = len(self.queue.users)
+    def _handle_lease_event(
+        self, lease: ActiveLease, event: LeaseUsage | LeaseEnded | MemberFailed, now: float
+    ) -> None:
+        if isinstance(event, LeaseUsage):
+            self._leases.record_usage(lease, event, now)
+            if lease.running_count and is_straggler(lease, self._machines, now):
+                self._repeat_lease(lease, now)
+        elif isinstance(event, MemberFailed):
+            lease.has_failed = True
+            if (work := self.queue.works.get(event.key)) and work in lease.works:
+                self._handle_failure(lease, work, event, now)
         else:
-            estimate = 0.0 if lease.kind == "reuse" else len(lease.indices) * work.batch_seconds
-        host.leases[lease] = work, estimate
-        work.update_leases(lease, host.machine, 1)
-        self.queue.charge(work.sweep, estimate)
-        return lease
+            self._leases.remove_lease(lease)
+            if lease.has_failed:
+                self._isolate_orphans(lease)
+            elif lease.cpu_seconds:
+                self._record_success(lease)
 
-    def _grant_batches(self, host: Host) -> Iterator[Lease]:
-        while choice := choose_batch_work(self.queue, self._hosts, host):
-            work, target_batch_count = choice
-            if host.batch_load < 1:  # A batch that overloads the host passes users who are due.
-                self.queue.limit_credit(work.sweep, self._hosts.core_count)
-            host.batch_load = round(host.batch_load + 1 / target_batch_count, 9)
-            yield self._add_lease(host, work, self._build_batch_lease(work))
+    def _record_success(self, lease: ActiveLease) -> None:
+        machine = lease.executor.machine
+        if lease.is_compilation and not lease.works[0].has_ended:
+            self._leases.record_compilation(lease)
+        if lease.assignment.kind == "prepare":
+            return
+        if lease.assignment.kind == "run":
+            machine.failure_count = 0
+        for work in lease.works:
+            if work.restriction and not machine.is_worker:
+                work.restriction.record_host_success()
 
-    def _build_batch_lease(self, work: Work) -> Lease:
-        def is_reusable(batch: int) -> bool:
-            return work.group.reuse_key is not None and self._is_reusable(work.key, batch)
+    def _restrict_work(self, work: Work) -> Restriction:
+        work.restriction = self._restrictions.setdefault(work, Restriction())
+        return work.restriction
 
-        batches = work.get_pending_batches(choose_lease_size(self._hosts, work))
-        if new_batches := tuple(takewhile(lambda batch: not is_reusable(batch), batches)):
-            return Lease(work.key, work.kind, new_batches)
-        batches = work.get_pending_batches(MAX_LEASE_BATCH_COUNT)
-        return Lease(work.key, "reuse", tuple(takewhile(is_reusable, batches)))
+    def _handle_failure(
+        self, lease: ActiveLease, work: Work, failure: MemberFailed, now: float
+    ) -> None:
+        machine, restriction = lease.executor.machine, self._restrict_work(work)
+        is_first = restriction.reason is None
+        restriction.record_failure(machine, failure, now)
+        if verdict := restriction.review(self._machines.by_name.values(), self._machines.hosts):
+            self.verdicts[work] = verdict
+        for holder in list(work.machines):
+            if not holder.can_run(work, now):
+                holder.forget_programs(work)
+        if machine.is_worker and is_first and failure.cause in ("failed", "transient"):
+            machine.failure_count += 1
+            if (excess_count := machine.failure_count - _TOLERATED_FAILURE_COUNT) > 0:
+                machine.suspended_until = now + get_retry_delay(excess_count)
 
-    def _grant_compilations(self, host: Host, now: float) -> Iterator[Lease]:
-        checks_shares = host.has_free_compile_slot and now >= self._next_share_check_time
-        if checks_shares:
-            self._next_share_check_time = now + _SHARE_CHECK_INTERVAL_S
-        while work := self._choose_compile_work(host, now, checks_shares):
-            assert host.free_compile_slots is not None
-            if not host.has_free_compile_slot:
-                host.next_priority_time = now + _PRIORITY_INTERVAL_S
-            host.free_compile_slots -= 1
-            yield self._add_lease(host, work, Lease(work.key))
+    def _repeat_lease(self, lease: ActiveLease, now: float) -> None:
+        """Make the work of `lease` pending again, for an idle machine if there is one."""
+        own_machine = lease.executor.machine
+        for work in lease.works:
+            if work.has_ended:
+                continue
+            restriction = self._restrict_work(work)
+            restriction.exclusions[own_machine.name] = now + _STRAGGLER_EXCLUSION_S
+            restriction.repeated_indices.add(get_first_index(lease))
+            is_last = not work.count_pending_batches()
+            for machine in list(work.machines):
+                if machine is own_machine or (is_last and machine.load and self._machines.idle):
+                    machine.forget_programs(work)
+        self._leases.release_work(lease)
+        self._isolate_orphans(lease)
 
-    def _choose_compile_work(self, host: Host, now: float, checks_shares: bool) -> Work | None:
-        policy = self._compile_policy
-        if host.has_free_compile_slot:
-            return policy.choose_priority_work() or policy.choose_work(host.machine, checks_shares)
-        if host.free_compile_slots is not None and now >= host.next_priority_time:
-            return policy.choose_priority_work()
-        return None
-
-
-def _belongs_to(lease: Lease, work: Work) -> bool:
-    """A host may still report a lease of batches when the configuration's estimate has begun."""
-    if lease.kind == "compile":
-        return True
-    return bool(work.batch_size) and (lease.kind == "estimate") == (work.kind == "estimate")
+    def _isolate_orphans(self, lease: ActiveLease) -> None:
+        """A work that the machines of its family cannot run must be offered to the others."""
+        for work in lease.works:
+            if not work.has_ended and not work.machines:
+                self.queue.isolate_work(work)

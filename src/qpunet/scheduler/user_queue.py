@@ -6,6 +6,7 @@ and a few new ones that await a first result. The others use the cores that thos
 
 from __future__ import annotations
 
+import math
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -13,13 +14,20 @@ from operator import attrgetter
 from sortedcontainers import SortedKeyList
 
 from qpunet.scheduler.fair_share import FairShare
-from qpunet.scheduler.work import Work
+from qpunet.scheduler.work import Family, Work
 
 MAX_PRIORITY_SWEEPS = 8
 """How many of a user's new sweeps get a first result ahead of the fair-share order."""
 
 _UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
+
+_UNMEASURED_COMPILE_SECONDS = 2.0
+_MAX_FAMILY_SIZE = 12
+"""With this many on one timeline, a further configuration would save under 1% of a shot's time."""
+
+_JOINABLE_AGE_S = 0.5
+_MAX_LISTED_SWEEP_COUNT = 64
 
 
 @dataclass(eq=False, slots=True)
@@ -28,34 +36,40 @@ class SweepQueue:
 
     Attributes:
         sequence_number: higher for a later request.
-        waiting: by index, those that no machine holds or compiles, in the order of their turns.
-        active: by index, the others.
-        shot_count: the sum over both.
+        waiting: the families without a machine, in the order of their turns. One that waits for
+            another's search is absent until that ends.
+        active: the families with a machine.
         size_seconds: the estimated CPU time of `shot_count`, as of `UserQueue.update_indices`.
+        lease_count: its leases, including those that await their commits.
+        run_count: its leases whose batches use cores.
         cpu_seconds: the total that hosts have reported.
-        compile_seconds, shot_seconds: smoothed costs of recent leases, None before the first.
+        search_seconds: the smoothed cost of a compilation with a search, None before the first.
+        compile_seconds, shot_seconds: the same for one without a search, and for a shot.
+        searched_at: when its last search began.
     """
 
     sweep_id: str
     user: UserQueue
     sequence_number: int
-    waiting: OrderedDict[int, Work] = field(default_factory=OrderedDict)
-    active: dict[int, Work] = field(default_factory=dict)
+    waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
+    active: dict[Family, None] = field(default_factory=dict)
+    work_count: int = 0
     shot_count: int = 0
+    unplanned_count: int = 0
     size_seconds: float = 0.0
     has_plan: bool = False
     has_result: bool = False
-    batch_lease_count: int = 0
+    lease_count: int = 0
+    run_count: int = 0
     cpu_seconds: float = 0.0
+    search_seconds: float | None = None
     compile_seconds: float | None = None
-    longest_compile_seconds: float = 0.0
     shot_seconds: float | None = None
     predicted_shot_seconds: float = 0.0
-
-    @property
-    def next_work(self) -> Work | None:
-        """The first of `waiting`."""
-        return next(iter(self.waiting.values()), None)
+    searched_at: float = -math.inf
+    _last_families: dict[str, Family] = field(default_factory=dict)
+    _joinable: list[Family] = field(default_factory=list)
+    _joinable_deadline: float = -math.inf
 
     def estimate_shot_seconds(self) -> float:
         """Return the CPU time of a shot of a configuration without a plan; 0 if it is unknown."""
@@ -63,30 +77,48 @@ class SweepQueue:
             return self.shot_seconds or self.predicted_shot_seconds
         return self.user.shot_seconds
 
-    def add_work(self, work: Work) -> None:
-        """Queue `work`. An estimate goes first, since its configuration is nearly finished."""
-        self.waiting[work.key.configuration_index] = work
-        self.waiting.move_to_end(work.key.configuration_index, last=work.kind == "sample")
-        self.shot_count += work.shot_count
+    def estimate_compile_seconds(self, has_search: bool = False) -> float:
+        """Return the CPU time of a compilation. A search is about two thirds of one."""
+        if has_search:
+            return self.search_seconds or _UNMEASURED_COMPILE_SECONDS
+        return self.compile_seconds or self.estimate_compile_seconds(has_search=True) / 3
 
-    def remove_work(self, work: Work) -> None:
-        """Undo `add_work`."""
-        self.waiting.pop(work.key.configuration_index, None)
-        self.active.pop(work.key.configuration_index, None)
-        self.user.active_works.pop(work, None)
-        self.shot_count -= work.shot_count
+    def choose_family(self, family_key: str | None) -> Family:
+        """Return the family for a new work."""
+        if family_key is None:
+            return Family(self)
+        family = self._last_families.get(family_key)
+        if family is None or len(family.works) >= _MAX_FAMILY_SIZE:
+            family = self._last_families[family_key] = Family(self)
+        return family
 
-    def update_work(self, work: Work) -> None:
-        """Move `work` between `waiting` and `active`, after a change of its machines."""
-        index, is_active = work.key.configuration_index, bool(work.holders or work.compilers)
-        if is_active and self.waiting.get(index) is work:
-            self.active[index] = self.waiting.pop(index)
-            self.user.active_works[work] = None
-        elif not is_active and self.active.get(index) is work:
-            self.waiting[index] = self.active.pop(index)
-            self.waiting.move_to_end(index, last=False)
-            del self.user.active_works[work]
+    def update_family(self, family: Family, is_next: bool = True) -> None:
+        """File `family` under `waiting` or `active`, after a change of its works or machines."""
+        if family.machines:
+            self.active[family] = None
+        else:
+            self.active.pop(family, None)
+        if family.machines or not family.works:
+            self.waiting.pop(family, None)
+        elif family not in self.waiting:
+            self.waiting[family] = None
+            self.waiting.move_to_end(family, last=not is_next)
         self.user.invalidate_sweep(self)
+
+    def invalidate_joinable(self) -> None:
+        """Make the next `list_joinable` exact."""
+        self._joinable_deadline = -math.inf
+
+    def list_joinable(self, now: float) -> list[Family]:
+        """Return the families that recently had more work on each core than a compilation takes."""
+        if now > self._joinable_deadline:
+            self._joinable_deadline = now + _JOINABLE_AGE_S
+            compile_seconds, self._joinable = self.estimate_compile_seconds(), []
+            for family in self.active:
+                family.pending_seconds = sum(map(Work.estimate_pending_seconds, family.works))
+                if family.pending_seconds > compile_seconds * family.core_count:
+                    self._joinable.append(family)
+        return self._joinable
 
 
 _get_age_key = attrgetter("sequence_number", "sweep_id")
@@ -97,19 +129,18 @@ class UserQueue:
     """A user's unfinished sweeps.
 
     Attributes:
-        active_works: an ordered set of the `active` configurations of all sweeps.
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
-        compile_count: the number of compile leases.
-        compile_seconds: the smoothed cost of recent compilations, None before the first.
+        urgent_count: the compilations that were started for `priority_sweeps`.
+        core_count: of the machines that hold or compile any of the user's programs.
+        next_start_time: until then, a busy machine does not look for new work of this user.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
     """
 
     def __init__(self, name: str) -> None:
         self.name = name
-        self.active_works: dict[Work, None] = {}
         self.priority_sweeps: list[SweepQueue] = []
-        self.compile_count = 0
-        self.compile_seconds: float | None = None
+        self.urgent_count = self.core_count = 0
+        self.next_start_time = -math.inf
         self.shot_seconds = 0.0
         self._by_age = SortedKeyList(key=_get_age_key)
         self._by_size = SortedKeyList(key=_get_size_key)
@@ -159,7 +190,7 @@ class UserQueue:
             self._waiting_by_size.discard(sweep)
             shot_seconds = min(sweep.shot_seconds or 1.0, _UNMEASURED_SHOT_SECONDS)
             sweep.size_seconds = sweep.shot_count * shot_seconds
-            if sweep.waiting or sweep.active:
+            if sweep.work_count:
                 self._by_size.add(sweep)
             if sweep.waiting:
                 self._waiting_by_size.add(sweep)
@@ -179,6 +210,10 @@ class UserQueue:
         """Return the foreground sweeps, the most due first."""
         self.update_indices()
         return sorted(self._foreground, key=self.get_rank)
+
+    def list_oldest(self) -> list[SweepQueue]:
+        """Return a bounded number of sweeps, the oldest first."""
+        return list(self._by_age[:_MAX_LISTED_SWEEP_COUNT])
 
     def find_background_sweep(self) -> SweepQueue | None:
         """Return the smallest sweep outside the foreground that has a waiting configuration."""

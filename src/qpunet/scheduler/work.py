@@ -2,18 +2,61 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Literal, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
-from qpunet.ledger.model import ConfigurationKey, Phase
-from qpunet.scheduler.leases import Lease
+from qpunet.spec.plans import ConfigurationKey, Phase
 
 if TYPE_CHECKING:
+    from qpunet.scheduler.failures import Restriction
+    from qpunet.scheduler.machines import Machine
     from qpunet.scheduler.user_queue import SweepQueue
 
 _Key = TypeVar("_Key")
+
+LONG_BATCH_SECONDS = 20.0
+"""Batches with more CPU time never make shorter ones wait, on a machine or in a lease."""
+
+
+def add_count(counts: dict[_Key, int], key: _Key, change: int) -> bool:
+    """Add `change` to a count, drop it at 0, and return whether it has appeared or disappeared."""
+    count = counts[key] = counts.get(key, 0) + change
+    if not count:
+        del counts[key]
+    return count in (0, change)
+
+
+class WorkTraits(NamedTuple):
+    """What is known of a configuration before it has a plan. A key of None is shared with none.
+
+    Attributes:
+        family_key: equal for configurations that may have the same timeline.
+        search_key, plan_key: equal for configurations with the same search, or the same plan.
+        decoder: the name of its decoder, if that needs an optional package.
+    """
+
+    family_key: str | None = None
+    search_key: str | None = None
+    plan_key: str | None = None
+    decoder: str | None = None
+
+
+@dataclass(eq=False, slots=True)
+class Family:
+    """Some configurations of a sweep with one `family_key`. A machine compiles them together.
+
+    Attributes:
+        machines: by machine, the number of `works` that it holds or compiles.
+        core_count: the sum over `machines`.
+        pending_seconds: as of the last `SweepQueue.list_joinable`.
+    """
+
+    sweep: SweepQueue
+    works: list[Work] = field(default_factory=list)
+    machines: dict[Machine, int] = field(default_factory=dict)
+    core_count: int = 0
+    pending_seconds: float = 0.0
 
 
 @dataclass(eq=False, slots=True)
@@ -40,22 +83,28 @@ class Work:
     Attributes:
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
-        compile_user_count: the number of users when its last compilation began.
-        holders: by machine, the number of hosts that have the programs.
-        compilers: by machine, the number of compile leases.
+        batch_seconds: the estimated CPU time of a batch that runs alone.
+        link_seconds: the part of `batch_seconds` that a shared timeline saves.
+        timeline: equal for works whose batches can run together.
+        machines: those that hold or compile its programs, with the number of reasons.
+        restriction: the machines that cannot run it, or None if all can.
     """
 
     key: ConfigurationKey
     sweep: SweepQueue
+    family: Family
     shot_count: int
-    kind: Phase = "sample"
+    phase: Phase
+    traits: WorkTraits
+    has_ended: bool = False
     batch_size: int = 0
     batch_limit: int = 0
-    predicted_shot_seconds: float = 0.0
-    measured_shot_seconds: float | None = None
-    compile_user_count: float = math.inf
-    holders: dict[str, int] = field(default_factory=dict)
-    compilers: dict[str, int] = field(default_factory=dict)
+    batch_seconds: float = 0.0
+    link_seconds: float = 0.0
+    is_measured: bool = False
+    timeline: str | None = None
+    machines: dict[Machine, int] = field(default_factory=dict)
+    restriction: Restriction | None = None
     group: ReuseGroup = field(init=False)
     _prefix_length: int = 0
     _later_batches: frozenset[int] = frozenset()
@@ -66,47 +115,43 @@ class Work:
         self.group = ReuseGroup([self])
 
     @property
-    def machines(self) -> set[str]:
-        """The machines that hold or compile the programs."""
-        return self.holders.keys() | self.compilers.keys()
+    def is_long(self) -> bool:
+        return self.batch_seconds > LONG_BATCH_SECONDS
 
-    @property
-    def batch_seconds(self) -> float:
-        """The estimated CPU time of a batch; 0 if nothing is known."""
-        shot_seconds = self.measured_shot_seconds or self.predicted_shot_seconds
-        return shot_seconds * min(self.batch_size, self.shot_count)
+    def find_pending_batch(self) -> int | None:
+        """Return the lowest batch index that is neither committed nor leased, or None."""
+        index = max(self._cursor, self._prefix_length)
+        while index in self._later_batches or index in self.group.lease_counts:
+            index += 1
+        self._cursor = index
+        return index if index < self.batch_limit else None
+
+    def is_pending(self, index: int) -> bool:
+        """Return whether the batch `index` can be leased."""
+        return (
+            self._prefix_length <= index < self.batch_limit
+            and index not in self._later_batches
+            and index not in self.group.lease_counts
+        )
 
     def count_pending_batches(self) -> int:
         """Return about how many batches still have to run. Whether it is 0 is exact."""
-        self._cursor = max(self._cursor, self._prefix_length)
-        while self._is_taken(self._cursor):
-            self._cursor += 1
-        if self._cursor >= self.batch_limit:
+        if self.find_pending_batch() is None:
             return 0
         return max(1, self.batch_limit - self.group.committed_count - len(self.group.lease_counts))
 
-    def _is_taken(self, batch: int) -> bool:
-        return batch in self._later_batches or batch in self.group.lease_counts
+    def get_shot_count(self, index: int) -> int:
+        """Return the number of shots in the batch `index`."""
+        if self.phase == "estimate":
+            return self.batch_size
+        return min(self.batch_size, self.shot_count - index * self.batch_size)
 
     def estimate_pending_seconds(self) -> float:
-        """Return the CPU time of the batches that can be leased, now or once there is a plan."""
+        """Return the CPU time of what can be leased, now or once there is a plan."""
         if not self.batch_size:
-            return self.shot_count * self.sweep.estimate_shot_seconds()
+            plan_seconds = 0.0 if self.machines else self.sweep.estimate_compile_seconds()
+            return plan_seconds + self.shot_count * self.sweep.estimate_shot_seconds()
         return self.count_pending_batches() * self.batch_seconds / max(len(self.group.works), 1)
-
-    def get_pending_batches(self, max_count: int) -> tuple[int, ...]:
-        """Return the lowest batch indices that are neither committed nor leased."""
-        self.count_pending_batches()
-        indices = range(self._cursor, min(self._cursor + max_count, self.batch_limit))
-        return tuple(batch for batch in indices if not self._is_taken(batch))
-
-    def set_plan(self, batch_size: int, predicted_shot_seconds: float) -> None:
-        """Record the committed plan. The prediction serves until a batch is measured."""
-        self.batch_size, self.predicted_shot_seconds = batch_size, predicted_shot_seconds
-        self.sweep.has_plan = True
-        if self.kind == "sample":
-            self.sweep.predicted_shot_seconds = predicted_shot_seconds
-            self.sweep.user.shot_seconds = self.sweep.estimate_shot_seconds()
 
     def set_committed(self, prefix_length: int, later_batches: Iterable[int]) -> None:
         """Record that the batches below `prefix_length`, and `later_batches`, are in the ledger."""
@@ -114,26 +159,17 @@ class Work:
         committed_count = prefix_length + len(self._later_batches)
         self.group.committed_count = max(self.group.committed_count, committed_count)
 
-    def update_leases(self, lease: Lease, machine: str, change: Literal[1, -1]) -> None:
-        """Add or remove a lease of `machine`. Its uncommitted batches become pending again."""
-        if lease.kind == "compile":
-            self.sweep.user.compile_count += change
-            self.update_machines(self.compilers, machine, change)
-            return
-        self.sweep.batch_lease_count += change
-        for batch in lease.indices:
-            _add_count(self.group.lease_counts, batch, change)
-        if change < 0:
-            for work in self.group.works:
-                work._cursor = min(work._cursor, lease.indices[0])
+    def claim_batches(self, indices: tuple[int, ...]) -> None:
+        """Record a lease of the batches `indices`."""
+        counts = self.group.lease_counts
+        for index in indices:
+            counts[index] = counts.get(index, 0) + 1
 
-    def update_machines(self, counts: dict[str, int], machine: str, change: int) -> None:
-        """Add `change` to `counts`, which is `holders` or `compilers`."""
-        _add_count(counts, machine, change)
-        self.sweep.update_work(self)
-
-
-def _add_count(counts: dict[_Key, int], key: _Key, change: int) -> None:
-    counts[key] = counts.get(key, 0) + change
-    if not counts[key]:
-        del counts[key]
+    def release_batches(self, indices: tuple[int, ...]) -> list[Work]:
+        """Undo `claim_batches`, and return the works for which a batch is pending again."""
+        for index in indices:
+            add_count(self.group.lease_counts, index, -1)
+        works = [work for work in self.group.works if any(map(work.is_pending, indices))]
+        for work in works:
+            work._cursor = min(work._cursor, indices[0])
+        return works

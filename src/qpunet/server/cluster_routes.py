@@ -14,7 +14,7 @@ from qpunet.deployment.process_history import MAX_EVENT_COUNT
 from qpunet.errors import UnavailableError
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.protocol.messages import LIST_CONTACTS, Contact
-from qpunet.scheduler.leases import SchedulerStatus
+from qpunet.scheduler.status import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
 from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum

@@ -12,8 +12,8 @@ import msgspec
 from qpunet.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, EstimateStatus, StoredSweep
 from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.dispatcher import GET_SCHEDULER_STATUS, Empty
-from qpunet.scheduler.leases import SchedulerStatus
+from qpunet.scheduler.protocol import Empty
+from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
 from qpunet.server.shot_rates import ShotRates

@@ -1,0 +1,82 @@
+"""Commits the results of all of a host's sessions, many in one entry."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from qpunet.errors import StorageFullError, UnavailableError
+from qpunet.ledger.entries import CommitBatch, CommitEstimateRun, CommitResults, Entry, Outcome
+from qpunet.replication.host import LedgerHost
+
+_logger = logging.getLogger(__name__)
+
+_RETRY_DELAY_S = 0.1
+_MAX_ENTRY_BYTES = 2 << 20
+_RESULT_BYTES, _ITEM_BYTES = 800, 48
+"""About the JSON of a result without lists, and that of each QPU record or outcome count."""
+
+
+class _Result(NamedTuple):
+    entry: CommitBatch | CommitEstimateRun
+    is_from_worker: bool
+    handle_commit: Callable[[], None]
+
+
+def _estimate_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
+    if isinstance(entry, CommitEstimateRun):
+        return _RESULT_BYTES
+    item_count = len(entry.result.qpu_records) + len(entry.result.tally.outcome_counts)
+    counter_bytes = len(entry.counters.data) * 4 // 3 if entry.counters else 0
+    return _RESULT_BYTES + _ITEM_BYTES * item_count + counter_bytes
+
+
+class Committer:
+    """Keeps one entry in flight. The results that arrive meanwhile form the next one."""
+
+    def __init__(self, host: LedgerHost) -> None:
+        self._host = host
+        self._results: deque[_Result] = deque()
+        self._has_results = asyncio.Event()
+
+    def add_result(
+        self,
+        entry: CommitBatch | CommitEstimateRun,
+        is_from_worker: bool,
+        handle_commit: Callable[[], None],
+    ) -> None:
+        """Queue a checked result. `handle_commit` is called once its outcome is known."""
+        self._results.append(_Result(entry, is_from_worker, handle_commit))
+        self._has_results.set()
+
+    async def serve(self) -> None:
+        """Commit the queued results, until cancelled."""
+        while True:
+            await self._has_results.wait()
+            results, size = [], 0
+            while self._results and size < _MAX_ENTRY_BYTES:
+                results.append(self._results.popleft())
+                size += _estimate_bytes(results[-1].entry)
+            if not self._results:
+                self._has_results.clear()
+            outcome = await self.append_entry(
+                CommitResults(
+                    [result.entry for result in results if not result.is_from_worker],
+                    [result.entry for result in results if result.is_from_worker],
+                )
+            )
+            if outcome.reason:
+                _logger.error("the ledger dropped a result: %s", outcome.reason)
+            for result in results:
+                result.handle_commit()
+
+    async def append_entry(self, entry: Entry) -> Outcome:
+        """Retry until the outcome is known."""
+        while True:
+            try:
+                return await self._host.append(entry)
+            except UnavailableError as error:
+                if entry.blob_digests and isinstance(error, StorageFullError):
+                    raise  # Another host may have space for the blobs.
+                await asyncio.sleep(_RETRY_DELAY_S)

@@ -1,0 +1,116 @@
+"""Decides where a configuration runs after a failure, and when failures end it.
+
+A host's verdict is final. A worker's only moves the work, to a host after a second one.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+from qpunet.leases.reports import MemberFailed
+from qpunet.scheduler.machines import Machine
+
+_WORKER_ATTEMPT_COUNT = 2
+_CONFIRMATION_COUNTS = {"refused": 3, "failed": 8}
+"""How many workers must give the same reason if no host can check it, as far as there are any."""
+
+_FIRST_DELAY_S, _MAX_DELAY_S = 0.5, 60.0
+
+
+def get_retry_delay(failure_count: int) -> float:
+    """Return the delay in seconds after `failure_count` consecutive failures."""
+    return min(_FIRST_DELAY_S * 2.0 ** min(failure_count - 1, 16), _MAX_DELAY_S)
+
+
+class Verdict(NamedTuple):
+    """How a configuration, or its estimate, ends."""
+
+    state: Literal["refused", "failed"]
+    reason: str
+
+
+@dataclass(slots=True)
+class Restriction:
+    """What keeps one work off some machines, which are identified by name.
+
+    Attributes:
+        decoder, memory_bytes: what a worker needs. A host tries anyway, and explains what it lacks.
+        exclusions: until when each machine does not get the work.
+        failures: the last one of each machine that is excluded for good.
+        repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
+        needs_host: workers have failed, and a host is to check that.
+        reason: that of the last failure.
+        verdict: a host's. No machine gets the work after it.
+    """
+
+    decoder: str | None = None
+    memory_bytes: int = 0
+    exclusions: dict[str, float] = field(default_factory=dict)
+    failures: dict[str, MemberFailed] = field(default_factory=dict)
+    repeated_indices: set[int] = field(default_factory=set)
+    transient_count: int = 0
+    needs_host: bool = False
+    reason: str | None = None
+    verdict: Verdict | None = None
+
+    def allows(self, machine: Machine, now: float) -> bool:
+        """Return whether `machine` may get the work at the time `now`."""
+        lacks_decoder = self.decoder is not None and self.decoder not in machine.decoders
+        lacks_memory = machine.memory_bytes < self.memory_bytes
+        return (
+            not (machine.is_worker and (self.needs_host or lacks_decoder or lacks_memory))
+            and self.verdict is None
+            and machine.name not in self.failures
+            and now >= self.exclusions.get(machine.name, now)
+        )
+
+    def record_failure(self, machine: Machine, failure: MemberFailed, now: float) -> None:
+        """Exclude `machine`, for good unless `failure` is transient."""
+        self.reason = failure.reason
+        if failure.cause == "transient":
+            self.transient_count += 1
+            count = self.transient_count if machine.is_worker else min(self.transient_count, 2)
+            self.exclusions[machine.name] = now + get_retry_delay(count)
+            return
+        self.failures[machine.name] = failure
+        required_bytes = failure.required_memory_bytes
+        if machine.is_worker:  # Its claim may exclude only machines that are no larger.
+            required_bytes = min(required_bytes, machine.memory_bytes + 1)
+        self.memory_bytes = max(self.memory_bytes, required_bytes)
+        if not machine.is_worker and failure.cause != "unsupported":
+            self.verdict = self.verdict or Verdict(failure.cause, failure.reason)
+
+    def review(self, machines: Collection[Machine], hosts: Collection[Machine]) -> Verdict | None:
+        """Update `needs_host`, and return a verdict if the failures suffice for one.
+
+        Args:
+            hosts: the part of `machines` that is no worker.
+        """
+        failures = [item for item in self.failures.values() if item.cause != "unsupported"]
+        has_host = any(self.allows(host, math.inf) for host in hosts)
+        self.needs_host = has_host and len(failures) >= _WORKER_ATTEMPT_COUNT
+        if self.verdict or has_host or not failures:
+            return self.verdict
+        last = failures[-1]
+        assert last.cause in ("refused", "failed")
+        count = sum((item.cause, item.reason) == (last.cause, last.reason) for item in failures)
+        is_unanimous = (count > 1 or last.cause == "refused") and not self.has_machine(machines)
+        if is_unanimous or count >= _CONFIRMATION_COUNTS[last.cause]:
+            return Verdict("refused" if last.cause == "refused" else "failed", last.reason)
+        return None
+
+    def record_host_success(self) -> None:
+        """Keep the workers that failed excluded, but let the others run the work again."""
+        for name, failure in self.failures.items():
+            self.failures[name] = MemberFailed(0, failure.key, "unsupported", failure.reason)
+        self.needs_host = False
+
+    def has_machine(self, machines: Collection[Machine]) -> bool:
+        """Return whether any of `machines` may get the work, now or after a delay."""
+        return any(self.allows(machine, math.inf) for machine in machines)
+
+    def describe_wait(self) -> str:
+        """Return the reason to show while no machine can run the work."""
+        reason = self.reason or f'decoder "{self.decoder}" is not installed'
+        return f"waiting for a machine that can run it: {reason}"

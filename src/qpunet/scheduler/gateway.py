@@ -1,0 +1,212 @@
+"""A host's side of scheduling: it serves its sessions and combines their reports for the leader."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import time
+from dataclasses import dataclass, field
+
+from qpunet.errors import UnavailableError
+from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
+from qpunet.leases.orders import CancelLease, Programs
+from qpunet.leases.reports import ExecutorInfo
+from qpunet.ledger.model import Position
+from qpunet.ledger.state import LedgerState
+from qpunet.network.concurrency import TaskSet
+from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.committer import Committer
+from qpunet.scheduler.lease_builder import build_programs
+from qpunet.scheduler.protocol import UPDATE, WAKE, Empty, Event, Grant, HostUpdate, SessionClosed
+from qpunet.scheduler.searches import create_search_cache
+from qpunet.scheduler.session import Session
+from qpunet.scheduler.session_lease import SessionLease
+from qpunet.spec.plans import ConfigurationKey, Phase
+
+_RETRY_DELAY_S = 0.05
+_UPDATE_TIMEOUT_S = 10.0
+_INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
+"""The least time between two updates grows with the sessions, whose events then share a call."""
+
+_SEARCH_RESULTS_PER_UPDATE = 64
+
+
+@dataclass(slots=True)
+class _TrackedKey:
+    """An unfinished phase of a configuration, and the sessions that must hear of its end."""
+
+    phase: Phase
+    session_ids: set[int] = field(default_factory=set)
+    programs: Programs | None = None
+
+
+class Gateway:
+    """Every host has one, whether it computes or not.
+
+    Attributes:
+        tasks, committer: they belong to one replica's history, and are replaced with it.
+        changed_leases: those whose usage the next update must carry.
+        is_in_service: whether the host is a member and is not draining.
+    """
+
+    def __init__(self, host: LedgerHost) -> None:
+        self.host = host
+        self.tasks, self.committer = TaskSet(), Committer(host)
+        self.search_results = create_search_cache()
+        self.changed_leases: set[SessionLease] = set()
+        self.is_in_service = False
+        self._sessions: dict[int, Session] = {}
+        self._session_ids = itertools.count(secrets.randbits(24))
+        self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
+        self._state: LedgerState | None = None
+        self._events: list[tuple[int, Event]] = []
+        self._unsent_search_keys: list[str] = []
+        self._update_due = asyncio.Event()
+        host.register(WAKE, self._handle_wake)
+        host.subscribe(self._handle_ledger_change)
+
+    def open_session(self, info: ExecutorInfo, *, is_worker: bool) -> Session:
+        """Return a new session. The caller has authenticated its executor."""
+        session = Session(self, next(self._session_ids), info, is_worker)
+        self._sessions[session.session_id] = session
+        session.queue_state()
+        return session
+
+    def remove_session(self, session: Session) -> None:
+        """Forget a session that is closing."""
+        del self._sessions[session.session_id]
+        self.queue_event(session.session_id, SessionClosed())
+
+    async def serve(self) -> None:
+        """Exchange updates and grants with the leader, and expire sessions, until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._expire_sessions())
+                self._handle_ledger_change(None)
+                while True:
+                    with contextlib.suppress(UnavailableError):
+                        await self._serve_stream()
+                    await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            await self.tasks.cancel()
+
+    def queue_event(self, session_id: int, event: Event, is_urgent: bool = True) -> None:
+        """Add `event` to the next update, which is sent soon if `is_urgent`."""
+        self._events.append((session_id, event))
+        if is_urgent:
+            self._update_due.set()
+
+    def report_lease(self, lease: SessionLease) -> None:
+        """Send the usage of `lease` soon, because it has freed cores."""
+        self.changed_leases.add(lease)
+        self._update_due.set()
+
+    def share_search_result(self, search_key: str, content: bytes) -> None:
+        """Keep a new search result, and send it to the leader."""
+        self.search_results[search_key] = content
+        self._unsent_search_keys.append(search_key)
+        self._update_due.set()
+
+    def track_key(self, session: Session, key: ConfigurationKey, phase: Phase) -> bool:
+        """Return whether `key` is in `phase`. If so, `session` is told when that ends."""
+        if self.host.state.get_phase(key) != phase:
+            return False
+        if key not in self._tracked:
+            self._tracked[key] = _TrackedKey(phase)
+        self._tracked[key].session_ids.add(session.session_id)
+        return True
+
+    def has_programs(self, key: ConfigurationKey, phase: Phase) -> bool:
+        """Return whether the replica is known to have the plan of `key`, which is in `phase`."""
+        tracked = self._tracked.get(key)
+        return tracked is not None and tracked.phase == phase and tracked.programs is not None
+
+    def get_programs(self, key: ConfigurationKey, is_fresh: bool) -> Programs:
+        """Return `build_programs` for the tracked `key`, from a cache unless `is_fresh`."""
+        tracked = self._tracked[key]
+        if tracked.programs is None or is_fresh:
+            tracked.programs = build_programs(self.host.state, key)
+        return tracked.programs
+
+    async def wait_for_position(self, position: Position) -> None:
+        """Wait until the replica has reached `position`. Concurrent callers share one read."""
+        while self.host.state.position < position:
+            await asyncio.shield(self.tasks.start_once("synchronize", self.host.synchronize))
+
+    async def _serve_stream(self) -> None:
+        self._events, self._unsent_search_keys = [], list(self.search_results)
+        for session in self._sessions.values():
+            session.queue_state()
+        stream_id = secrets.randbits(63)
+        for sequence_number in itertools.count():
+            update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
+            self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))
+            interval_s = min(_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_INTERVAL_S)
+            await asyncio.sleep(sent_at + interval_s - time.monotonic())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REPORT_INTERVAL_S / (2 if self._tracked else 1)):
+                    await self._update_due.wait()
+
+    def _take_update(self, stream_id: int, sequence_number: int) -> HostUpdate:
+        while self.changed_leases:
+            lease = self.changed_leases.pop()
+            lease.session.queue_event(lease.take_usage())
+        keys = self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
+        del self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
+        if not self._unsent_search_keys:
+            self._update_due.clear()
+        results = {key: self.search_results[key] for key in keys if key in self.search_results}
+        events, self._events = self._events, []
+        return HostUpdate(self.host.name, stream_id, sequence_number, events, results)
+
+    def _handle_grant(self, grant: Grant) -> None:
+        self.search_results.update(grant.search_results)
+        for session_id, assignment in grant.assignments:
+            if session := self._sessions.get(session_id):
+                lease = session.leases[assignment.lease_id] = SessionLease(
+                    self, session, assignment
+                )
+                lease.start(grant.position)
+        for session_id, lease_id in grant.revocations:
+            if (session := self._sessions.get(session_id)) and session.leases.pop(lease_id, None):
+                session.queue_order(CancelLease(lease_id))
+
+    async def _handle_wake(self, _: Empty) -> Empty:
+        self._update_due.set()
+        return Empty()
+
+    async def _expire_sessions(self) -> None:
+        while True:
+            # Only silence before the sleep counts, so a pause of this host expires no session.
+            deadline = time.monotonic() + REPORT_INTERVAL_S / 2 - SESSION_TIMEOUT_S
+            await asyncio.sleep(REPORT_INTERVAL_S / 2)
+            for session in [x for x in self._sessions.values() if x.reported_at < deadline]:
+                session.close()
+
+    def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
+        state = self.host.state
+        if state is not self._state:
+            self._replace_history()
+            self._state = state
+        member = state.members.get(self.host.name)
+        if self.is_in_service != (member is not None and not member.is_draining):
+            self.is_in_service = not self.is_in_service
+            for session in self._sessions.values():
+                session.queue_availability()
+        if keys is None:
+            self._update_due.set()
+        for key in list(self._tracked) if keys is None else keys:
+            if (tracked := self._tracked.get(key)) and state.get_phase(key) != tracked.phase:
+                del self._tracked[key]
+                for session_id in tracked.session_ids & self._sessions.keys():
+                    self._sessions[session_id].end_phase(key, tracked.phase)
+
+    def _replace_history(self) -> None:
+        """A replaced replica may have had another history, whose results must not be committed."""
+        if self._state is not None:
+            for session in list(self._sessions.values()):
+                session.close()
+        self._tracked.clear()
+        previous_tasks, self.tasks, self.committer = self.tasks, TaskSet(), Committer(self.host)
+        self.tasks.start(previous_tasks.cancel())
+        self.tasks.start(self.committer.serve())

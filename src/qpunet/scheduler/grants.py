@@ -1,0 +1,192 @@
+"""Offers work to the machines that may have room for it, and turns the tasks into leases."""
+
+import itertools
+from collections import defaultdict
+
+from qpunet.scheduler.lease_table import LeaseTable
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
+from qpunet.scheduler.placement import Placement
+from qpunet.scheduler.protocol import Assignment, Grant
+from qpunet.scheduler.searches import SearchTable
+from qpunet.scheduler.user_queue import MAX_PRIORITY_SWEEPS, SweepQueue, UserQueue
+from qpunet.scheduler.work_queue import WorkQueue
+
+_PRIORITY_INTERVAL_S = 0.5
+"""The shortest time between two compilations that an executor starts beyond its slots."""
+
+_SAMPLE_SIZE = 4
+"""How many machines or families a choice compares, and how many refusals end a round of offers."""
+
+_MAX_OFFER_COUNT = 64
+"""Bounds the time of one round of offers to machines that have not changed."""
+
+_OVERLOAD_INTERVAL_S, _OVERLOAD_PERIOD_S = 0.5, 2.0
+"""A full machine is checked at this interval, or on every change for a period after a success."""
+
+_URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 8
+
+
+class Granter:
+    """The cost of `grant_leases` depends on the changed machines, not on how many there are.
+
+    Attributes:
+        grants: by host, what it has not been sent yet. The owner removes entries.
+    """
+
+    def __init__(
+        self,
+        queue: WorkQueue,
+        machines: MachineTable,
+        searches: SearchTable,
+        leases: LeaseTable,
+        placement: Placement,
+        first_lease_id: int,
+    ) -> None:
+        self.grants: dict[str, Grant] = defaultdict(Grant)
+        self._queue = queue
+        self._machines = machines
+        self._searches = searches
+        self._leases = leases
+        self._placement = placement
+        self._lease_ids = itertools.count(first_lease_id)
+
+    def grant_leases(self, now: float) -> None:
+        """Serve the priority sweeps, the changed machines, and then others in turn."""
+        machines, placement = self._machines, self._placement
+        placement.now = now
+        placement.core_count, placement.machine_count = machines.core_count, len(machines.by_name)
+        placement.invalidate_order()
+        users = [user for user in self._queue.users.values() if user.priority_sweeps]
+        for user in sorted(users, key=self._queue.get_virtual_time):
+            user.update_indices()
+            for sweep in user.priority_sweeps[:]:
+                if not sweep.run_count and not self._run_priority(sweep) and not sweep.lease_count:
+                    self._compile_priority(sweep)
+        while machines.changed:
+            self._fill_machine(machines.changed.popitem()[0])
+        for waiting in (machines.idle, machines.underloaded):
+            refusal_count = 0
+            for _ in range(_MAX_OFFER_COUNT):
+                if refusal_count >= min(_SAMPLE_SIZE, len(waiting)):
+                    break
+                refusal_count += not self._fill_machine(next(iter(waiting)))
+
+    def add_lease(self, executor: Executor, task: Task, is_urgent: bool = False) -> ActiveLease:
+        """Lease `task` to `executor`, whatever its load."""
+        work, grant = task.works[0], self.grants[executor.host]
+        thread_count, search_key, plan_source = 1, None, None
+        if task.kind == "plan":
+            search_key = work.traits.search_key
+            plan_source = self._searches.plan_sources.get(work.traits.plan_key or "")
+            if self._searches.needs_search(work):
+                thread_count = self._count_threads(executor.machine, work.sweep, is_urgent)
+            elif search_key and plan_source is None:
+                grant.search_results[search_key] = self._searches.results[search_key]
+        assignment = Assignment(
+            next(self._lease_ids),
+            task.kind,
+            work.phase,
+            tuple([work.key for work in task.works]),
+            task.indices,
+            is_urgent,
+            thread_count,
+            search_key,
+            plan_source,
+        )
+        grant.assignments.append((executor.session_id, assignment))
+        return self._leases.add_lease(executor, assignment, task.works, self._placement.now)
+
+    def _count_threads(self, machine: Machine, sweep: SweepQueue, is_urgent: bool) -> int:
+        """A search gets the cores of its user's share that no other family can use."""
+        family_count = max(len(sweep.waiting) + len(sweep.active), 1) + sweep.user.sweep_count - 1
+        count = round(self._placement.cores_per_user / family_count)
+        count = max(count, _URGENT_THREAD_COUNT if is_urgent else 1)
+        return min(count, _MAX_THREAD_COUNT, machine.core_count)
+
+    def _assign_task(self, machine: Machine, task: Task, is_urgent: bool = False) -> None:
+        executor = machine.executors[0]
+        if len(machine.executors) > 1 and task.indices:
+            executor = min(machine.executors, key=lambda x: (not x.accepts_runs, len(x.leases)))
+        elif len(machine.executors) > 1:
+            executor = min(
+                machine.executors, key=lambda x: (not x.accepts_compilations, x.compile_count)
+            )
+        self.add_lease(executor, task, is_urgent)
+
+    def _fill_machine(self, machine: Machine) -> bool:
+        """Return whether it got a lease. After a new family, other machines have their turn."""
+        placement, now, has_lease = self._placement, self._placement.now, False
+        while machine.accepts_leases(now):
+            if not machine.is_full:
+                if (task := placement.choose_task(machine)) is None:
+                    break
+                if task.indices:
+                    self._queue.limit_credit(task.works[0].sweep, placement.max_credit)
+            elif now < machine.next_overload_time:
+                break
+            elif (task := placement.choose_overload_task(machine)) and self._free_memory(
+                machine, task
+            ):
+                machine.overloaded_at = now
+            else:
+                if now > machine.overloaded_at + _OVERLOAD_PERIOD_S:
+                    machine.next_overload_time = now + _OVERLOAD_INTERVAL_S
+                break
+            is_new_family, has_lease = machine not in task.works[0].family.machines, True
+            self._assign_task(machine, task)
+            if is_new_family:
+                placement.invalidate_order()
+                break
+        self._machines.requeue_machine(machine)
+        return has_lease
+
+    def _free_memory(self, machine: Machine, task: Task) -> bool:
+        """Return whether `task` fits on a full machine, if need be by revoking another's lease.
+
+        Each user's oldest lease stays, so that no batch is interrupted for ever.
+        """
+        if task.kind != "run":
+            return True
+        max_bytes = machine.memory_bytes - machine.held[task.works[0]].memory_bytes
+        while machine.used_bytes > max(max_bytes, 0):
+            leases = defaultdict[UserQueue, list[ActiveLease]](list)
+            for lease in machine.list_leases():
+                if lease.running_count and lease.member_bytes:
+                    leases[lease.sweep.user].append(lease)
+            own_count = len(leases[task.works[0].sweep.user])
+            if len(victims := max(leases.values(), key=len)) < own_count + 2:
+                return False
+            victim = min(victims, key=lambda lease: (lease.cpu_seconds, -lease.started_at))
+            revocation = victim.executor.session_id, victim.assignment.lease_id
+            self.grants[victim.executor.host].revocations.append(revocation)
+            self._leases.remove_lease(victim)
+        return True
+
+    def _run_priority(self, sweep: SweepQueue) -> bool:
+        for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
+            for machine in itertools.islice(family.machines, _SAMPLE_SIZE):
+                if not machine.accepts_leases(self._placement.now):
+                    continue
+                task = self._placement.choose_batches(machine, family.works)
+                if task and (not machine.is_full or self._free_memory(machine, task)):
+                    self._assign_task(machine, task)
+                    self._machines.requeue_machine(machine)
+                    return True
+        return False
+
+    def _compile_priority(self, sweep: SweepQueue) -> None:
+        """Start a priority sweep whatever its user's share: its cost is unknown until then."""
+        placement, now = self._placement, self._placement.now
+        if sweep.user.urgent_count >= placement.cores_per_user + MAX_PRIORITY_SWEEPS:
+            return
+        machines = self._machines.sample_machines(_SAMPLE_SIZE) if sweep.waiting else []
+        machines.sort(key=lambda x: ((x.load - 1) * x.core_count, x.compile_count))
+        for machine in machines:
+            is_allowed = machine.has_free_slot or now >= machine.next_priority_time
+            is_usable = machine.slot_count and machine.accepts_leases(now)
+            if is_allowed and is_usable and (task := placement.start_family(machine, sweep)):
+                if not machine.has_free_slot:
+                    machine.next_priority_time = now + _PRIORITY_INTERVAL_S / len(machine.executors)
+                self._assign_task(machine, task, is_urgent=True)
+                self._machines.requeue_machine(machine)
+                return

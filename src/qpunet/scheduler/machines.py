@@ -1,0 +1,269 @@
+"""What the leader knows about each machine: its executors, leases, load and open programs."""
+
+from __future__ import annotations
+
+import math
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import NamedTuple
+
+from qpunet.leases.reports import ExecutorInfo, Prepared
+from qpunet.scheduler.protocol import Assignment, LeaseKind, SessionOpened
+from qpunet.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.scheduler.work import LONG_BATCH_SECONDS, Family, Work, add_count
+from qpunet.spec.plans import ConfigurationKey
+
+FULL_LOAD = 0.999
+"""A load of 1, less any rounding error."""
+
+_LEASES_PER_SLOT = 3
+"""Bounds the plans that await their commits."""
+
+_MIN_LEASE_LIMIT, _LEASES_PER_CORE = 16, 8
+"""They bound the results that a host holds for a machine while the ledger is slow."""
+
+
+class Task(NamedTuple):
+    """What a policy proposes to lease."""
+
+    kind: LeaseKind
+    works: tuple[Work, ...]
+    indices: tuple[int, ...] = ()
+
+
+@dataclass(eq=False, slots=True)
+class Executor:
+    """An open session.
+
+    Attributes:
+        prepared: its open programs. Its machine holds them only while it `accepts_runs`.
+    """
+
+    host: str
+    session_id: int
+    info: ExecutorInfo
+    machine: Machine
+    accepts_compilations: bool = False
+    accepts_runs: bool = False
+    leases: dict[int, ActiveLease] = field(default_factory=dict)
+    prepared: dict[Work, Prepared] = field(default_factory=dict)
+    compile_count: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class ActiveLease:
+    """A lease that runs, or whose results await their commits.
+
+    Attributes:
+        works: those of its members that the queue had at the start.
+        member_load, member_bytes: what each running member takes of the machine.
+        expected_seconds: its estimated CPU time.
+        user_count: the number of users at the start.
+        charged_seconds: what its user has been charged for it.
+        is_claiming: whether its work is withheld from other leases.
+        is_cached: it only opens programs that its machine has just compiled.
+        is_adopted: it began under another leader, and its first usage is not charged again.
+    """
+
+    assignment: Assignment
+    executor: Executor
+    sweep: SweepQueue
+    works: tuple[Work, ...]
+    member_load: float
+    member_bytes: int
+    expected_seconds: float
+    user_count: int
+    started_at: float
+    progressed_at: float
+    running_count: int = 0
+    cpu_seconds: float = 0.0
+    charged_seconds: float = 0.0
+    is_claiming: bool = True
+    has_search: bool = False
+    is_cached: bool = False
+    is_adopted: bool = False
+    has_failed: bool = False
+    decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
+
+    @property
+    def load(self) -> float:
+        return self.member_load * self.running_count
+
+    @property
+    def is_compilation(self) -> bool:
+        return not self.assignment.indices
+
+    @property
+    def is_long(self) -> bool:
+        return max(self.expected_seconds, self.cpu_seconds) > LONG_BATCH_SECONDS * len(self.works)
+
+
+@dataclass(eq=False, slots=True)
+class Machine:
+    """The executors that share cores, nodes and cached programs.
+
+    Attributes:
+        load: its running leases, as a fraction of what keeps its cores busy.
+        held: the works whose programs it has open.
+        families: those of which it holds or compiles any work, the oldest first.
+        program_counts: the number of those works.
+        compilations: its plan and prepare leases.
+        compile_count: the part of `compilations` that uses cores.
+        failure_count: the leases that have failed on it since the last result.
+        suspended_until: it gets no lease before this time.
+    """
+
+    name: str
+    is_worker: bool
+    core_count: int
+    memory_bytes: int
+    decoders: frozenset[str]
+    executors: list[Executor] = field(default_factory=list)
+    slot_count: int = 0
+    runner_count: int = 0
+    load: float = 0.0
+    used_bytes: int = 0
+    lease_count: int = 0
+    held: dict[Work, Prepared] = field(default_factory=dict)
+    families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
+    program_counts: dict[UserQueue, int] = field(default_factory=dict)
+    compilations: dict[ActiveLease, None] = field(default_factory=dict)
+    compile_count: int = 0
+    failure_count: int = 0
+    suspended_until: float = -math.inf
+    next_priority_time: float = -math.inf
+    next_overload_time: float = -math.inf
+    overloaded_at: float = -math.inf
+
+    @property
+    def is_full(self) -> bool:
+        return self.load > FULL_LOAD
+
+    @property
+    def has_free_slot(self) -> bool:
+        """Whether it can start a compilation."""
+        return (
+            self.compile_count < self.slot_count
+            and len(self.compilations) < _LEASES_PER_SLOT * self.slot_count
+        )
+
+    def accepts_leases(self, now: float) -> bool:
+        """Return whether it may get a lease, whatever its load."""
+        max_count = _MIN_LEASE_LIMIT + _LEASES_PER_CORE * self.core_count
+        return now >= self.suspended_until and self.lease_count < max_count
+
+    def can_run(self, work: Work, now: float) -> bool:
+        """Return whether nothing is known that keeps `work` from running here."""
+        return work.restriction is None or work.restriction.allows(self, now)
+
+    def get_batch_load(self, work: Work) -> float:
+        """Return what one batch of the held `work` adds to `load`."""
+        return 1 / (self.held[work].target_count * self.runner_count)
+
+    def list_leases(self) -> list[ActiveLease]:
+        """Return the leases of all of its executors."""
+        return [lease for executor in self.executors for lease in executor.leases.values()]
+
+    def update_capacity(self) -> None:
+        """Recompute what depends on `executors`, and on the leases that they accept."""
+        compilers = (executor for executor in self.executors if executor.accepts_compilations)
+        self.slot_count = sum(executor.info.compile_slot_count for executor in compilers)
+        self.runner_count = sum(executor.accepts_runs for executor in self.executors)
+        for work in [*self.held, *(w for executor in self.executors for w in executor.prepared)]:
+            self.update_held(work)
+
+    def update_held(self, work: Work) -> None:
+        """Make `held` agree with the executors about `work`."""
+        was_held = self.held.pop(work, None) is not None
+        for executor in self.executors:
+            if work.has_ended:
+                executor.prepared.pop(work, None)
+            elif executor.accepts_runs and work in executor.prepared:
+                self.held[work] = executor.prepared[work]
+        if change := (work in self.held) - was_held:
+            self.attach_work(work, change)
+
+    def forget_programs(self, work: Work) -> None:
+        """Stop holding `work`."""
+        for executor in self.executors:
+            executor.prepared.pop(work, None)
+        self.update_held(work)
+
+    def attach_work(self, work: Work, change: int) -> None:
+        """Add `change` to the reasons for which it is one of `work.machines`."""
+        if work.has_ended or not add_count(work.machines, self, change):
+            return
+        family, user, sign = work.family, work.sweep.user, 1 if change > 0 else -1
+        if add_count(self.program_counts, user, sign):
+            user.core_count += sign * self.core_count
+        if add_count(family.machines, self, sign):
+            family.core_count += sign * self.core_count
+            family.sweep.update_family(family)
+            if sign > 0:
+                self.families.setdefault(user, {})[family] = None
+            elif user in self.program_counts:
+                del self.families[user][family]
+            else:
+                del self.families[user]
+
+
+class MachineTable:
+    """The connected machines, and the order in which they are offered work.
+
+    Attributes:
+        hosts: the machines that are no workers.
+        changed: those that may get a lease because of a change of their own.
+        idle, underloaded: those without a load, or with one below 1, after their last offer.
+    """
+
+    def __init__(self) -> None:
+        self.by_name: OrderedDict[str, Machine] = OrderedDict()
+        self.hosts: dict[Machine, None] = {}
+        self.core_count = 0
+        self.changed: dict[Machine, None] = {}
+        self.idle: OrderedDict[Machine, None] = OrderedDict()
+        self.underloaded: OrderedDict[Machine, None] = OrderedDict()
+
+    def add_executor(self, host: str, session_id: int, event: SessionOpened) -> Executor:
+        """Add a session. A worker's is a machine of its own, whatever it claims."""
+        info = event.info
+        name = f"{host}/{session_id}" if event.is_worker else info.machine
+        if (machine := self.by_name.get(name)) is None:
+            machine = self.by_name[name] = Machine(
+                name, event.is_worker, info.core_count, info.memory_bytes, info.decoders
+            )
+            self.core_count += machine.core_count
+            if not machine.is_worker:
+                self.hosts[machine] = None
+        machine.executors.append(Executor(host, session_id, info, machine))
+        return machine.executors[-1]
+
+    def remove_executor(self, executor: Executor) -> None:
+        """Remove a session that has no lease, and its machine if that has no other."""
+        machine = executor.machine
+        machine.executors.remove(executor)
+        machine.update_capacity()
+        if not machine.executors:
+            del self.by_name[machine.name]
+            self.core_count -= machine.core_count
+            for index in (self.hosts, self.changed, self.idle, self.underloaded):
+                index.pop(machine, None)
+
+    def wake_holders(self, work: Work) -> None:
+        """Offer work to the machines of `work`, which has new pending batches."""
+        self.changed.update(dict.fromkeys(work.machines))
+
+    def requeue_machine(self, machine: Machine) -> None:
+        """Put `machine` last in `idle` or `underloaded`, or in neither if it is full."""
+        self.idle.pop(machine, None)
+        self.underloaded.pop(machine, None)
+        if not machine.is_full and (machine.runner_count or machine.slot_count):
+            (self.underloaded if machine.load else self.idle)[machine] = None
+
+    def sample_machines(self, count: int) -> list[Machine]:
+        """Return up to `count` idle machines, as many underloaded ones, and as many in turn."""
+        machines = list(islice(self.by_name.values(), count))
+        for machine in machines:
+            self.by_name.move_to_end(machine.name)
+        return [*islice(self.idle, count), *islice(self.underloaded, count), *machines]

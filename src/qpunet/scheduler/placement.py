@@ -1,0 +1,317 @@
+"""Chooses a machine's next task, and thereby which machines run a configuration.
+
+A machine takes a whole family, compiles it, and then runs its batches together. It prefers what it
+holds, then a family that no machine has, and last a copy of another machine's programs. A choice
+inspects only the machine's own families and each user's foreground, never the other machines.
+"""
+
+import math
+from collections.abc import Iterable
+from itertools import islice
+
+from qpunet.scheduler.batch_policy import IsReusable, build_batch_task
+from qpunet.scheduler.machines import FULL_LOAD, Machine, Task
+from qpunet.scheduler.searches import SearchTable
+from qpunet.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.scheduler.work import Family, Work
+from qpunet.scheduler.work_queue import WorkQueue
+
+MIN_CREDIT_SECONDS = 30.0
+"""The CPU time by which a user may fall behind in any case. It covers the wait for a long batch."""
+
+_MAX_CREDIT_WALL_SECONDS = 10.0
+"""For how long all users who have fallen behind may exclude one who has used idle cores."""
+
+_MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS = 60.0, 5.0
+"""A machine turns to new programs for a user who lags by this CPU time, and this long a share."""
+
+_MAX_PROGRAM_COUNT = 120
+"""For each executor, which keeps 128 open."""
+
+_MAX_SKIPPED_FAMILY_COUNT = 8
+_MIN_COPY_RATIO = 4
+"""A busy machine joins a family if each core has this many times a compilation's work left."""
+
+_MIN_SHARING_GAIN = 2
+"""A machine copies a further member of a timeline if that saves this many times its cost."""
+
+_SEARCH_PERIOD_S = 15.0
+"""For this long after a sweep begins a search, idle machines are kept for its later families."""
+
+_FILLING_LOAD = 0.4
+"""About the load at which every core has work, without any to spare."""
+
+_START_RETRY_S = 0.1
+_OVERLOAD_AGE_S = 1.0
+
+
+class Placement:
+    """Proposes tasks for the state at the time `now`.
+
+    Attributes:
+        now, core_count, machine_count: the owner keeps them current.
+    """
+
+    def __init__(self, queue: WorkQueue, searches: SearchTable, is_reusable: IsReusable) -> None:
+        self.now = 0.0
+        self.core_count = self.machine_count = 0
+        self._queue = queue
+        self._searches = searches
+        self._is_reusable = is_reusable
+        self._starters: list[UserQueue] | None = None
+
+    @property
+    def cores_per_user(self) -> float:
+        return self.core_count / max(len(self._queue.users), 1)
+
+    @property
+    def max_credit(self) -> float:
+        """The CPU time by which a user may fall behind."""
+        credit = _MAX_CREDIT_WALL_SECONDS * self.core_count / max(len(self._queue.users) - 1, 1)
+        return max(credit, MIN_CREDIT_SECONDS + self._switch_lag)
+
+    @property
+    def _switch_lag(self) -> float:
+        if self.machine_count == 1:
+            return 0.0
+        return max(_MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS * self.cores_per_user)
+
+    def invalidate_order(self) -> None:
+        """Sort the users again before the next choice."""
+        self._starters = None
+
+    def _get_start_time(self, user: UserQueue) -> float:
+        """Return the virtual time with which `user` competes for a further machine."""
+        lag = self._switch_lag if user.core_count >= self.cores_per_user else 0.0
+        return self._queue.get_virtual_time(user) + lag
+
+    def choose_task(self, machine: Machine) -> Task | None:
+        """Return the next task of a machine whose load is below 1."""
+        users = sorted(machine.families, key=self._queue.get_virtual_time)
+        for user in users:
+            task = self._start_due_user(machine, self._queue.get_virtual_time(user))
+            if task := task or self._continue_user(machine, user):
+                return task
+        if machine.compile_count < machine.core_count and machine.load < _FILLING_LOAD:
+            for user in users:
+                for family in machine.families[user]:
+                    if task := self.choose_batches(machine, family.works):
+                        return task
+        if machine.has_free_slot:
+            users = sorted(self._queue.users.values(), key=self._get_start_time)
+            for copy_ratio in (_MIN_COPY_RATIO, 1):
+                for user in users:
+                    if task := self._start_user(machine, user, copy_ratio):
+                        return task
+        return None
+
+    def choose_overload_task(self, machine: Machine) -> Task | None:
+        """Return a task for a user whom the old leases of a full machine keep from a share.
+
+        Such a user may fill the machine a second time, since its processes share the cores. That
+        needs no lag beside one other user, or for short tasks beside long ones.
+        """
+        get_time = self._queue.get_virtual_time
+        loads: dict[UserQueue, float] = {}
+        old_users, short_load, long_time = set(), 0.0, -math.inf
+        for lease in machine.list_leases():
+            if not lease.running_count or not lease.sweep.work_count:
+                continue
+            user = lease.sweep.user
+            loads[user] = min(loads.get(user, 0.0) + lease.load, 1.0)
+            if self.now > lease.started_at + _OVERLOAD_AGE_S:
+                old_users.add(user)
+            if lease.is_long:
+                long_time = max(long_time, get_time(user))
+            else:
+                short_load += lease.load
+        total_load = sum(loads.values())
+        max_time = max(
+            (get_time(u) - MIN_CREDIT_SECONDS * (total_load - loads[u]) for u in old_users),
+            default=-math.inf,
+        )
+        for user in sorted({*machine.families, *self._list_starters()[-1:]}, key=get_time):
+            own_load = loads.get(user, 0.0)
+            any_time = (
+                max_time + MIN_CREDIT_SECONDS * own_load if own_load < FULL_LOAD else -math.inf
+            )
+            short_time = long_time if short_load < FULL_LOAD else -math.inf
+            allows_long = get_time(user) < any_time - 1e-6
+            if not (allows_long or get_time(user) <= short_time):
+                continue
+            task = self._continue_user(machine, user, allows_long)
+            is_due = self._get_start_time(user) <= max(any_time, short_time)
+            if task is None and is_due and self._can_compile(machine, user):
+                task = self._start_user(machine, user, _MIN_COPY_RATIO)
+            if task:
+                return task
+        return None
+
+    def choose_batches(
+        self, machine: Machine, works: Iterable[Work], allows_long: bool = True
+    ) -> Task | None:
+        """Return batches of the first of `works` that `machine` can run, short ones if possible."""
+        lead = None
+        for work in works:
+            if work in machine.held and work.find_pending_batch() is not None:
+                if not work.is_long:
+                    lead = work
+                    break
+                if allows_long:
+                    lead = lead or work
+        if lead is None:
+            return None
+        return build_batch_task(machine, lead, self.core_count, self._is_reusable)
+
+    def start_family(self, machine: Machine, sweep: SweepQueue) -> Task | None:
+        """Return the first compilation of the next family of `sweep` that has no machine."""
+        skipped_count = 0
+        while family := next(islice(sweep.waiting, skipped_count, None), None):
+            if task := self.choose_compilation(machine, family):
+                return task
+            if all(not w.batch_size and self._searches.defer_work(w) for w in family.works):
+                del sweep.waiting[family]
+                sweep.user.invalidate_sweep(sweep)
+            elif (skipped_count := skipped_count + 1) == _MAX_SKIPPED_FAMILY_COUNT:
+                for skipped in list(islice(sweep.waiting, skipped_count)):
+                    sweep.waiting.move_to_end(skipped)
+                break
+        return None
+
+    def choose_compilation(self, machine: Machine, family: Family) -> Task | None:
+        """Return the compilation of a work of `family` that has no machine."""
+        for work in family.works:
+            if not work.machines and machine.can_run(work, self.now):
+                if work.batch_size:
+                    return Task("prepare", (work,))
+                if not self._searches.defer_work(work):
+                    return Task("plan", (work,))
+        return None
+
+    def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
+        """Whether `machine` has a free slot, and `user` holds less than a share of its programs."""
+        count = machine.program_counts.get(user, 0) * len(machine.families)
+        return count < _MAX_PROGRAM_COUNT * len(machine.executors) and machine.has_free_slot
+
+    def _list_starters(self) -> list[UserQueue]:
+        """Return the users who may have work for a further machine, the most due last."""
+        if self._starters is None:
+            users = (u for u in self._queue.users.values() if u.next_start_time <= self.now)
+            self._starters = sorted(users, key=self._get_start_time, reverse=True)
+        return self._starters
+
+    def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
+        starters = self._list_starters() if machine.has_free_slot else []
+        while starters and self._get_start_time(user := starters[-1]) < max_time:
+            if self._can_compile(machine, user) and (
+                task := self._start_user(machine, user, _MIN_COPY_RATIO)
+            ):
+                return task
+            starters.pop().next_start_time = self.now + _START_RETRY_S
+        return None
+
+    def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
+        sweeps = user.list_foreground()
+        for sweep in sweeps:
+            if task := self.start_family(machine, sweep):
+                return task
+        for sweep in sweeps:
+            if task := self._join_family(machine, sweep, copy_ratio):
+                return task
+        while background := user.find_background_sweep():
+            if (task := self.start_family(machine, background)) or background.waiting:
+                return task
+        for sweep in user.list_oldest() if copy_ratio < _MIN_COPY_RATIO else ():
+            if task := self._join_family(machine, sweep, copy_ratio):
+                return task
+        return None
+
+    def _continue_user(
+        self, machine: Machine, user: UserQueue, allows_long: bool = True
+    ) -> Task | None:
+        """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
+        families: Iterable[Family] = machine.families.get(user, ())
+        if user.sweep_count > 1:
+            families = sorted(families, key=lambda family: user.get_rank(family.sweep))
+        can_compile = self._can_compile(machine, user)
+        for family in families:
+            if task := self._continue_family(machine, family, can_compile, allows_long):
+                if can_compile and user.sweep_count > 1:
+                    return self._start_due_sweep(machine, family.sweep) or task
+                return task
+        return None
+
+    def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Task | None:
+        user = held_sweep.user
+        max_rank = user.get_rank(held_sweep)
+        for sweep in user.list_foreground():
+            lag = self._switch_lag if sweep.active else 0.0
+            if (False, user.get_rank(sweep)[1] + lag) < max_rank and (
+                task := self.start_family(machine, sweep)
+                or self._join_family(machine, sweep, _MIN_COPY_RATIO)
+            ):
+                return task
+        return None
+
+    def _continue_family(
+        self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
+    ) -> Task | None:
+        """Batches wait for the family's compilations, or their timelines would be run twice."""
+        if family.machines[machine] < len(family.works):
+            task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
+            if task and can_compile:
+                return task
+        if machine.compile_count and any(
+            lease.running_count and lease.works[0].family is family and not lease.is_long
+            for lease in machine.compilations
+        ):
+            return None
+        return self.choose_batches(machine, family.works, allows_long)
+
+    def _copy_member(self, machine: Machine, family: Family) -> Task | None:
+        timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
+        min_seconds = _MIN_SHARING_GAIN * family.sweep.estimate_compile_seconds()
+        fraction = machine.core_count / family.core_count
+        for work in family.works:
+            if (
+                work.timeline in timelines
+                and machine not in work.machines
+                and work.count_pending_batches() * work.link_seconds * fraction > min_seconds
+                and machine.can_run(work, self.now)
+            ):
+                return Task("prepare", (work,))
+        return None
+
+    def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
+        """Return a compilation for the family of `sweep` that would finish last."""
+        families = sweep.list_joinable(self.now) if self.machine_count > 1 else []
+        if not families or any(lease.sweep is sweep for lease in machine.compilations):
+            return None
+        min_seconds = copy_ratio * sweep.estimate_compile_seconds()
+        cores_per_work = math.inf
+        if sweep.unplanned_count and self.now < sweep.searched_at + _SEARCH_PERIOD_S:
+            cores_per_work = self.core_count / sweep.work_count
+        candidates = [
+            family
+            for family in families
+            if 0 < family.core_count < cores_per_work * len(family.works)
+            and family.pending_seconds > min_seconds * (family.core_count + machine.core_count / 2)
+        ]
+        candidates.sort(key=lambda family: family.core_count / family.pending_seconds)
+        for family in candidates[:_MAX_SKIPPED_FAMILY_COUNT]:
+            if task := self.choose_compilation(machine, family) or self._copy_work(machine, family):
+                return task
+        return None
+
+    def _copy_work(self, machine: Machine, family: Family) -> Task | None:
+        works = [
+            work
+            for work in family.works
+            if machine not in work.machines
+            and work.count_pending_batches() > len(work.machines) > 0
+            and machine.can_run(work, self.now)
+        ]
+        work = max(
+            works, key=lambda w: w.estimate_pending_seconds() / len(w.machines), default=None
+        )
+        return Task("prepare", (work,)) if work else None

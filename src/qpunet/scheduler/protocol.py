@@ -1,0 +1,144 @@
+"""The messages between a host's gateway and the leader's scheduler.
+
+A gateway numbers its updates. After any failed call it starts a new stream with its whole state,
+so a lost message, a restarted host and a new leader need no code of their own.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from qpunet.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    LeaseEnded,
+    MemberFailed,
+    Prepared,
+    Released,
+)
+from qpunet.ledger.model import Position
+from qpunet.network.methods import Method
+from qpunet.spec.plans import ConfigurationKey, Phase
+
+HOST_TIMEOUT_S = 3.0
+"""The time without an update after which the leader takes back the leases of a host's sessions."""
+
+SHOTS_PER_RUN = 32_768
+"""An estimate's run is scheduled as a batch of this size, which has about its cost."""
+
+LeaseKind = Literal["plan", "prepare", "run", "reuse"]
+
+
+class Empty(msgspec.Struct):
+    """A request or response without contents."""
+
+
+class _Event(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Assignment(_Event, frozen=True):
+    """A lease without the data that the gateway adds from its replica.
+
+    A new stream lists the current ones as events.
+
+    Attributes:
+        indices: the batches to sample or to reuse, or the runs of an estimate.
+        search_key: names the search of a plan lease.
+        plan_source: a configuration whose serialized plan replaces that search.
+    """
+
+    lease_id: int
+    kind: LeaseKind
+    phase: Phase
+    keys: tuple[ConfigurationKey, ...]
+    indices: tuple[int, ...] = ()
+    is_urgent: bool = False
+    thread_count: int = 1
+    search_key: str | None = None
+    plan_source: ConfigurationKey | None = None
+
+
+class SessionOpened(_Event, frozen=True):
+    """The first event of a session."""
+
+    info: ExecutorInfo
+    is_worker: bool
+
+
+class SessionClosed(_Event, frozen=True):
+    """The last event of a session."""
+
+
+class ShotCost(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The CPU time of a shot of `key` if it ran alone, and the part of it on link nodes."""
+
+    key: ConfigurationKey
+    seconds: float
+    link_seconds: float
+
+
+class LeaseUsage(_Event, frozen=True):
+    """The current state of a lease. `LeaseEnded` follows once its results are committed.
+
+    Attributes:
+        cpu_seconds: the total so far.
+        running_count: the members that still use cores.
+        costs: of the members that have finished since the last event.
+    """
+
+    lease_id: int
+    cpu_seconds: float
+    running_count: int
+    costs: tuple[ShotCost, ...] = ()
+    decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
+
+
+Event = (
+    SessionOpened
+    | SessionClosed
+    | Availability
+    | Prepared
+    | Released
+    | Assignment
+    | LeaseUsage
+    | MemberFailed
+    | LeaseEnded
+)
+
+
+class HostUpdate(msgspec.Struct, frozen=True, array_like=True):
+    """What has changed in a host's sessions.
+
+    Attributes:
+        sequence_number: 0 starts the stream `stream_id`, which replaces the host's previous one.
+        events: each with the ID of its session.
+        search_results: by search key.
+    """
+
+    host: str
+    stream_id: int
+    sequence_number: int
+    events: list[tuple[int, Event]]
+    search_results: dict[str, bytes] = {}
+
+
+class Grant(msgspec.Struct, array_like=True):
+    """The reply to a `HostUpdate`.
+
+    Attributes:
+        assignments: each with the ID of its session.
+        revocations: the IDs of sessions, and of their leases to cancel.
+        search_results: by search key. They include those that `assignments` can use.
+        position: the ledger position that the host needs for `assignments`.
+    """
+
+    assignments: list[tuple[int, Assignment]] = []
+    revocations: list[tuple[int, int]] = []
+    search_results: dict[str, bytes] = {}
+    position: Position = Position()
+
+
+UPDATE = Method("update_sessions", HostUpdate, Grant, relay_interval_s=0.075)
+WAKE = Method("wake", Empty, Empty)
+"""Asks a host for an update now, because the leader has a grant for it."""

@@ -1,0 +1,66 @@
+"""What a host checks before it commits an executor's result. Each raises `RejectionError`."""
+
+import math
+
+import msgspec
+
+from qpunet.engine.version import ENGINE_VERSION
+from qpunet.ledger.entries import CommitBatch
+from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.sampling import require_complete_batch
+from qpunet.ledger.state import LedgerState
+from qpunet.scheduler.traits import predict_shot_seconds
+from qpunet.spec.configuration import MAX_BATCH_SIZE
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import Plan
+
+
+def _require_range(name: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise RejectionError(f"{name} = {value} is not in [{minimum}, {maximum}]")
+
+
+def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -> None:
+    """Check a new plan. `stored_digest` is that of the file that its lease has stored."""
+    settings = msgspec.json.decode(configuration_json)
+    qpu_count, batch_size = settings["network"]["qpu_count"], settings["batch_size"]
+    _require_range("engine_version", plan.engine_version, ENGINE_VERSION, ENGINE_VERSION)
+    _require_range("qpu_count", plan.qpu_count, qpu_count, qpu_count)
+    _require_range("batch_size", plan.batch_size, batch_size or 1, batch_size or MAX_BATCH_SIZE)
+    _require_range("stream_key", plan.stream_key, 0, (1 << 63) - 1)
+    if plan.decoder_digest is None or plan.decoder_digest != stored_digest:
+        raise RejectionError(f"decoder_digest = {plan.decoder_digest!r:.80} was not stored")
+    try:
+        predict_shot_seconds(plan)
+    except msgspec.DecodeError as error:
+        raise RejectionError(f"summary_json is invalid: {error}") from error
+
+
+def check_batch(state: LedgerState, entry: CommitBatch) -> None:
+    """Check a packed batch of a configuration with a plan."""
+    batch_format, result, counters = state.get_batch_format(entry.key), entry.result, entry.counters
+    status = state.get_status(entry.key)
+    assert batch_format and status
+    require_complete_batch(entry, status, batch_format)
+    tally = result.tally
+    _require_range("tally.discards", tally.discards, 0, result.shot_count)
+    _require_range("tally.errors", tally.errors, 0, result.shot_count - tally.discards)
+    _require_range("tally.impossible_shots", tally.impossible_shots, 0, result.shot_count)
+    _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, result.shot_count)
+    if result.reused_digest is not None:
+        raise RejectionError("reused_digest is set")
+    values = [*result.costs.values(), *tally.outcome_counts.values()]
+    for value in (*msgspec.structs.astuple(result.link_statistics), tally.observable_errors):
+        values += value if isinstance(value, list) else (value,)
+    _require_range("the lowest count", min(values), 0, math.inf)
+    totals = state.get_packed_totals(entry.key).counters
+    if counters and totals and counters.lengths != totals.lengths:
+        raise RejectionError(f"the lists have lengths {counters.lengths}, not {totals.lengths}")
+
+
+def check_run(result: RunResult) -> None:
+    """Check a run of an estimate."""
+    for name, value in msgspec.structs.asdict(result).items():
+        if isinstance(value, float) and not math.isfinite(value):
+            raise RejectionError(f"{name} = {value} is not finite")
+    _require_range("rate", result.rate, 0, math.inf)

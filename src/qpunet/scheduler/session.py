@@ -1,0 +1,142 @@
+"""A host's end of one executor's session. It trusts nothing that the executor sends."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from qpunet.errors import UnavailableError
+from qpunet.leases.channel import REPORT_INTERVAL_S
+from qpunet.leases.orders import Order, ReleasePrograms
+from qpunet.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
+from qpunet.scheduler.protocol import Event, SessionOpened
+from qpunet.scheduler.session_lease import SessionLease
+from qpunet.spec.plans import ConfigurationKey, Phase
+
+if TYPE_CHECKING:
+    from qpunet.scheduler.gateway import Gateway
+
+_MAX_PREPARED_COUNT = 1024
+_UNAVAILABLE = Availability(accepts_compilations=False, accepts_runs=False)
+
+
+class Session:
+    """Implements `LeaseChannel`.
+
+    Attributes:
+        leases: those that run, or whose results await their commits.
+        reported_at: the monotonic time of the last `send_reports`.
+    """
+
+    def __init__(self, gateway: Gateway, session_id: int, info: ExecutorInfo, is_worker: bool):
+        self.session_id = session_id
+        self.info = info
+        self.is_worker = is_worker
+        self.is_closed = False
+        self.leases: dict[int, SessionLease] = {}
+        self.reported_at = self._refreshed_at = time.monotonic()
+        self._gateway = gateway
+        self._availability = _UNAVAILABLE
+        self._prepared: dict[ConfigurationKey, Prepared] = {}
+        self._orders: list[Order] = []
+        self._has_orders = asyncio.Event()
+
+    @property
+    def lease_count(self) -> int:
+        return len(self.leases)
+
+    def send_reports(self, reports: Sequence[Report]) -> None:
+        """See `LeaseChannel`. A report on another session's lease is ignored."""
+        self.reported_at = time.monotonic()
+        for report in () if self.is_closed else reports:
+            if isinstance(report, Prepared):
+                self._handle_prepared(report)
+            elif isinstance(report, Released):
+                if self._prepared.pop(report.key, None):
+                    self.queue_event(report)
+            elif isinstance(report, Availability):
+                self._availability = report
+                self.queue_availability()
+            elif lease := self.leases.get(report.lease_id):
+                lease.handle_report(report)
+        # The leader checks a lease for a stall when it hears of it.
+        if self.reported_at > self._refreshed_at + 5 * REPORT_INTERVAL_S:
+            self._refreshed_at = self.reported_at
+            self._gateway.changed_leases.update(self.leases.values())
+
+    async def receive_orders(self) -> list[Order]:
+        """See `LeaseChannel`."""
+        await self._has_orders.wait()
+        if self.is_closed:
+            raise UnavailableError(f"the session of {self.info.name} is closed")
+        self._has_orders.clear()
+        orders, self._orders = self._orders, []
+        return orders
+
+    async def fetch_file(self, digest: str) -> bytes:
+        """See `LeaseChannel`."""
+        for lease in list(self.leases.values()):
+            if (content := await lease.read_file(digest)) is not None:
+                return content
+        raise UnavailableError(f"no lease of {self.info.name} names the file {digest:.64}")
+
+    async def store_file(self, lease_id: int, digest: str, content: bytes) -> None:
+        """See `LeaseChannel`."""
+        if (lease := self.leases.get(lease_id)) is None:
+            raise UnavailableError(f"{self.info.name} does not have the lease {lease_id}")
+        await lease.store_file(digest, content)
+
+    def close(self) -> None:
+        """See `LeaseChannel`. The results that have arrived are still committed."""
+        if not self.is_closed:
+            self._gateway.remove_session(self)
+            self.is_closed, self.leases = True, {}
+            self._has_orders.set()
+
+    def queue_order(self, order: Order) -> None:
+        """Send `order` to the executor."""
+        self._orders.append(order)
+        self._has_orders.set()
+
+    def queue_event(self, event: Event, is_urgent: bool = True) -> None:
+        """Send `event` to the leader."""
+        if not self.is_closed:
+            self._gateway.queue_event(self.session_id, event, is_urgent)
+
+    def queue_availability(self) -> None:
+        """Tell the leader which leases the executor may get. A draining host's gets none."""
+        self.queue_event(self._availability if self._gateway.is_in_service else _UNAVAILABLE)
+
+    def queue_prepared(self, key: ConfigurationKey) -> None:
+        """Tell the leader again of the programs of `key`, if they are open."""
+        if prepared := self._prepared.get(key):
+            self.queue_event(prepared)
+
+    def queue_state(self) -> None:
+        """Describe this session to a leader that knows nothing of it."""
+        self.queue_event(SessionOpened(self.info, self.is_worker))
+        for prepared in self._prepared.values():
+            self.queue_event(prepared)
+        self.queue_availability()
+        for lease in self.leases.values():
+            self.queue_event(lease.assignment)
+            self.queue_event(lease.take_usage())
+
+    def end_phase(self, key: ConfigurationKey, phase: Phase) -> None:
+        """Cancel the leases of `key` for `phase`, and release its programs."""
+        for lease in list(self.leases.values()):
+            if lease.assignment.phase == phase:
+                lease.cancel_member(key)
+        self._prepared.pop(key, None)
+        self.queue_order(ReleasePrograms(key))
+
+    def _handle_prepared(self, report: Prepared) -> None:
+        is_new = report.key not in self._prepared
+        has_space = not is_new or len(self._prepared) < _MAX_PREPARED_COUNT
+        if has_space and self._gateway.track_key(self, report.key, report.phase):
+            self._prepared[report.key] = report
+            self.queue_event(report, is_urgent=is_new)
+        else:
+            self.queue_order(ReleasePrograms(report.key))

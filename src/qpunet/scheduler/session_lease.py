@@ -1,0 +1,332 @@
+"""One lease on its host: from the leader's assignment to an order, and from results to entries."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+from msgspec.structs import replace
+
+from qpunet.engine.version import ENGINE_VERSION
+from qpunet.errors import UnavailableError
+from qpunet.leases import reports
+from qpunet.leases.orders import CancelLease, PlanLease, PrepareLease, Programs, RunLease, Source
+from qpunet.ledger.entries import (
+    CommitBatch,
+    CommitEstimateRun,
+    CommitPlan,
+    EndEstimate,
+    ReuseBatches,
+    ReuseConfiguration,
+)
+from qpunet.ledger.errors import RejectionError
+from qpunet.ledger.model import Position
+from qpunet.ledger.reuse import can_complete
+from qpunet.ledger.upgrades import describe_other_engine
+from qpunet.network.compression import compress_blob
+from qpunet.scheduler.lease_builder import build_source
+from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
+from qpunet.scheduler.result_checks import check_batch, check_plan, check_run
+from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
+from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
+from qpunet.scheduler.traits import find_plan_source
+from qpunet.spec.plans import ConfigurationKey, Plan
+
+if TYPE_CHECKING:
+    from qpunet.scheduler.gateway import Gateway
+    from qpunet.scheduler.session import Session
+
+_logger = logging.getLogger(__name__)
+
+_MAX_REASON_LENGTH = 4000
+
+
+def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
+    """Only a search lists the alternatives, and `plan` was rebuilt from `source` without one."""
+    decode = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+    summary = decode(plan.summary_json)
+    summary["alternatives"] = decode(source.summary_json).get("alternatives", msgspec.Raw(b"[]"))
+    return replace(plan, summary_json=msgspec.json.encode(summary).decode())
+
+
+class _Member:
+    """A configuration that still uses cores in a lease. `indices` lack a result so far."""
+
+    __slots__ = ("indices", "link_ns", "other_ns", "programs", "shot_count", "source")
+
+    def __init__(self, source: Source, programs: Programs | None, indices: tuple[int, ...]):
+        self.source, self.programs, self.indices = source, programs, set(indices)
+        self.shot_count = self.link_ns = self.other_ns = 0
+
+
+class SessionLease:
+    """It ends for the leader once the executor has ended it and its results are committed."""
+
+    def __init__(self, gateway: Gateway, session: Session, assignment: Assignment) -> None:
+        self.assignment = assignment
+        self.session = session
+        self._gateway = gateway
+        self._members: dict[ConfigurationKey, _Member] = {}
+        self._progress: dict[ConfigurationKey, reports.Progress] = {}
+        self._costs: list[ShotCost] = []
+        self._is_starting, self._is_running = True, False
+        self._run_count = 0
+        self._pending_count = 0
+        """The tasks and commits that must end before the lease does."""
+        self._plan_source: Plan | None = None
+        self._stored_digest: str | None = None
+        self._search_key = assignment.search_key
+
+    def start(self, position: Position) -> None:
+        """Order the work, once the replica has what the leader knew at `position`."""
+        assignment = self.assignment
+        is_known = all(self._gateway.has_programs(key, assignment.phase) for key in assignment.keys)
+        if assignment.kind == "run" and assignment.phase == "sample" and is_known:
+            self._order_programs()
+        else:
+            self._start_task(self._start_at(position))
+
+    def cancel_member(self, key: ConfigurationKey) -> None:
+        """Stop the work for `key`, if there is any."""
+        if self._members.pop(key, None):
+            self.session.queue_order(CancelLease(self.assignment.lease_id, key))
+
+    def take_usage(self) -> LeaseUsage:
+        """Return the event that brings the leader up to date."""
+        costs, self._costs, cpu_seconds, decoded_shots = tuple(self._costs), [], 0.0, []
+        for key, progress in self._progress.items():
+            cpu_seconds += progress.cpu_seconds
+            if progress.decoded_shots and key in self._members:
+                decoded_shots.append((key, progress.decoded_shots))
+        count = len(self.assignment.keys if self._is_starting else self._members)
+        return LeaseUsage(self.assignment.lease_id, cpu_seconds, count, costs, tuple(decoded_shots))
+
+    def handle_report(self, report: reports.Report) -> None:
+        """Apply a report of the executor on this lease."""
+        key = getattr(report, "key", self.assignment.keys[0])
+        if not self._is_running or key not in self.assignment.keys:
+            return
+        if isinstance(report, reports.Progress):
+            self._progress[key] = report
+            self._gateway.changed_leases.add(self)
+        elif isinstance(report, reports.LeaseEnded):
+            self._handle_end()
+        elif member := self._members.get(key):
+            try:
+                self._handle_result(member, report)
+            except RejectionError as error:
+                self.cancel_member(key)
+                self._report_failure(key, f"the host rejected a result: {error}")
+
+    async def read_file(self, digest: str) -> bytes | None:
+        """Return the compressed file `digest`, or None if no member names it."""
+        host = self._gateway.host
+        for key, member in self._members.items():
+            source, programs = member.source, member.programs
+            decoder_digest = programs and programs.plan.decoder_digest
+            if digest in (source.circuit_digest, source.plan_file_digest, decoder_digest):
+                return await host.get_compressed_blob(digest)
+            if programs and digest == programs.serialized_plan_digest:
+                plan = host.state.get_plan(key)
+                assert plan is not None
+                return await asyncio.to_thread(compress_blob, plan.serialized_plan)
+        return None
+
+    async def store_file(self, digest: str, content: bytes) -> None:
+        """Store the one decoder model of a plan lease."""
+        if self.assignment.kind != "plan" or not self._members or self._stored_digest is not None:
+            raise UnavailableError(f"lease {self.assignment.lease_id} accepts no file")
+        self._stored_digest = ""
+        await self._gateway.host.put_compressed_blob(digest, content)
+        self._stored_digest = digest
+
+    def _start_task(self, work: Coroutine[Any, Any, None]) -> None:
+        def handle_end(task: asyncio.Task[None]) -> None:
+            self._is_starting = False
+            if not task.cancelled() and (error := task.exception()):
+                self._report_failure(self.assignment.keys[0], str(error), is_transient=True)
+            self._end_pending()
+
+        self._pending_count += 1
+        self._gateway.tasks.start(work).add_done_callback(handle_end)
+
+    def _end_pending(self) -> None:
+        self._pending_count -= 1
+        if not self._pending_count and self.assignment.lease_id in self.session.leases:
+            del self.session.leases[self.assignment.lease_id]
+            if self in self._gateway.changed_leases:
+                self._gateway.changed_leases.remove(self)
+                self.session.queue_event(self.take_usage())
+            self.session.queue_event(reports.LeaseEnded(self.assignment.lease_id))
+
+    async def _start_at(self, position: Position) -> None:
+        host, assignment = self._gateway.host, self.assignment
+        if host.state.position < position:
+            await self._gateway.wait_for_position(position)
+        if assignment.kind == "reuse":
+            entry = ReuseBatches(assignment.keys[0], assignment.indices)
+            await self._gateway.committer.append_entry(entry)
+        elif assignment.kind == "plan":
+            await self._reuse_plan(assignment.keys[0])
+            self._order_plan(assignment.keys[0])
+        else:
+            self._order_programs()
+
+    async def _reuse_plan(self, key: ConfigurationKey) -> None:
+        """Commit an identical configuration's plan, if that needs no decoder model or has one."""
+        state, append_entry = self._gateway.host.state, self._gateway.committer.append_entry
+        status, source_key = state.active_statuses.get(key), find_plan_source(state, key)
+        if status and status.state == "queued" and source_key:
+            plan = self._plan_source = state.get_plan(source_key)
+            if plan and can_complete(state, status, plan):
+                await append_entry(ReuseConfiguration(key, source_key))
+            elif plan and plan.decoder_digest in state.blob_references.rows:
+                await self._gateway.host.append(CommitPlan(key, plan))
+
+    def _send_order(self, order: PlanLease | PrepareLease | RunLease) -> None:
+        self._is_starting = False
+        if self.assignment.lease_id in self.session.leases:
+            self._is_running = True
+            self._pending_count += 1
+            self.session.queue_order(order)
+
+    def _order_plan(self, key: ConfigurationKey) -> None:
+        state, assignment = self._gateway.host.state, self.assignment
+        if not self._gateway.track_key(self.session, key, "sample") or state.get_plan(key):
+            return
+        if self._plan_source is None and assignment.plan_source:
+            self._plan_source = state.get_plan(assignment.plan_source)
+        member = self._members[key] = _Member(build_source(state, key), None, ())
+        self._send_order(
+            PlanLease(
+                assignment.lease_id,
+                state.sweeps[key.sweep_id].owner,
+                member.source,
+                assignment.is_urgent,
+                assignment.thread_count,
+                self._gateway.search_results.get(assignment.search_key or ""),
+                self._plan_source.serialized_plan if self._plan_source else None,
+            )
+        )
+
+    def _order_programs(self) -> None:
+        gateway, assignment, members = self._gateway, self.assignment, []
+        state, phase, indices = gateway.host.state, assignment.phase, assignment.indices
+        for key in assignment.keys:
+            if gateway.track_key(self.session, key, phase):
+                programs = gateway.get_programs(key, is_fresh=not indices)
+                if phase == "sample" or self._check_estimate(programs):
+                    self._members[key] = _Member(programs.source, programs, indices)
+                    members.append(programs)
+        if not members:
+            return
+        key = members[0].source.key
+        header = assignment.lease_id, state.sweeps[key.sweep_id].owner
+        if indices:
+            status = state.active_statuses.get(key)
+            shot_count = status.get_shot_count(indices[0]) if status else 0
+            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count))
+        else:
+            self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
+
+    def _check_estimate(self, programs: Programs) -> bool:
+        """Return whether this version can continue the estimate. If not, the estimate fails."""
+        key, plan = programs.source.key, programs.plan
+        runs_key = self._gateway.host.state.active_estimates[key].runs_key
+        if plan.engine_version != ENGINE_VERSION:
+            reason = describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION)
+        elif runs_key not in ("", format_runs_key(key, plan)):
+            reason = (
+                "the committed runs are from another version of the estimator; request it again"
+            )
+        else:
+            return True
+        self._start_task(self._fail_estimate(key, reason))
+        return False
+
+    async def _fail_estimate(self, key: ConfigurationKey, reason: str) -> None:
+        await self._gateway.host.append(EndEstimate(key, "failed", reason))
+
+    def _handle_result(self, member: _Member, report: reports.Report) -> None:
+        key, is_plan = member.source.key, self.assignment.kind == "plan"
+        if isinstance(report, reports.BatchFinished | reports.RunFinished):
+            self._commit_result(member, report)
+            if member.indices:
+                return
+        elif isinstance(report, reports.SearchFinished):
+            if self._search_key and len(report.content) <= MAX_SEARCH_RESULT_BYTES:
+                self._gateway.share_search_result(self._search_key, report.content)
+            self._search_key = None
+            return
+        elif isinstance(report, reports.PlanFound) and is_plan:
+            check_plan(report.plan, member.source.configuration_json, self._stored_digest or None)
+            self._start_task(self._commit_plan(member.source, report.plan))
+        elif isinstance(report, reports.MemberFailed):
+            self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
+        del self._members[key]
+        self._gateway.report_lease(self)
+
+    def _commit_result(
+        self, member: _Member, report: reports.BatchFinished | reports.RunFinished
+    ) -> None:
+        if member.programs is None or report.index not in member.indices:
+            raise RejectionError(f"index {report.index} is not leased")
+        key, plan = report.key, member.programs.plan
+        member.indices.remove(report.index)
+        entry: CommitBatch | CommitEstimateRun
+        if isinstance(report, reports.BatchFinished) != (self.assignment.phase == "sample"):
+            raise RejectionError(f"{type(report).__name__} does not belong to this lease")
+        if isinstance(report, reports.RunFinished):
+            check_run(report.result)
+            entry = CommitEstimateRun(key, format_runs_key(key, plan), report.index, report.result)
+            self._run_count += 1
+        else:
+            entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
+            check_batch(self._gateway.host.state, entry)
+            self._measure_batch(member, report)
+        self._pending_count += 1
+        self._gateway.committer.add_result(entry, self.session.is_worker, self._end_pending)
+
+    def _measure_batch(self, member: _Member, report: reports.BatchFinished) -> None:
+        get_cost = report.result.costs.get
+        member.shot_count += report.result.shot_count
+        member.link_ns += get_cost("link_cpu_ns", 0) * len(self.assignment.keys)
+        member.other_ns += get_cost("qpu_cpu_ns", 0) + get_cost("decoder_cpu_ns", 0)
+        if not member.indices:
+            scale, total_ns = 1e-9 / member.shot_count, member.link_ns + member.other_ns
+            self._costs.append(ShotCost(report.key, scale * total_ns, scale * member.link_ns))
+
+    async def _commit_plan(self, source: Source, plan: Plan) -> None:
+        if self._plan_source:
+            plan = _copy_alternatives(plan, self._plan_source)
+        entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
+        outcome = await self._gateway.committer.append_entry(entry)
+        if outcome.reason and source.key in self._gateway.host.state.active_statuses:
+            self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")
+
+    def _handle_end(self) -> None:
+        self._is_running, self._members = False, {}
+        key = self.assignment.keys[0]
+        if self.assignment.kind == "prepare":
+            self.session.queue_prepared(key)
+        elif self._run_count and key in self._progress:
+            seconds = self._progress[key].cpu_seconds / self._run_count / SHOTS_PER_RUN
+            self._costs.append(ShotCost(key, seconds, 0.0))
+        self._gateway.report_lease(self)
+        self._end_pending()
+
+    def _report_failure(
+        self, key: ConfigurationKey, reason: str, is_transient: bool = False
+    ) -> None:
+        lease_id = self.assignment.lease_id
+        self._queue_failure(
+            reports.MemberFailed(lease_id, key, "transient" if is_transient else "failed", reason)
+        )
+
+    def _queue_failure(self, failure: reports.MemberFailed) -> None:
+        fields = {"executor": self.session.info.name, "configuration": failure.key}
+        _logger.warning("a lease is %s: %s", failure.cause, failure.reason, extra=fields)
+        self.session.queue_event(failure)

@@ -1,0 +1,35 @@
+"""What only the leader knows, for status pages, metrics and queue reasons."""
+
+import msgspec
+
+from qpunet.network.methods import Method
+from qpunet.scheduler.protocol import Empty
+from qpunet.spec.plans import ConfigurationKey
+
+
+class SchedulerStatus(msgspec.Struct, frozen=True):
+    """The users' CPU time under this leader, and what is leased.
+
+    Attributes:
+        uncommitted_shots: decoded in running batches. They show a slow decoder's progress.
+        queued_cpu_seconds: the estimated CPU time of all work that is not leased.
+        wait_reasons: of the configurations that no connected machine can run.
+    """
+
+    cpu_seconds: dict[str, float] = {}
+    leased_batch_counts: dict[str, int] = {}
+    compiling: frozenset[ConfigurationKey] = frozenset()
+    uncommitted_shots: dict[ConfigurationKey, int] = {}
+    recent_cpu_seconds: dict[str, float] = {}
+    queued_cpu_seconds: float = 0.0
+    wait_reasons: dict[ConfigurationKey, str] = {}
+    has_machines: bool = True
+
+    def get_wait_reason(self, key: ConfigurationKey) -> str | None:
+        """Return why no machine can run the unfinished configuration `key`, or None if one can."""
+        if self.has_machines:
+            return self.wait_reasons.get(key)
+        return "waiting for a worker: no connected machine computes"
+
+
+GET_SCHEDULER_STATUS = Method("get_scheduler_status", Empty, SchedulerStatus)

@@ -1,0 +1,63 @@
+"""What the scheduler reads from a configuration and from its plan."""
+
+from typing import Annotated
+
+import msgspec
+import xxhash
+
+from qpunet.ledger.state import LedgerState
+from qpunet.scheduler.reuse_keys import compute_input_digest
+from qpunet.scheduler.work import WorkTraits
+from qpunet.spec.aliases import Document
+from qpunet.spec.optional_decoders import is_optional_decoder
+from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.spec.search_keys import compute_plan_key, compute_search_key
+
+_NOISE_KEYS = {
+    "circuit": ("noise", "noise_model", "digest", "name", "generator"),
+    "link": ("fidelity", "pair_bias", "memory_t1", "memory_t2"),
+    "qpu": ("t1", "t2", "protocol_error"),
+    "network": (),
+    "plan": (),
+}
+"""By section, the keys that seldom change a timeline. Two files may be one circuit's two bases."""
+
+
+class _PlanCosts(msgspec.Struct):
+    cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
+
+
+def predict_shot_seconds(plan: Plan) -> float:
+    """Return the compiler's prediction of a shot's CPU time, without any part that it lacks."""
+    costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
+    return sum(filter(None, costs.values()))
+
+
+def find_plan_source(state: LedgerState, key: ConfigurationKey) -> ConfigurationKey | None:
+    """Return an earlier configuration with the same input to the compiler as `key`."""
+    input_digest = compute_input_digest(state.get_spec(key).configuration_json)
+    return state.plan_sources.get(input_digest) if input_digest else None
+
+
+def _compute_family_key(settings: Document, decoder: str | None) -> str:
+    """The key is a guess, which only guides placement. Plans say which timelines are equal."""
+    sections = [settings[name] | dict.fromkeys(keys) for name, keys in _NOISE_KEYS.items()]
+    generator = settings["circuit"].get("generator", "").removesuffix("_x").removesuffix("_z")
+    values = [sections, generator, settings["seed"], settings["batch_size"], decoder]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(values))
+
+
+def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
+    """Return the traits of an unfinished configuration, or of its estimate."""
+    settings = msgspec.json.decode(state.get_spec(key).configuration_json)
+    decoder = settings.get("decoder", "")
+    decoder = decoder if is_optional_decoder(decoder) else None
+    if (status := state.active_statuses.get(key)) is None or "network" not in settings:
+        return WorkTraits(decoder=decoder)
+    needs_search = not status.batch_size and find_plan_source(state, key) is None
+    return WorkTraits(
+        _compute_family_key(settings, decoder),
+        compute_search_key(settings) if needs_search else None,
+        compute_plan_key(settings),
+        decoder,
+    )
