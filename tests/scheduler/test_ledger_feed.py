@@ -10,7 +10,8 @@ from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, RequestEstimat
 from qpunet.ledger.reuse import find_batch
 from qpunet.scheduler import ledger_feed
 from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.leases import HostReport
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
+from qpunet.scheduler.protocol import Grant, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep
@@ -25,8 +26,9 @@ class Cluster:
         self.elect_leader()
 
     def elect_leader(self):
-        self.scheduler = Scheduler(lambda *arguments: bool(find_batch(self.state, *arguments)))
-        self.feed = ledger_feed.LedgerFeed(self.scheduler.queue, self.state)
+        self.scheduler = Scheduler(lambda *arguments: bool(find_batch(self.state, *arguments)), self.generator.getrandbits(60))
+        self.feed = ledger_feed.LedgerFeed(self.scheduler, self.state)
+        self.events = {}
 
     def submit_sweep(self):
         choose = self.generator.choice
@@ -47,8 +49,18 @@ class Cluster:
     def run_step(self):
         name = self.generator.choice(list(self.hosts))
         leases, prepared = self.hosts[name]
+        if name not in self.events:
+            opened = SessionOpened(ExecutorInfo(name, name, 2, 2, 0), is_worker=False)
+            self.events[name] = [opened, *prepared.values(), Availability(True, True), *leases]
+            for key in (*prepared, *(lease.keys[0] for lease in leases)):
+                self.feed.update_key(key)
+        events = self.events[name]
         if leases:
-            self._finish_lease(leases.pop(self.generator.randrange(len(leases))), prepared)
+            self._finish_lease(lease := leases.pop(self.generator.randrange(len(leases))))
+            if lease.kind == "prepare":
+                prepared[lease.keys[0]] = Prepared(lease.keys[0], lease.phase, 2)
+                events.append(prepared[lease.keys[0]])
+            events.append(LeaseEnded(lease.lease_id))
         for key in list(self.state.active_estimates) if self.generator.random() < 0.3 else ():
             if publication := build_publication(self.state, key):
                 self.ledger.apply(publication)
@@ -56,28 +68,21 @@ class Cluster:
         self.state.changed_keys.clear()
         self.feed.update_next()
         if self.generator.random() < 0.5:
-            phases = {k: phase for k, phase in prepared.items() if phase == self.state.get_phase(k)}
-            compile_count = sum(lease.kind == "compile" for lease in leases)
-            load = (len(leases) - compile_count) / 2
-            report = replace(
-                HostReport(name, name, 2, 0, load, 2 - compile_count, frozenset(leases)),
-                prepared=dict.fromkeys(phases, 2),
-                prepared_estimates=frozenset(key for key in phases if phases[key] == "estimate"),
-            )
-            granted = self.scheduler.handle_report(report, self.state.position.index)
-            leases += [lease for lease in granted if lease not in leases]
+            while events:
+                self.scheduler.handle_event(name, 0, events.pop(0), self.state.position.index)
+            self.scheduler.grant_leases(self.state.position.index)
+            leases += [lease for _, lease in self.scheduler.grants.pop(name, Grant()).assignments]
 
-    def _finish_lease(self, lease, prepared):
-        key = lease.key
-        if lease.kind == "compile" and (phase := self.state.get_phase(key)):
-            prepared[key] = phase
+    def _finish_lease(self, lease):
+        [key] = lease.keys
+        if lease.kind == "plan":
             self.ledger.apply(create_plan(key, reuse_key=self.generator.choice("tuvwxyz")))
         if lease.kind == "reuse":
             self.ledger.apply(ReuseBatches(key, lease.indices))
-        for index in lease.indices:
-            if lease.kind == "sample":
+        for index in lease.indices if lease.kind == "run" else ():
+            if lease.phase == "sample":
                 self.ledger.apply(replace(create_batch(None, index, errors=0), key=key))
-            elif lease.kind == "estimate":
+            else:
                 runs_key = self.state.get_estimate(key).runs_key
                 self.ledger.apply(CommitEstimateRun(key, runs_key, index, RunResult(1e-9, 0, 0, 1)))
 

@@ -1,17 +1,18 @@
 """The scheduling policy, driven by simulated hosts on a simulated clock."""
 
 import cProfile
-import math
 import random
 from collections import Counter
 
 import pytest
 
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
-from qpunet.scheduler.leases import HOST_TIMEOUT_S, HostReport, Lease
 from qpunet.scheduler.ledger_feed import get_batch_limit
+from qpunet.scheduler.protocol import HOST_TIMEOUT_S, Assignment, Grant, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
-from tests.support.scheduling import BATCH_SIZE, Simulation
+from qpunet.scheduler.work import WorkTraits
+from tests.support.scheduling import BATCH_SIZE, Job, Simulation
 
 
 def assert_each_batch_ran_once(jobs):
@@ -40,22 +41,19 @@ def test_small_configurations_compile_in_parallel():
     assert_each_batch_ran_once(jobs)
 
 
-def test_compilation_runs_ahead_but_not_far():
+def test_a_machine_has_at_most_one_unfinished_compiled_configuration_for_each_core():
     simulation = Simulation()
     simulation.submit("ada", 300, 60, batch_seconds=4, compile_seconds=20)
     simulation.run(600)
     finished_count = sum(job.finished_at is not None for job in simulation.jobs.values())
     assert simulation.get_utilization(600) > 0.98
-    assert len(simulation.compile_counts) <= finished_count + 4
+    assert len(simulation.compile_counts) <= finished_count + 8
 
 
-def test_compilation_runs_ahead_of_occasional_shared_searches():
+def test_no_core_waits_for_occasional_shared_searches():
     simulation = Simulation(core_count=32)
-    jobs = simulation.submit("ada", 300, 60, batch_seconds=1, compile_seconds=2)
-    for index in range(0, 300, 30):
-        jobs[index].compile_seconds = 16
-        for job in jobs[index + 1 : index + 30]:
-            job.search_owner = jobs[index]
+    traits = (WorkTraits(search_key=str(index // 30)) for index in range(300))
+    simulation.submit_jobs([Job("ada", 60, 1, 16, item) for item in traits])
     simulation.run(30)
     simulation.cpu_seconds.clear()
     simulation.run(400)
@@ -160,54 +158,55 @@ def test_every_batch_commits_while_hosts_stop_reporting_and_restart(seed):
     generator = random.Random(seed)
     simulation = Simulation(machine_count=2)
     jobs = [job for user in "abc" for job in simulation.submit(user, 6, 20, 0.5, 1)]
-    all_hosts = simulation.hosts
+    executors = [executor for machine in simulation.machines.values() for executor in machine]
     for _ in range(10):
-        victim = generator.choice(all_hosts)
-        simulation.hosts = [host for host in all_hosts if host is not victim]
+        simulation.disconnect(victim := generator.choice(executors))
         simulation.run(generator.uniform(0, 2 * HOST_TIMEOUT_S))
         if generator.random() < 0.5:
-            victim.remaining_seconds.clear()
+            victim.leases.clear()
             victim.prepared.clear()
-    simulation.hosts = all_hosts
+        simulation.connect(victim)
     simulation.run(30)
     assert all(job.finished_at for job in jobs)
     assert not simulation.scheduler.queue.users
-    assert not simulation.scheduler.get_status().leased_batch_counts
+    assert not simulation.scheduler.get_status(0).leased_batch_counts
 
 
-def create_planned_scheduler(key):
-    scheduler = Scheduler()
-    scheduler.queue.add_sweep(key.sweep_id, "ada", 0)
-    work = scheduler.queue.add_work(key, 4 * BATCH_SIZE)
-    work.batch_size, work.batch_limit = BATCH_SIZE, 4
-    return scheduler
+def add_planned_work(scheduler, key, batch_count, reuse_key=None):
+    scheduler.queue.add_sweep(key.sweep_id, key.sweep_id, 0)
+    work = scheduler.add_work(key, batch_count * BATCH_SIZE, "sample", WorkTraits())
+    scheduler.set_plan(work, BATCH_SIZE, 1e-3, reuse_key=reuse_key)
+    work.batch_limit = batch_count
+    return work
+
+
+def exchange_events(scheduler, *events, host="host"):
+    for event in events:
+        scheduler.handle_event(host, 0, event, now=0)
+    scheduler.grant_leases(0)
+    return [assignment for _, assignment in scheduler.grants.pop(host, Grant()).assignments]
+
+
+def list_opening_events(machine="machine", accepts_leases=True):
+    info = ExecutorInfo(machine, machine, 8, 8, 1 << 30)
+    return [SessionOpened(info, is_worker=False), Availability(accepts_leases, accepts_leases)]
 
 
 def test_a_new_leader_adopts_the_leases_that_a_host_reports():
-    key = ConfigurationKey("sweep", 0)
-    held = frozenset({Lease(key, "sample", (0, 1))})
-    report = HostReport("host", "machine", 8, 1, 0.25, 0, held, {key: 4})
-    leases = create_planned_scheduler(key).handle_report(report, now=0)
-    assert leases == [Lease(key, "sample", (2,)), Lease(key, "sample", (3,))]
+    scheduler, key = Scheduler(first_lease_id=100), ConfigurationKey("sweep", 0)
+    add_planned_work(scheduler, key, 4)
+    held = Assignment(7, "run", "sample", (key,), (0, 1))
+    granted = exchange_events(scheduler, *list_opening_events(), Prepared(key, "sample", 4), held)
+    assert [assignment.indices for assignment in granted] == [(2,), (3,)]
 
 
-def test_a_delayed_report_does_not_release_newer_leases():
-    key = ConfigurationKey("sweep", 0)
-    scheduler = create_planned_scheduler(key)
-    assert scheduler.handle_report(HostReport("host", "m", 8, 2, 0, 0, prepared={key: 4}), now=0)
-    assert not scheduler.handle_report(HostReport("host", "m", 8, 1, 0, 0, prepared={key: 4}), 0)
-    assert scheduler.get_status().leased_batch_counts == {"ada": 4}
-
-
-def test_only_a_host_that_accepts_work_is_woken():
+def test_only_a_host_that_accepts_work_gets_a_grant():
     scheduler = Scheduler()
-    scheduler.handle_report(HostReport("idle", "first", 8, 1, 0, 8), now=0)
-    scheduler.handle_report(HostReport("draining", "second", 8, 1, math.inf, None), now=0)
-    assert not scheduler.has_work_for("idle", now=0)
-    scheduler.queue.add_sweep("sweep", "ada", 0)
-    scheduler.queue.add_work(ConfigurationKey("sweep", 0), 1)
-    assert scheduler.has_work_for("idle", now=0)
-    assert not scheduler.has_work_for("draining", now=0)
+    exchange_events(scheduler, *list_opening_events("first", False), host="draining")
+    exchange_events(scheduler, *list_opening_events("second"), host="idle")
+    add_planned_work(scheduler, ConfigurationKey("sweep", 0), 1000)
+    scheduler.grant_leases(1)
+    assert list(scheduler.grants) == ["idle"]
 
 
 @pytest.mark.parametrize(
@@ -294,31 +293,30 @@ def test_identical_configurations_never_lease_the_same_batch_to_run():
     committed = set()
     scheduler = Scheduler(lambda _, batch: batch in committed)
     keys = [ConfigurationKey(user, 0) for user in ("ada", "bob")]
-    for key in keys:
-        scheduler.queue.add_sweep(key.sweep_id, key.sweep_id, 0)
-        work = scheduler.queue.add_work(key, 20 * BATCH_SIZE)
-        work.set_plan(BATCH_SIZE, 1e-3)
-        work.batch_limit = 20
-        scheduler.queue.join_reuse_group(work, "shared")
+    works = {key: add_planned_work(scheduler, key, 20, "shared") for key in keys}
     batches, sampled = {key: set() for key in keys}, Counter()
-    for step in range(20):
-        report = HostReport("host", "m", 8, step, 0, 0, prepared=dict.fromkeys(keys, 4))
-        for lease in scheduler.handle_report(report, now=0):
-            sampled.update(lease.indices if lease.kind == "sample" else ())
+    events = [*list_opening_events(), *(Prepared(key, "sample", 4) for key in keys)]
+    for _ in range(20):
+        granted = exchange_events(scheduler, *events)
+        for lease in granted:
+            [key] = lease.keys
+            sampled.update(lease.indices if lease.kind == "run" else ())
             committed.update(lease.indices)
-            batches[lease.key].update(lease.indices)
-            scheduler.queue.works[lease.key].set_committed(0, batches[lease.key])
+            batches[key].update(lease.indices)
+            works[key].set_committed(0, batches[key])
+        events = [LeaseEnded(lease.lease_id) for lease in granted]
     assert sampled == Counter(range(20))
     assert list(batches.values()) == [set(range(20))] * 2
 
 
-def test_a_sweep_may_return_for_its_estimate_between_two_reports():
-    key = ConfigurationKey("sweep", 0)
-    scheduler = create_planned_scheduler(key)
+def test_a_sweep_may_return_for_its_estimate_while_it_has_a_lease():
+    scheduler, key = Scheduler(), ConfigurationKey("ada", 0)
+    work = add_planned_work(scheduler, key, 4)
     scheduler.queue.add_sweep("other", "ada", 1)
-    scheduler.queue.add_work(ConfigurationKey("other", 0), 1)
-    assert Lease(key) in scheduler.handle_report(HostReport("host", "m", 8, 1, 0, 8), now=0)
-    scheduler.queue.remove_work(key)
-    scheduler.queue.add_sweep("sweep", "ada", 2)
-    scheduler.queue.add_work(key, 1, "estimate").sweep.user.update_indices()
-    assert Lease(key) in scheduler.handle_report(HostReport("host", "m", 8, 2, 0, 8), now=1)
+    scheduler.add_work(ConfigurationKey("other", 0), 1, "sample", WorkTraits())
+    [lease] = [x for x in exchange_events(scheduler, *list_opening_events()) if x.keys == (key,)]
+    scheduler.remove_work(work)
+    scheduler.queue.add_sweep("ada", "ada", 2)
+    scheduler.set_plan(scheduler.add_work(key, 1, "estimate", WorkTraits()), 1, 1)
+    [granted] = exchange_events(scheduler, LeaseEnded(lease.lease_id))
+    assert (granted.kind, granted.phase, granted.keys) == ("prepare", "estimate", (key,))

@@ -1,149 +1,238 @@
-"""Drives the scheduler with simulated hosts on a simulated clock."""
+"""Drives the scheduler with simulated executors on a simulated clock."""
 
 import itertools
 import random
 from collections import Counter
 from dataclasses import dataclass, field
 
-from qpunet.ledger.model import ConfigurationKey
-from qpunet.scheduler.leases import HostReport, Usage
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
+from qpunet.scheduler.protocol import LeaseUsage, SessionOpened, ShotCost
 from qpunet.scheduler.scheduler import Scheduler
+from qpunet.scheduler.work import WorkTraits
+from qpunet.spec.plans import ConfigurationKey
 
 BATCH_SIZE = 1000
 STEP_S = 0.1
 REBUILD_FRACTION = 0.25
-"""The cost of rebuilding a committed plan, relative to the search for it."""
+"""The part of a compilation that is not its search."""
 
 
-@dataclass
+@dataclass(eq=False)
 class Job:
     user: str
     batch_count: int
     batch_seconds: float
     compile_seconds: float
+    traits: WorkTraits = WorkTraits()  # noqa: RUF009
+    timeline: str | None = None
+    link_fraction: float = 0.3
+    batch_core_count: int = 1
+    batch_bytes: int = 0
+    predicted_fraction: float = 1 / 3
     committed: Counter = field(default_factory=Counter)
     prefix_length: int = 0
     later_batches: set = field(default_factory=set)
     submitted_at: float = 0.0
     has_plan: bool = False
-    search_owner: "Job | None" = None
-    """The job for whose plan this one's compilation waits, without using a core."""
     first_result_at: float | None = None
     finished_at: float | None = None
+    verdict: tuple | None = None
 
 
-@dataclass
-class Host:
-    name: str
-    machine: str
-    remaining_seconds: dict = field(default_factory=dict)
-    costs: dict = field(default_factory=dict)
-    prepared: set = field(default_factory=set)
-    usage: list = field(default_factory=list)
+@dataclass(eq=False)
+class Lease:
+    assignment: object
+    seconds: float
+    search_seconds: float
+    core_count: int
+    reported_at: float
+    used_seconds: float = 0.0
+
+
+@dataclass(eq=False)
+class Executor:
+    """`failure` returns the cause and reason with which a job fails here, or None."""
+
+    info: ExecutorInfo
+    is_worker: bool
+    speed: float = 1.0
+    failure: object = None
+    leases: dict = field(default_factory=dict)
+    prepared: dict = field(default_factory=dict)
+
+
+def create_reference_jobs(user, family_count=30, seed=0):
+    """Return families of two bases at five fidelities, of which two thirds have two timelines."""
+    jobs, generator = [], random.Random(seed)
+    scales = [generator.uniform(0.6, 1.6) for _ in range(family_count)]
+    for member, family in itertools.product(range(10), range(family_count)):
+        seconds = 1.4 + scales[family] * (4.6 - 0.8 * (member % 5))
+        traits = WorkTraits(f"{seed}/{family}", str(family))
+        timeline = f"{seed}/{family}/{bool(family % 3) and member % 5 > 2}"
+        jobs.append(Job(user, 61, seconds, 16, traits, timeline, 1.4 / seconds, 4, 0, 1))
+    return jobs
 
 
 class Simulation:
-    """Each machine shares its cores equally between its leases, and a lease uses at most one."""
+    """Each machine shares its cores between its leases, in proportion to what they can use."""
 
-    def __init__(self, machine_count=1, hosts_per_machine=2, core_count=8):
+    def __init__(self, machine_count=1, hosts_per_machine=2, core_count=8, oversubscription=1):
         self.scheduler = Scheduler()
-        self.core_count = core_count
-        self.slot_count = core_count // hosts_per_machine
-        indices = itertools.product(range(machine_count), range(hosts_per_machine))
-        self.hosts = [Host(f"{machine}-{host}", str(machine)) for machine, host in indices]
-        self._generator = random.Random(0)
+        self.machines = {}
         self.jobs = {}
         self.now = 0.0
         self.cpu_seconds = Counter()
+        self.kind_seconds = Counter()
         self.compile_counts = Counter()
+        self.search_count = self.timeline_count = 0
+        self.may_gain_machines = True
+        self._oversubscription = oversubscription
+        self._executors = {}
+        for _ in range(machine_count):
+            self.add_machine(core_count, hosts_per_machine)
 
-    def submit(self, user, job_count, batch_count, batch_seconds, compile_seconds):
+    def add_machine(self, core_count, count=1, is_worker=False, memory_bytes=100, decoders=()):
+        machine = str(len(self._executors))
+        self.machines[machine] = []
+        for index in range(count):
+            values = core_count, core_count // count, memory_bytes, frozenset(decoders)
+            executor = Executor(ExecutorInfo(f"{machine}-{index}", machine, *values), is_worker)
+            self._executors[executor.info.name] = executor
+            self.connect(executor)
+        return executor
+
+    def connect(self, executor):
+        if executor not in (executors := self.machines[executor.info.machine]):
+            executors.append(executor)
+        self._send(executor, SessionOpened(executor.info, executor.is_worker))
+        self._send(executor, *executor.prepared.values(), Availability(True, True))
+        self._send(executor, *(lease.assignment for lease in executor.leases.values()))
+
+    def disconnect(self, executor):
+        self.machines[executor.info.machine].remove(executor)
+        self.scheduler.remove_host(executor.info.name)
+
+    def submit(self, user, job_count, batch_count, batch_seconds, compile_seconds, **options):
+        values = user, batch_count, batch_seconds, compile_seconds
+        return self.submit_jobs([Job(*values, **options) for _ in range(job_count)])
+
+    def submit_jobs(self, jobs):
         sweep_id = f"sweep-{len(self.jobs)}"
-        keys = [ConfigurationKey(sweep_id, index) for index in range(job_count)]
-        self.scheduler.queue.add_sweep(sweep_id, user, len(self.jobs))
-        for key in keys:
-            self.jobs[key] = Job(
-                user, batch_count, batch_seconds, compile_seconds, submitted_at=self.now
-            )
-            self.scheduler.queue.add_work(key, batch_count * BATCH_SIZE)
-        return [self.jobs[key] for key in keys]
+        self.scheduler.queue.add_sweep(sweep_id, jobs[0].user, len(self.jobs))
+        for index, job in enumerate(jobs):
+            key, job.submitted_at = ConfigurationKey(sweep_id, index), self.now
+            self.jobs[key] = job
+            self.scheduler.add_work(key, job.batch_count * BATCH_SIZE, "sample", job.traits)
+        return jobs
 
     def run(self, seconds):
         for _ in range(round(seconds / STEP_S)):
-            self.scheduler.expire_hosts(self.now)
-            for host in self._generator.sample(self.hosts, len(self.hosts)):
-                self.now += STEP_S / len(self.hosts)
-                self._report(host)
-            for _, hosts in itertools.groupby(self.hosts, lambda host: host.machine):
-                self._advance_machine(list(hosts))
+            self.scheduler.review_restrictions(self.may_gain_machines)
+            while self.scheduler.verdicts:
+                work, verdict = self.scheduler.verdicts.popitem()
+                self.jobs[work.key].verdict = verdict
+                self.scheduler.remove_work(work)
+            self.scheduler.grant_leases(self.now)
+            while self.scheduler.grants:
+                name, grant = self.scheduler.grants.popitem()
+                for _, assignment in grant.assignments:
+                    self._start_lease(self._executors[name], assignment, grant)
+                for _, lease_id in grant.revocations:
+                    del self._executors[name].leases[lease_id]
+            self.now += STEP_S
+            for executors in self.machines.values():
+                self._advance_machine(executors)
+
+    def run_until_idle(self, timeout):
+        while self.scheduler.queue.works and self.now < timeout:
+            self.run(STEP_S)
 
     def get_utilization(self, seconds):
-        return self.cpu_seconds.total() / seconds / self.slot_count / len(self.hosts)
+        core_count = sum(executors[0].info.core_count for executors in self.machines.values())
+        return self.cpu_seconds.total() / seconds / core_count
 
-    def _get_cost(self, lease):
-        job = self.jobs[lease.key]
-        compile_seconds = job.compile_seconds * (REBUILD_FRACTION if job.has_plan else 1)
-        return len(lease.indices) * job.batch_seconds or compile_seconds
+    def _send(self, executor, *events):
+        for event in events:
+            self.scheduler.handle_event(executor.info.name, 0, event, self.now)
 
-    def _report(self, host):
-        host.prepared &= self.scheduler.queue.works.keys()
-        batch_lease_count = sum(bool(lease.indices) for lease in host.remaining_seconds)
-        report = HostReport(
-            host.name,
-            host.machine,
-            self.core_count,
-            round(self.now * 1e9),
-            batch_lease_count / self.slot_count,
-            self.slot_count - (len(host.remaining_seconds) - batch_lease_count),
-            frozenset(host.remaining_seconds),
-            dict.fromkeys(host.prepared, self.slot_count),
-            tuple(host.usage),
-        )
-        host.usage.clear()
-        for lease in self.scheduler.handle_report(report, self.now):
-            host.remaining_seconds[lease] = host.costs[lease] = self._get_cost(lease)
-
-    def _advance_machine(self, hosts):
-        leases = [
-            (host, lease)
-            for host in hosts
-            for lease in host.remaining_seconds
-            if (owner := self.jobs[lease.key].search_owner) is None or owner.has_plan
-        ]
-        for host, lease in leases:
-            seconds = STEP_S * min(1, self.core_count / len(leases))
-            self.cpu_seconds[self.jobs[lease.key].user] += seconds
-            if not lease.indices:
-                host.usage.append(Usage(lease.key, self.jobs[lease.key].user, "compile", seconds))
-            host.remaining_seconds[lease] -= seconds
-            if host.remaining_seconds[lease] < 1e-9:
-                del host.remaining_seconds[lease]
-                self._finish_lease(host, lease)
-
-    def _finish_lease(self, host, lease):
-        job, queue = self.jobs[lease.key], self.scheduler.queue
-        shot_count = len(lease.indices) * BATCH_SIZE
-        if lease.indices:
-            job.first_result_at = job.first_result_at or self.now
-            host.usage.append(
-                Usage(lease.key, job.user, "sample", host.costs.pop(lease), shot_count)
-            )
+    def _start_lease(self, executor, assignment, grant):
+        jobs = [self.jobs[key] for key in assignment.keys]
+        job, search_seconds = jobs[0], 0
+        if assignment.indices:
+            seconds = sum(x.batch_seconds * (1 - x.link_fraction * (x is not job)) for x in jobs)
+            seconds *= len(assignment.indices)
+            self.timeline_count += len(assignment.indices)
         else:
-            host.usage.append(Usage(lease.key, job.user, "compile", 0, 0, host.costs.pop(lease)))
-        job.committed.update(lease.indices)
-        if (work := queue.works.get(lease.key)) is None:
-            return
-        if not lease.indices:
-            self.compile_counts[lease.key] += 1
-            job.has_plan = True
-            host.prepared.add(lease.key)
-            work.set_plan(BATCH_SIZE, job.batch_seconds / BATCH_SIZE / 3)
-            work.batch_limit = job.batch_count
-        job.later_batches.update(batch for batch in lease.indices if batch >= job.prefix_length)
+            if assignment.kind == "plan" and assignment.search_key not in grant.search_results:
+                search_seconds = job.compile_seconds * (1 - REBUILD_FRACTION)
+                self.search_count += 1
+            is_cached = self.compile_counts[assignment.keys[0], executor.info.machine]
+            seconds = 0 if is_cached else search_seconds + job.compile_seconds * REBUILD_FRACTION
+        core_count = sum(job.batch_core_count for job in jobs) if assignment.indices else 1
+        lease = Lease(assignment, seconds, search_seconds, core_count, self.now)
+        executor.leases[assignment.lease_id] = lease
+        if not seconds:
+            self._finish_lease(executor, lease)
+
+    def _advance_machine(self, executors):
+        demands = {
+            (executor, lease): lease.assignment.thread_count**0.6
+            if lease.search_seconds
+            else lease.core_count
+            for executor in executors
+            for lease in executor.leases.values()
+        }
+        total = sum(demands.values())
+        for (executor, lease), demand in demands.items():
+            assignment = lease.assignment
+            seconds = STEP_S * demand * min(1, executor.info.core_count / total) * executor.speed
+            self.cpu_seconds[self.jobs[assignment.keys[0]].user] += seconds
+            self.kind_seconds[assignment.kind] += seconds
+            lease.used_seconds += seconds
+            if 0 < lease.search_seconds < lease.used_seconds + 1e-9:
+                lease.search_seconds = 0
+                if assignment.search_key:
+                    self.scheduler.add_search_result(assignment.search_key, b"")
+            has_ended = not any(key in self.scheduler.queue.works for key in assignment.keys)
+            if has_ended or lease.used_seconds > lease.seconds - 1e-9:
+                self._finish_lease(executor, lease)
+            elif self.now > lease.reported_at + 1:
+                lease.reported_at, count = self.now, len(assignment.keys)
+                self._send(executor, LeaseUsage(assignment.lease_id, lease.used_seconds, count))
+
+    def _finish_lease(self, executor, lease):
+        assignment, costs = lease.assignment, []
+        del executor.leases[assignment.lease_id]
+        for work in filter(None, map(self.scheduler.queue.works.get, assignment.keys)):
+            job = self.jobs[work.key]
+            shot_seconds = job.batch_seconds / BATCH_SIZE
+            if failure := executor.failure and executor.failure(job):
+                self._send(executor, MemberFailed(assignment.lease_id, work.key, *failure))
+            elif assignment.indices:
+                costs.append(ShotCost(work.key, shot_seconds, shot_seconds * job.link_fraction))
+                self._commit_batches(job, work, assignment.indices)
+            else:
+                self.compile_counts[work.key, executor.info.machine] += bool(lease.seconds)
+                if assignment.kind == "prepare":
+                    count = executor.info.compile_slot_count * self._oversubscription
+                    executor.prepared[work.key] = Prepared(work.key, "sample", count, job.batch_bytes)
+                    self._send(executor, executor.prepared[work.key])
+                elif not job.has_plan:
+                    job.has_plan, work.batch_limit = True, job.batch_count
+                    self.scheduler.set_plan(
+                        work, BATCH_SIZE, shot_seconds * job.predicted_fraction, job.timeline
+                    )
+        usage = LeaseUsage(assignment.lease_id, lease.used_seconds, 0, tuple(costs))
+        self._send(executor, usage, LeaseEnded(assignment.lease_id))
+
+    def _commit_batches(self, job, work, indices):
+        job.first_result_at = job.first_result_at or self.now
+        job.committed.update(indices)
+        job.later_batches.update(index for index in indices if index >= job.prefix_length)
         while job.prefix_length in job.later_batches:
             job.later_batches.remove(job.prefix_length)
             job.prefix_length += 1
         work.set_committed(job.prefix_length, job.later_batches)
         if job.prefix_length == job.batch_count:
             job.finished_at = self.now
-            queue.remove_work(lease.key)
+            self.scheduler.remove_work(work)

@@ -3,7 +3,7 @@
 import itertools
 from collections import defaultdict
 
-from qpunet.scheduler.lease_table import LeaseTable
+from qpunet.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
 from qpunet.scheduler.protocol import Assignment, Grant
@@ -162,13 +162,21 @@ class Granter:
             self._leases.remove_lease(victim)
         return True
 
+    def _admit_priority(self, machine: Machine, task: Task) -> bool:
+        """A full machine takes a cheap batch, and a costly one of a user who does not fill it."""
+        user, leases = task.works[0].sweep.user, machine.list_leases()
+        own_load = sum(lease.load for lease in leases if lease.sweep.user is user)
+        is_cheap = task.works[0].batch_seconds < PRIORITY_SECONDS
+        has_other = sum(lease.sweep in user.priority_sweeps for lease in leases) > 1
+        return (is_cheap or own_load < 1 or not has_other) and self._free_memory(machine, task)
+
     def _run_priority(self, sweep: SweepQueue) -> bool:
         for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
             for machine in itertools.islice(family.machines, _SAMPLE_SIZE):
                 if not machine.accepts_leases(self._placement.now):
                     continue
                 task = self._placement.choose_batches(machine, family.works)
-                if task and (not machine.is_full or self._free_memory(machine, task)):
+                if task and (not machine.is_full or self._admit_priority(machine, task)):
                     self._assign_task(machine, task)
                     self._machines.requeue_machine(machine)
                     return True

@@ -1,0 +1,91 @@
+"""Shared searches and timelines, on simulated executors."""
+
+import cProfile
+from collections import Counter
+
+import pytest
+
+from qpunet.scheduler.work import WorkTraits
+from tests.support.scheduling import Job, Simulation, create_reference_jobs
+
+
+def create_family(batch_counts, batch_seconds=2, **options):
+    traits = WorkTraits("family", "search")
+    return [Job("ada", n, batch_seconds, 8, traits, "timeline", **options) for n in batch_counts]
+
+
+@pytest.mark.parametrize(("machine_count", "core_count"), [(1, 32), (8, 8), (8, 2)])
+def test_a_sweep_searches_once_and_runs_each_timeline_about_once(machine_count, core_count):
+    simulation = Simulation(machine_count, 1, core_count)
+    jobs = simulation.submit_jobs(create_reference_jobs("ada", family_count=8))
+    simulation.run_until_idle(timeout=2000)
+    assert all(job.finished_at for job in jobs)
+    assert simulation.search_count == 8
+    assert simulation.timeline_count < 1.15 * 61 * len({job.timeline for job in jobs})
+    assert simulation.kind_seconds["run"] > 0.9 * simulation.now * machine_count * core_count
+
+
+def test_other_seeds_and_users_do_not_search_again():
+    simulation = Simulation(machine_count=10, hosts_per_machine=1, core_count=2)
+    for index in range(20):
+        traits = WorkTraits(f"seed {index}", "search")
+        simulation.submit(f"user-{index}", 1, 4, 1, 20, traits=traits)
+    simulation.run_until_idle(timeout=100)
+    assert not simulation.scheduler.queue.works
+    assert simulation.search_count == 1
+
+
+def test_a_search_that_is_lost_with_its_machine_starts_again():
+    simulation = Simulation(machine_count=3, hosts_per_machine=1)
+    jobs = simulation.submit("ada", 6, 1, 1, 20, traits=WorkTraits(search_key="search"))
+    simulation.run(1)
+    [victim] = [executor for [executor] in simulation.machines.values() if executor.leases]
+    simulation.disconnect(victim)
+    simulation.run(30)
+    assert all(job.finished_at for job in jobs)
+
+
+def test_a_late_plan_joins_the_others_at_their_current_batch():
+    simulation = Simulation(hosts_per_machine=1)
+    jobs = create_family([100] * 4)
+    for index, job in enumerate(jobs):
+        job.compile_seconds += 20 * index
+    simulation.submit_jobs(jobs)
+    while not jobs[-1].has_plan:
+        simulation.run(0.1)
+    early_count = simulation.timeline_count
+    assert early_count > 10
+    simulation.run_until_idle(timeout=200)
+    assert all(job.committed == Counter(range(100)) for job in jobs)
+    assert simulation.timeline_count <= 100 + early_count
+
+
+def test_members_with_different_shot_counts_share_their_common_batches():
+    simulation = Simulation(hosts_per_machine=1, core_count=1)
+    jobs = simulation.submit_jobs(create_family([10, 40, 20]))
+    simulation.run_until_idle(timeout=300)
+    assert all(job.committed == Counter(range(job.batch_count)) for job in jobs)
+    assert simulation.timeline_count <= 41
+
+
+def test_a_slow_decoder_does_not_delay_another_member_of_its_timeline():
+    simulation = Simulation(hosts_per_machine=1)
+    slow, fast = create_family([100], batch_seconds=600) + create_family([100])
+    simulation.submit_jobs([slow, fast])
+    simulation.run(70)
+    assert fast.finished_at
+    assert not slow.committed
+
+
+def test_the_calls_for_each_batch_do_not_grow_with_the_machines():
+    def count_calls(machine_count):
+        simulation = Simulation(machine_count, hosts_per_machine=1, core_count=1)
+        for user in "abcd":
+            simulation.submit(user, machine_count, 1000, batch_seconds=3, compile_seconds=1)
+        simulation.run(5)
+        with cProfile.Profile() as profile:
+            simulation.run(9)
+        stats = (x for x in profile.getstats() if "qpunet/scheduler" in str(x.code))
+        return sum(entry.callcount for entry in stats) / machine_count
+
+    assert count_calls(500) < 1.1 * count_calls(50)

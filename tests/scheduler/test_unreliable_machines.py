@@ -1,0 +1,127 @@
+"""Slow, paused, failing and unsuitable machines, and users whose units are very long."""
+
+import pytest
+
+from qpunet.scheduler.work import WorkTraits
+from tests.support.scheduling import Simulation
+
+
+def create_cluster(host_count, worker_count, **options):
+    simulation = Simulation(host_count, hosts_per_machine=1, core_count=2)
+    workers = [simulation.add_machine(2, is_worker=True, **options) for _ in range(worker_count)]
+    return simulation, workers
+
+
+def get_wait_reasons(simulation):
+    return list(simulation.scheduler.get_status(simulation.now).wait_reasons.values())
+
+
+@pytest.mark.parametrize("slow_user_count", [1, 3])
+@pytest.mark.parametrize("predicted_fraction", [0, 1])
+@pytest.mark.parametrize("batch_bytes", [0, 12])
+def test_a_user_gets_a_share_beside_batches_of_an_hour(
+    slow_user_count, predicted_fraction, batch_bytes
+):
+    simulation = Simulation()
+    options = {"predicted_fraction": predicted_fraction, "batch_bytes": batch_bytes}
+    for index in range(slow_user_count):
+        simulation.submit(f"slow-{index}", 1, 100, 3600, 1, **options)
+    simulation.run(60)
+    charged_seconds = simulation.scheduler.get_status(simulation.now).cpu_seconds
+    assert sum(charged_seconds.values()) > 0.95 * simulation.cpu_seconds.total()
+    jobs = simulation.submit("ada", 6, 8, 0.4, 0.8, batch_bytes=batch_bytes)  # 3 s of all cores.
+    simulation.run(1.5 * 3 * (1 + slow_user_count))
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize("speed", [0, 0.1])
+def test_a_slow_or_hung_machine_does_not_keep_the_last_batches(speed):
+    simulation, workers = create_cluster(0, 4)
+    [job] = simulation.submit("ada", 1, 40, batch_seconds=4, compile_seconds=2)
+    simulation.run(12)
+    assert workers[0].leases
+    workers[0].speed = speed
+    simulation.run(22)
+    assert job.finished_at
+
+
+def test_a_hung_lease_is_repeated_on_a_full_cluster():
+    simulation, workers = create_cluster(0, 2)
+    jobs = simulation.submit("ada", 4, 10, batch_seconds=1, compile_seconds=1)
+    simulation.run(3)
+    simulation.submit("bob", 100, 100, batch_seconds=1, compile_seconds=1)
+    workers[0].speed = 0
+    simulation.run(150)
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize("host_count", [0, 1])
+@pytest.mark.parametrize("cause", ["failed", "refused", "unsupported", "transient"])
+def test_bad_workers_end_no_configuration(host_count, cause):
+    simulation, workers = create_cluster(host_count, 3)
+    for worker in workers[: 2 + host_count]:
+        worker.failure = lambda _: (cause, "a local defect")
+    jobs = simulation.submit("ada", 20, 4, 0.5, 0.5, traits=WorkTraits("family", "search"))
+    simulation.run_until_idle(timeout=200)
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize(("host_count", "worker_count"), [(1, 0), (1, 20), (0, 20), (0, 2)])
+@pytest.mark.parametrize("cause", ["failed", "refused"])
+def test_a_configuration_that_fails_everywhere_ends(host_count, worker_count, cause):
+    simulation, _ = create_cluster(host_count, worker_count)
+    bad, good = simulation.submit("ada", 2, 4, 0.5, 0.5, traits=WorkTraits("family"))
+    for [executor] in simulation.machines.values():
+        executor.failure = lambda job: (cause, "the reason") if job is bad else None
+    simulation.run(6)
+    assert bad.verdict == (cause, "the reason")
+    assert good.finished_at
+
+
+def test_a_configuration_waits_for_a_worker_with_its_decoder():
+    simulation, _ = create_cluster(0, 2)
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
+    [other] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(5)
+    assert other.finished_at and not job.has_plan
+    [reason] = get_wait_reasons(simulation)
+    assert 'decoder "tesseract" is not installed' in reason
+    simulation.add_machine(2, is_worker=True, decoders=["tesseract"])
+    simulation.run(5)
+    assert job.finished_at
+
+
+def test_a_configuration_waits_for_a_worker_with_enough_memory():
+    simulation, workers = create_cluster(0, 10)
+    attempts = []
+    for worker in workers:
+        worker.failure = lambda job: attempts.append(job) or ("unsupported", "it needs 200 B", 200)
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(10)
+    assert len(attempts) == 1
+    [reason] = get_wait_reasons(simulation)
+    assert "it needs 200 B" in reason
+    simulation.add_machine(2, is_worker=True, memory_bytes=200)
+    simulation.run(5)
+    assert job.finished_at
+
+
+def test_what_no_host_supports_fails_if_no_machine_can_join():
+    simulation, _ = create_cluster(2, 0)
+    simulation.may_gain_machines = False
+    for [executor] in simulation.machines.values():
+        executor.failure = lambda _: ("unsupported", "it needs 200 B", 200)
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(5)
+    assert job.verdict == ("failed", "it needs 200 B")
+
+
+def test_the_queued_cpu_time_is_about_what_the_work_then_takes():
+    simulation = Simulation()
+    simulation.submit("ada", 40, 20, batch_seconds=1, compile_seconds=1)
+    simulation.run(10)
+    queued_seconds = simulation.scheduler.get_status(simulation.now).queued_cpu_seconds
+    simulation.cpu_seconds.clear()
+    simulation.run_until_idle(timeout=200)
+    assert queued_seconds == pytest.approx(simulation.cpu_seconds.total(), rel=0.15)
+    assert simulation.scheduler.get_status(simulation.now).queued_cpu_seconds == 0
