@@ -21,6 +21,7 @@ from qpunet.cli import (
     run_command,
     sweep_commands,
     user,
+    worker_commands,
 )
 from qpunet.cli.output import ExitCode, print_message
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
@@ -49,6 +50,7 @@ app.command("estimate")(estimate_command.estimate_sweep)
 app.command("merge")(result_commands.merge_results)
 app.command("fit")(result_commands.fit_results)
 app.command("dashboard")(sweep_commands.show_dashboard_url)
+app.command("worker")(worker_commands.run_worker)
 
 
 @app.command("setup")

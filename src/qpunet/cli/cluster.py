@@ -9,12 +9,13 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 import qpunet
-from qpunet.cli import cluster_admin
+from qpunet.analysis.formatting import make_printable
+from qpunet.cli import cluster_admin, worker_commands
 from qpunet.cli.cluster_options import (
     ClientFileOption,
-    CoresOption,
     DataDirectoryOption,
     EtcdOption,
+    HostCoresOption,
     HostsOption,
     MemoryLimitOption,
     QpuNodesOption,
@@ -34,6 +35,7 @@ _STATUS_RETRY_TIMEOUT_S = 10
 
 app = typer.Typer(no_args_is_help=True, help="Start, stop, inspect and repair a cluster.")
 app.add_typer(cluster_admin.app)
+app.add_typer(worker_commands.cluster_app)
 
 _AddressOption = Annotated[
     str,
@@ -92,7 +94,7 @@ def start_cluster(
     hosts: HostsOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
-    cores: CoresOption = None,
+    cores: HostCoresOption = None,
     memory_limit_mib: MemoryLimitOption = None,
     etcd: EtcdOption = None,
     request_rate: Annotated[
@@ -139,7 +141,7 @@ def create_cluster(
     name: _NameOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
-    cores: CoresOption = None,
+    cores: HostCoresOption = None,
     memory_limit_mib: MemoryLimitOption = None,
     etcd: EtcdOption = None,
     output_format: FormatOption = Format.TEXT,
@@ -165,7 +167,7 @@ def join_cluster(
     name: _NameOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
-    cores: CoresOption = None,
+    cores: HostCoresOption = None,
     memory_limit_mib: MemoryLimitOption = None,
     etcd: EtcdOption = None,
     output_format: FormatOption = Format.TEXT,
@@ -194,7 +196,7 @@ def show_status(
     ] = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Show the hosts, their processes and the users' shares."""
+    """Show the hosts, their processes, the workers and the users' shares."""
     from qpunet.client.connection import ClusterUnavailableError, find_client_file
     from qpunet.deployment.machine import DataDirectory
 
@@ -221,6 +223,15 @@ def _format_host(host: dict[str, Any], processes: list[dict[str, Any]]) -> list[
         host["state"] + (", leader" if host["is_leader"] else ""),
         host["endpoint"] or "",
         *(f"{running[role]} of {totals[role]}" for role in _ROLES),
+        f"{host.get('worker_count', 0):,}",
+    ]
+
+
+def _format_worker_group(group: dict[str, Any]) -> list[str]:
+    return [
+        *(f"{group[name]:,}" for name in ("worker_count", "busy_count", "cores")),
+        f"{group['memory_limit_bytes'] / 2**30:.3g} GiB",
+        make_printable(", ".join(group["decoders"])),
     ]
 
 
@@ -228,7 +239,11 @@ def _print_status(status: dict[str, Any]) -> None:
     from qpunet.analysis.tables import build_table
 
     hosts = [_format_host(host, status["processes"]) for host in status["hosts"]]
-    print_rich(build_table(("host", "state", "endpoint", *_ROLES), hosts))
+    print_rich(build_table(("host", "state", "endpoint", *_ROLES, "workers"), hosts))
+    if groups := status.get("worker_groups"):
+        print()
+        header = ("workers", "busy", "cores each", "memory limit", "optional decoders")
+        print_rich(build_table(header, list(map(_format_worker_group, groups))))
     columns = ("cpu_seconds", "running_batches", "queued_configurations")
     users = [[u["user"], *(f"{u[column]:,.0f}" for column in columns)] for u in status["users"]]
     if users:

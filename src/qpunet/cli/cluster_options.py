@@ -30,6 +30,12 @@ CoresOption = Annotated[
     int | None,
     typer.Option(min=1, max=1024, help="The cores to size the processes for. Default: all."),
 ]
+HostCoresOption = Annotated[
+    int | None,
+    typer.Option(
+        min=0, max=1024, help="The cores to compute on. 0 leaves that to workers. Default: all."
+    ),
+]
 MemoryLimitOption = Annotated[
     int | None,
     typer.Option(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import itertools
+import secrets
 import time
 import uuid
 from collections.abc import Iterator, Mapping
@@ -23,6 +24,7 @@ from qpunet.client.connection import (
     find_client_file,
 )
 from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.durable_files import write_durably
 from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
@@ -215,8 +217,33 @@ class Client:
         return self.request("GET", path).text
 
     def get_cluster_status(self) -> Document:
-        """Return the cluster's processes, hosts and users' shares."""
+        """Return the cluster's processes, hosts, workers and users' shares."""
         return self._get_document("/v1/cluster")
+
+    def create_worker_file(
+        self, path: str | PathLike[str], *, expires: str | float | None = None
+    ) -> Document:
+        """Write a worker file to `path`, and return its summary. Only administrators may.
+
+        Args:
+            expires: seconds from now, or a duration such as "12h". The default is 30 days.
+        """
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        options: Document = {} if expires is None else {"expires": expires}
+        options["token"] = secrets.token_urlsafe(32)
+        summary = dict(self.request("POST", "/v1/worker-files", json=options).json())
+        write_durably(Path(path), summary.pop("content").encode())
+        return summary
+
+    def list_worker_files(self) -> list[Document]:
+        """Return each worker file's `id`, `state`, `created_by`, `created_at` and `expires_at`."""
+        return list(self._get_document("/v1/worker-files")["worker_files"])
+
+    def revoke_worker_file(self, worker_file_id: str) -> None:
+        """Revoke a worker file. Its workers lose their leases and exit."""
+        if not worker_file_id.isalnum():
+            raise InvalidInputError(f"{worker_file_id!r} is not the ID of a worker file")
+        self.request("DELETE", f"/v1/worker-files/{quote(worker_file_id.lower())}")
 
     def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
         return decode_document(self.request("GET", path, params=params))

@@ -1,7 +1,7 @@
-"""The agent: one host's ledger replica, nodes, subprocesses and part in scheduling."""
+"""The agent: one host's ledger replica, executor, workers and part in scheduling."""
 
 import asyncio
-import math
+import contextlib
 import os
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -11,25 +11,22 @@ import msgspec
 
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
+from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool, NodeProcess
 from qpunet.network.identity import load_identity
 from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
-from qpunet.processes.resources import get_memory_bytes
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.dispatcher import Dispatcher, Empty
-from qpunet.worker.executor import Executor
-from qpunet.worker.program_cache import ProgramCache
-from qpunet.worker.programs import ProgramBuilder
-from qpunet.worker.subprocesses import SubprocessPool
+from qpunet.scheduler.dispatcher import Dispatcher
+from qpunet.scheduler.gateway import Gateway
+from qpunet.scheduler.protocol import Empty
+from qpunet.worker.runtime import ComputeRuntime
 
 _Response = TypeVar("_Response")
-_BYTES_PER_COMPILE_SLOT = 1536 << 20
-_SLOTS_PER_URGENT_TASK = 3
-_EVICTION_INTERVAL_S = 5.0
+_SESSION_RETRY_DELAY_S = 0.1
 _PEER_TIMEOUT_S = 1.0
 
 
@@ -43,6 +40,7 @@ class AgentStatus(msgspec.Struct, frozen=True):
     lease_count: int
     processes: list[NodeProcess]
     events: list[ProcessEvent] = []
+    workers: list[WorkerStatus] = []
 
 
 class _NodeAddresses(msgspec.Struct):
@@ -64,43 +62,36 @@ class Agent:
         self.settings = settings
         self.identity = load_identity(directory.path, name)
         self.host = LedgerHost(self.identity, Path(settings.etcd_path))
-        memory_limit_bytes = options.memory_limit_bytes or get_memory_bytes() // 2
         counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
+        share = counts.get_share(list(settings.ports).index(name), host_count)
+        node_options = NodeOptions(
+            host=name,
+            socket_directory=str(directory.socket_directory),
+            counts=NodeCounts(0, 0, 0) if options.cores == 0 else share,
+            qpus_per_node=options.qpus_per_node,
+            memory_limit_bytes=options.memory_limit_bytes,
+            listen_host=None if settings.is_standalone else self.identity.address,
+            tls=None if settings.is_standalone else self._get_tls_files(),
+        )
         self._nodes = NodePool(
-            NodeOptions(
-                host=name,
-                socket_directory=str(directory.socket_directory),
-                counts=counts.get_share(list(settings.ports).index(name), host_count),
-                qpus_per_node=options.qpus_per_node,
-                memory_limit_bytes=memory_limit_bytes,
-                listen_host=None if settings.is_standalone else self.identity.address,
-                tls=None if settings.is_standalone else self._get_tls_files(),
-            ),
+            node_options,
             None if settings.is_standalone else self._list_remote_nodes,
             lambda: self.host.state.members,
         )
-        self._are_nodes_ready = False
-        self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
-        directory.cache_directory.mkdir(exist_ok=True)
-        self._cache = ProgramCache(directory.cache_directory)
-        machine_slot_count = min(counts.decoder, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
-        slot_count = math.ceil(max(machine_slot_count, 1) / host_count)
-        self.subprocesses = SubprocessPool(
-            "qpunet.server.subprocess_main",
-            directory.cache_directory,
-            memory_limit_bytes,
-            math.ceil(slot_count / _SLOTS_PER_URGENT_TASK),
-        )
-        self.programs = ProgramBuilder(self.host, self.subprocesses, self._cache)
-        self._dispatcher = Dispatcher(self.host)
-        self.executor = Executor(
-            self.host,
+        self.runtime = ComputeRuntime(
+            node_options,
             self._nodes,
-            self.subprocesses,
-            self.programs,
-            settings.machine_id,
-            compile_slot_count=slot_count,
+            directory.cache_directory,
+            machine=settings.machine_id,
+            core_count=options.cores,
+            executor_count=host_count,
+            subprocess_module="qpunet.server.subprocess_main",
         )
+        self.subprocesses = self.runtime.subprocesses
+        self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
+        self._dispatcher = Dispatcher(self.host)
+        self._gateway = Gateway(self.host)
+        self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
 
@@ -111,26 +102,30 @@ class Agent:
         """
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.subprocesses.serve())
-                await self._nodes.start()
+                tasks.create_task(self.runtime.serve())
                 await self.host.start()
                 tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
-                tasks.create_task(self.executor.serve())
+                tasks.create_task(self._gateway.serve())
+                tasks.create_task(self.workers.serve())
+                tasks.create_task(self._run_executor())
                 tasks.create_task(self._history.watch_processes(self._list_processes))
-                await self._nodes.wait_until_ready()
-                self._are_nodes_ready = True
-                while True:
-                    await asyncio.sleep(_EVICTION_INTERVAL_S)
-                    await asyncio.to_thread(self._cache.evict)
         finally:
-            await asyncio.gather(self._nodes.stop(), self.host.stop())
+            await self.host.stop()
+
+    async def _run_executor(self) -> None:
+        executor = self.runtime.executor
+        while self.runtime.has_nodes:
+            with contextlib.suppress(UnavailableError):
+                session = self._gateway.open_session(executor.info, is_worker=False)
+                await executor.serve_session(session)
+            await asyncio.sleep(_SESSION_RETRY_DELAY_S)
 
     def get_unready_reason(self) -> str | None:
         """Return why this host cannot run a sweep yet or is degraded, or None."""
         if not (status := self.host.get_status()).is_ready:
             return status.reason or "the ledger is starting"
-        if not (self._are_nodes_ready and self.subprocesses.is_ready):
+        if not self.runtime.is_ready:
             return LOADING_KERNELS
         return status.reason
 
@@ -141,9 +136,10 @@ class Agent:
             self.settings.machine_id,
             self.settings.get_endpoint(self.host.name),
             self.get_unready_reason(),
-            self.executor.lease_count,
+            self.runtime.executor.lease_count,
             self._list_processes(),
             list(self._history.events),
+            self.workers.list_workers(),
         )
 
     def _list_processes(self) -> list[NodeProcess]:

@@ -55,7 +55,8 @@ class ClusterSize:
 
     Attributes:
         hosts: by default 3 in a new directory. An existing one never shrinks.
-        cores: sets the numbers of link nodes, decoder nodes and compile subprocesses.
+        cores: sets the numbers of link nodes, decoder nodes and compile subprocesses. With 0, the
+            hosts do no computing.
         memory_limit_bytes: for one compilation or one batch.
         request_rate: the requests a second that each host accepts from one user.
     """
@@ -69,8 +70,9 @@ class ClusterSize:
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
-            if value is not None and value < 1:
-                raise InvalidInputError(f"{name} is {value}, expected at least 1")
+            minimum = 0 if name == "cores" else 1
+            if value is not None and value < minimum:
+                raise InvalidInputError(f"{name} is {value}, expected at least {minimum}")
 
     def get_options(self) -> MachineOptions:
         """Return the part that agents read."""
@@ -253,8 +255,9 @@ def _require_same_options(
     current = asdict(settings.options) | {"port": next(iter(settings.ports.values()))}
     for name, value in (asdict(options) | {"port": port}).items():
         if value not in (None, current[name]):
+            current_value = "the default" if current[name] is None else current[name]
             raise QpunetError(
-                f"the cluster is running with {name} = {current[name] or 'the default'}; "
+                f"the cluster is running with {name} = {current_value}; "
                 f"stop it with `qpunet cluster down` to change that to {value}"
             )
 

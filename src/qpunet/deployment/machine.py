@@ -52,8 +52,13 @@ class MachineSettings(msgspec.Struct, frozen=True):
 
     def get_endpoint(self, host_name: str) -> str:
         """Return the base URL of a host's HTTP API."""
-        address = f"[{self.address}]" if ":" in self.address else self.address
-        return f"{'https' if self.uses_tls else 'http'}://{address}:{self.ports[host_name]}"
+        scheme = "https" if self.uses_tls else "http"
+        return format_endpoint(scheme, self.address, self.ports[host_name])
+
+
+def format_endpoint(scheme: str, address: str, port: int) -> str:
+    """Return the base URL of an HTTP API."""
+    return f"{scheme}://{f'[{address}]' if ':' in address else address}:{port}"
 
 
 @dataclass(frozen=True)

@@ -28,10 +28,10 @@ class LeaseChannel(Protocol):
         """Wait for at least one order."""
 
     async def fetch_file(self, digest: str) -> bytes:
-        """Return a file that a current lease names, or raise `UnavailableError`."""
+        """Return the `compress_blob` of a file that a current lease names."""
 
-    async def store_file(self, lease_id: int, content: bytes) -> None:
-        """Give the host the decoder model of a current `PlanLease`."""
+    async def store_file(self, lease_id: int, digest: str, content: bytes) -> None:
+        """Give the host the compressed decoder model of a current `PlanLease`."""
 
     def close(self) -> None:
         """End the session, which returns its leases at once."""

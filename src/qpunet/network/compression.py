@@ -1,10 +1,15 @@
 """The digest and the compressed form of a blob, in which it is both stored and transferred."""
 
 import hashlib
+import itertools
 
 import numpy as np
 import zstandard
 
+MAX_BLOB_BYTES = 1 << 30
+"""Decompression stops here. A decoder model of the reference circuit has 3 MB."""
+
+_CHUNK_BYTES = 1 << 20
 _COMPRESSION_LEVEL = 3
 _SHUFFLE_MARKER = bytes.fromhex("502a4d18 00000000")
 """An empty skippable Zstandard frame. It starts a file whose data was transposed."""
@@ -39,7 +44,9 @@ def decompress_blob(digest: str, compressed: bytes) -> bytes | None:
     frame = compressed.removeprefix(_SHUFFLE_MARKER)
     try:
         # The streaming call does not allocate the size that a corrupt header claims.
-        data = zstandard.ZstdDecompressor().decompressobj().decompress(frame)
+        reader = zstandard.ZstdDecompressor().stream_reader(frame)
+        chunks = iter(lambda: reader.read(_CHUNK_BYTES), b"")
+        data = b"".join(itertools.islice(chunks, MAX_BLOB_BYTES // _CHUNK_BYTES))
     except zstandard.ZstdError:
         return None
     if compressed.startswith(_SHUFFLE_MARKER):

@@ -1,12 +1,8 @@
-"""Typed calls between hosts, multiplexed on one mutual-TLS connection per peer.
-
-A frame is a 4-byte length and a MessagePack `_Frame`, so integers are limited to 64 bits.
-"""
+"""Typed calls between hosts, multiplexed on one mutual-TLS connection per peer."""
 
 import asyncio
 import itertools
 import logging
-import struct
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -17,18 +13,16 @@ import msgspec
 
 from qpunet.errors import UnavailableError
 from qpunet.network.concurrency import TaskSet
-from qpunet.network.framing import FrameReader
 from qpunet.network.identity import HostIdentity
 from qpunet.network.listener import AcceptedConnection, Listener
 from qpunet.network.members import Member
 from qpunet.network.methods import Method, PeerStoppedError, Request, Response, RpcReply
+from qpunet.network.streams import MessageStream
 from qpunet.network.tls import get_server_name
 from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
 _PROTOCOL = "qpunet/2"
 _REVOKED_LABEL = "RevokedCertificate"
-_FRAME_HEADER = struct.Struct(">I")
-_MAX_FRAME_BYTES = 256 << 20
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_UNRESPONSIVE_S = 2.0
 
@@ -57,58 +51,43 @@ class _Frame(msgspec.Struct, array_like=True):
     epoch: int = 0
 
 
-def _write_frame(
-    writer: asyncio.StreamWriter, call_id: int, label: str, body: object, epoch: int = 0
-) -> int:
-    """Return the number of bytes written."""
-    if writer.is_closing():
-        return 0
-    data = msgspec.msgpack.encode((call_id, label, body, epoch))
-    writer.write(_FRAME_HEADER.pack(len(data)) + data)
-    return _FRAME_HEADER.size + len(data)
+_FRAME_DECODER = msgspec.msgpack.Decoder(_Frame)
 
 
-async def _read_frames(reader: asyncio.StreamReader) -> AsyncIterator[_Frame]:
+async def _read_frames(stream: MessageStream) -> AsyncIterator[_Frame]:
     """Yield frames until the connection is closed or unusable."""
-    frame_reader = FrameReader(_FRAME_HEADER, 0, _MAX_FRAME_BYTES)
-    with suppress(OSError, msgspec.DecodeError):
-        while data := await reader.read(_MAX_FRAME_BYTES):
-            for _, payload in frame_reader.split_frames(memoryview(data)):
-                yield msgspec.msgpack.decode(payload, type=_Frame)
+    with suppress(UnavailableError):
+        while True:
+            yield await stream.receive(_FRAME_DECODER)
 
 
 class _Connection:
     """An outgoing connection, and the calls that await a response on it."""
 
-    def __init__(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sent_bytes: Counter[str]
-    ) -> None:
-        self.writer = writer
+    def __init__(self, stream: MessageStream, sent_bytes: Counter[str]) -> None:
+        self.stream = stream
         self._sent_bytes = sent_bytes
-        self._reader = reader
         self._call_ids = itertools.count()
         self._responses: dict[int, asyncio.Future[_Frame | None]] = {}
         self._unanswered_since: float | None = None
 
     async def receive_responses(self) -> None:
         try:
-            async for frame in _read_frames(self._reader):
+            async for frame in _read_frames(self.stream):
                 self._unanswered_since = None
                 if (future := self._responses.get(frame.call_id)) and not future.done():
                     future.set_result(frame)
         finally:
-            self.writer.transport.abort()
+            self.stream.close()
             for future in self._responses.values():
                 if not future.done():
                     future.set_result(None)
 
     async def call(self, method_name: str, request: object, epoch: int) -> _Frame | None:
-        if self.writer.is_closing():
+        if self.stream.writer.is_closing():
             return None
         call_id = next(self._call_ids)
-        self._sent_bytes[method_name] += _write_frame(
-            self.writer, call_id, method_name, request, epoch
-        )
+        self._sent_bytes[method_name] += self.stream.send((call_id, method_name, request, epoch))
         unanswered_since = self._unanswered_since = self._unanswered_since or time.monotonic()
         self._responses[call_id] = asyncio.get_running_loop().create_future()
         try:
@@ -118,7 +97,7 @@ class _Connection:
             # After a partition, a new connection is quicker than TCP's retransmission backoff.
             is_unresponsive = self._unanswered_since == unanswered_since
             if is_unresponsive and time.monotonic() - unanswered_since > _MAX_UNRESPONSIVE_S:
-                self.writer.transport.abort()
+                self.stream.close()
 
 
 class RpcEndpoint:
@@ -167,30 +146,29 @@ class RpcEndpoint:
     def _create_protocol(self, connection: AcceptedConnection) -> asyncio.Protocol:
         def start_serving(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             connection.release()  # The handshake has verified the peer's certificate.
-            self._tasks.start(self._serve_connection(reader, writer))
+            self._tasks.start(self._serve_connection(MessageStream(reader, writer)))
 
         return asyncio.StreamReaderProtocol(asyncio.StreamReader(), start_serving)
 
-    async def _serve_connection(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
+    async def _serve_connection(self, stream: MessageStream) -> None:
         try:
-            serial = writer.get_extra_info("peercert")["serialNumber"]
-            frames = _read_frames(reader)
-            greeting = await anext(frames, None)
-            while greeting and greeting.label == _PROTOCOL and (frame := await anext(frames, None)):
+            serial = stream.writer.get_extra_info("peercert")["serialNumber"]
+            frames = _read_frames(stream)
+            handshake_frame = await anext(frames, None)
+            is_compatible = handshake_frame and handshake_frame.label == _PROTOCOL
+            while is_compatible and (frame := await anext(frames, None)):
                 if self.is_revoked(serial):
                     message = f"host {self._identity.name} refuses revoked certificate {serial}"
-                    _write_frame(writer, frame.call_id, _REVOKED_LABEL, message)
+                    stream.send((frame.call_id, _REVOKED_LABEL, message))
                 else:
-                    self._tasks.start(self._serve_frame(frame, writer))
+                    self._tasks.start(self._serve_frame(frame, stream))
             self.handle_disconnection()
         finally:
-            writer.transport.abort()
+            stream.close()
 
-    async def _serve_frame(self, frame: _Frame, writer: asyncio.StreamWriter) -> None:
+    async def _serve_frame(self, frame: _Frame, stream: MessageStream) -> None:
         reply = await self.serve_call(frame.label, frame.body, frame.epoch)
-        byte_count = _write_frame(writer, frame.call_id, reply.error_name, reply.body)
+        byte_count = stream.send((frame.call_id, reply.error_name, reply.body))
         if not reply.error_name:
             self.sent_bytes[frame.label] += byte_count
 
@@ -229,8 +207,8 @@ class RpcEndpoint:
                 )
         except OSError as error:
             return error
-        _write_frame(writer, 0, _PROTOCOL, None)
-        connection = _Connection(reader, writer, self.sent_bytes)
+        connection = _Connection(MessageStream(reader, writer), self.sent_bytes)
+        connection.stream.send((0, _PROTOCOL, None))
         self._tasks.start(connection.receive_responses())
         return connection
 
@@ -239,7 +217,7 @@ class RpcEndpoint:
         task = self._connections.get(key)
         if task and task.done():
             previous = None if task.cancelled() else task.result()
-            if isinstance(previous, _Connection) and not previous.writer.is_closing():
+            if isinstance(previous, _Connection) and not previous.stream.writer.is_closing():
                 return previous
         if task is None or task.done():
             task = self._connections[key] = self._tasks.start(self._connect_peer(peer))

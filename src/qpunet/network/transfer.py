@@ -1,10 +1,15 @@
-"""Copies a file between hosts, in chunks."""
+"""Copies a file between machines, in chunks."""
 
-from collections.abc import Awaitable, Callable
+import io
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+
+from qpunet.errors import UnavailableError
+from qpunet.network.compression import MAX_BLOB_BYTES
+from qpunet.network.streams import MessageStream
 
 TRANSFER_TIMEOUT_S = 5.0
 """Limit on moving about 1 MiB between hosts."""
@@ -17,6 +22,9 @@ class Chunk(msgspec.Struct, frozen=True):
 
     data: bytes | None
     is_last: bool
+
+
+_CHUNK_DECODER = msgspec.msgpack.Decoder(Chunk)
 
 
 def read_chunk(path: Path, offset: int) -> Chunk:
@@ -39,3 +47,22 @@ async def download_file(fetch_chunk: Callable[[int], Awaitable[Chunk]], file: Bi
         file.write(chunk.data)
         if chunk.is_last:
             return True
+
+
+def split_chunks(content: bytes) -> Iterator[Chunk]:
+    """Yield the messages from which `receive_file` rebuilds `content`."""
+    for offset in range(0, len(content) + 1, _CHUNK_BYTES):
+        data = content[offset : offset + _CHUNK_BYTES]
+        yield Chunk(data, is_last=len(data) < _CHUNK_BYTES)
+
+
+async def receive_file(stream: MessageStream) -> bytes:
+    """Return a file whose chunks arrive without requests, and so without a round trip each."""
+
+    async def receive_chunk(offset: int) -> Chunk:
+        if offset > MAX_BLOB_BYTES:
+            raise UnavailableError(f"a file exceeds the limit of {MAX_BLOB_BYTES:,} bytes")
+        return await stream.receive(_CHUNK_DECODER)
+
+    await download_file(receive_chunk, buffer := io.BytesIO())
+    return buffer.getvalue()

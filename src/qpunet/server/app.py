@@ -19,6 +19,7 @@ from qpunet.server import (
     models,
     sweep_routes,
     user_routes,
+    worker_routes,
 )
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.metrics import Metrics
@@ -65,7 +66,13 @@ class _Application(FastAPI):
         _, schemas = models_json_schema(
             [
                 (model, "validation")
-                for model in (Submission, EstimateOptions, models.RerunOptions, models.NewAccount)
+                for model in (
+                    Submission,
+                    EstimateOptions,
+                    models.RerunOptions,
+                    models.NewAccount,
+                    worker_routes.WorkerFileRequest,
+                )
             ],
             ref_template=SCHEMA_REFERENCE,
         )
@@ -91,6 +98,13 @@ def create_app(agent: Agent) -> FastAPI:
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)
-    for module in (sweep_routes, analysis_routes, user_routes, cluster_routes, dashboard):
+    for module in (
+        sweep_routes,
+        analysis_routes,
+        user_routes,
+        worker_routes,
+        cluster_routes,
+        dashboard,
+    ):
         app.include_router(module.router)
     return app

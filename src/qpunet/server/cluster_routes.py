@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import defaultdict
 
 import msgspec
 import prometheus_client
@@ -11,6 +12,7 @@ from fastapi import APIRouter, Request, Response, status
 from qpunet.deployment.agent import Agent, AgentStatus
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.process_history import MAX_EVENT_COUNT
+from qpunet.deployment.worker_endpoint import WorkerStatus
 from qpunet.errors import UnavailableError
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.protocol.messages import LIST_CONTACTS, Contact
@@ -76,7 +78,26 @@ def _summarize_host(agent: Agent, name: str, found: AgentStatus) -> models.HostS
         reason=found.reason and (_describe_failure(agent, name) or found.reason),
         endpoint=found.endpoint,
         machine=found.machine,
+        worker_count=len(found.workers),
     )
+
+
+def _group_workers(workers: list[WorkerStatus]) -> list[models.WorkerGroup]:
+    groups = defaultdict(list)
+    for worker in workers:
+        groups[worker.cores, worker.memory_limit_bytes.bit_length(), *worker.decoders].append(
+            worker
+        )
+    return [
+        models.WorkerGroup(
+            worker_count=len(group),
+            busy_count=sum(worker.lease_count > 0 for worker in group),
+            cores=group[0].cores,
+            memory_limit_bytes=min(worker.memory_limit_bytes for worker in group),
+            decoders=group[0].decoders,
+        )
+        for group in sorted(groups.values(), key=len, reverse=True)
+    ]
 
 
 def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
@@ -95,9 +116,12 @@ def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.U
 
 @router.get("/v1/cluster", dependencies=[require_user_without_quorum])
 async def get_cluster_status(
-    agent: AgentDependency, views: ViewsDependency
+    agent: AgentDependency, views: ViewsDependency, detail: bool = True
 ) -> models.ClusterStatus:
-    """Return the hosts, their processes and the users' shares. It works without a quorum."""
+    """Return the hosts, their processes, the workers and the users' shares, even without a quorum.
+
+    Without `detail`, `workers` is empty and only `worker_groups` describes them.
+    """
     started_at = time.monotonic()
     host_statuses, scheduler_status = await asyncio.gather(
         agent.gather_statuses(), views.fetch_scheduler_status(_SHARES_TIMEOUT_S)
@@ -105,6 +129,7 @@ async def get_cluster_status(
     statuses = {found.host: found for found in host_statuses}
     names = sorted(statuses.keys() | agent.host.state.members.keys(), key=lambda n: (len(n), n))
     processes = [p for name in names if name in statuses for p in statuses[name].processes]
+    workers = [worker for found in host_statuses for worker in found.workers]
     events = sorted((e for found in host_statuses for e in found.events), key=lambda e: e.time)
     silent = await _summarize_silent_hosts(agent, names - statuses.keys(), started_at)
     reason = statuses[agent.host.name].reason
@@ -113,6 +138,8 @@ async def get_cluster_status(
         reason=None if _is_serving(reason) else reason,
         hosts=[silent.get(name) or _summarize_host(agent, name, statuses[name]) for name in names],
         processes=msgspec.to_builtins(processes),
+        workers=msgspec.to_builtins(workers if detail else []),
+        worker_groups=_group_workers(workers),
         users=_list_user_shares(agent, scheduler_status),
         events=msgspec.to_builtins(events[::-1][:MAX_EVENT_COUNT]),
     )

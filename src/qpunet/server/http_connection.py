@@ -6,7 +6,9 @@ import httptools
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from qpunet.deployment.worker_endpoint import WorkerEndpoint
 from qpunet.network.listener import AcceptedConnection
+from qpunet.worker.protocol import UPGRADE_PROTOCOL
 
 _MAX_HEADER_BYTES = 64 << 10
 
@@ -62,9 +64,12 @@ class _UpgradeDecliningProtocol(HttpToolsProtocol):
 class HttpConnection(_UpgradeDecliningProtocol):
     """Its requests find it as `connection` in their ASGI state."""
 
-    def __init__(self, server: uvicorn.Server, accepted: AcceptedConnection) -> None:
+    def __init__(
+        self, server: uvicorn.Server, workers: WorkerEndpoint, accepted: AcceptedConnection
+    ) -> None:
         super().__init__(server.config, server.server_state, {"connection": self})
         self._accepted = accepted
+        self._workers = workers
         self._header_byte_count: int | None = None
         """Of the request whose headers are arriving, or None between requests and in a body."""
 
@@ -96,3 +101,14 @@ class HttpConnection(_UpgradeDecliningProtocol):
     def on_headers_complete(self) -> None:
         self._header_byte_count = None
         super().on_headers_complete()
+
+    def _should_upgrade(self) -> bool:
+        return self.cycle is None and self._get_upgrade() == UPGRADE_PROTOCOL.encode()
+
+    def handle_websocket_upgrade(self) -> None:
+        """uvicorn calls this after `_should_upgrade`. It hands a worker's connection over."""
+        self.connections.discard(self)
+        headers = {name.decode("latin-1"): value.decode("latin-1") for name, value in self.headers}
+        protocol = self._workers.accept_upgrade(headers, self._accepted.release)
+        self.transport.set_protocol(protocol)
+        protocol.connection_made(self.transport)

@@ -89,7 +89,7 @@ async def serve_http(agent: Agent) -> None:
     config.load()
     server = _Server(config)
     address = settings.address, settings.ports[name]
-    create_protocol = functools.partial(HttpConnection, server)
+    create_protocol = functools.partial(HttpConnection, server, agent.workers)
     listener = Listener(address, create_protocol, config.ssl, CLIENT_FILE_FRACTION)
     _logger.info("agent started", extra={"endpoint": settings.get_endpoint(name)})
     try:

@@ -33,6 +33,7 @@ class Metrics(Collector):
             ("ledger_index", "The last applied ledger index.", host.state.position.index),
             ("hosts", "Members of the cluster.", len(host.state.members)),
             ("leases", "Leases that this host holds.", status.lease_count),
+            ("worker_cores", "Of this host's workers.", sum(w.cores for w in status.workers)),
         ]:
             yield GaugeMetricFamily(f"qpunet_{name}", description, value)
         shot_count = host.state.sweeps.committed_shots
@@ -47,6 +48,15 @@ class Metrics(Collector):
         for labels, count in Counter((p.role, p.state) for p in status.processes).items():
             processes.add_metric(labels, count)
         yield processes
+        workers = GaugeMetricFamily("qpunet_workers", "Connected to this host.", labels=["state"])
+        busy_count = sum(worker.lease_count > 0 for worker in status.workers)
+        workers.add_metric(["busy"], busy_count)
+        workers.add_metric(["idle"], len(status.workers) - busy_count)
+        yield workers
+        events = CounterMetricFamily("qpunet_worker_events", "At this host.", labels=["event"])
+        for event, count in self._agent.workers.event_counts.items():
+            events.add_metric([event], count)
+        yield events
         sent_bytes = CounterMetricFamily(
             "qpunet_control_sent_bytes", "From this agent to other agents.", labels=["method"]
         )

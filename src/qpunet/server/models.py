@@ -8,6 +8,7 @@ from qpunet.ledger.model import ConfigurationState
 from qpunet.spec.validation import FrozenModel, Label
 
 USER_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"
+Token = Annotated[str, Field(pattern=r"^[A-Za-z0-9_-]{32,128}$")]
 
 
 class ErrorReply(BaseModel):
@@ -149,6 +150,30 @@ class HostSummary(BaseModel):
     reason: str | None = None
     endpoint: str | None = None
     machine: str | None = None
+    worker_count: int = 0
+
+
+class WorkerSummary(BaseModel):
+    """A worker that is connected to `host` with the ID `worker_file` since a Unix time."""
+
+    name: str
+    host: str
+    worker_file: str
+    cores: int
+    memory_limit_bytes: int
+    decoders: list[str]
+    connected_at: float
+    lease_count: int
+
+
+class WorkerGroup(BaseModel):
+    """Workers with equal cores and optional decoders, and up to twice `memory_limit_bytes`."""
+
+    worker_count: int
+    busy_count: int
+    cores: int
+    memory_limit_bytes: int
+    decoders: list[str]
 
 
 class UserShare(BaseModel):
@@ -171,6 +196,8 @@ class ClusterStatus(BaseModel):
     reason: str | None
     hosts: list[HostSummary]
     processes: list[ProcessSummary]
+    workers: list[WorkerSummary]
+    worker_groups: list[WorkerGroup]
     users: list[UserShare]
     events: list[ProcessEventSummary]
 
@@ -194,7 +221,7 @@ class Account(FrozenModel):
 class NewAccount(Account):
     """A user to add. A client that chooses the random `token` itself can retry safely."""
 
-    token: Annotated[str, Field(pattern=r"^[A-Za-z0-9_-]{32,128}$")] | None = None
+    token: Token | None = None
 
 
 class AccountList(BaseModel):

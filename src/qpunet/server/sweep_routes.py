@@ -14,7 +14,7 @@ from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
-from qpunet.server import models
+from qpunet.server import models, replay
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.changes import ChangesDependency, IdempotencyHeader
@@ -251,7 +251,7 @@ async def export_plan(
             status.HTTP_404_NOT_FOUND, f"configuration {key.configuration_index} has no plan"
         )
     async with request.app.state.replay_slots:
-        export = await agent.programs.export_plan(key, plan)
+        export = await replay.export_plan(agent, key, plan)
     return Response(export.content, media_type="application/json")
 
 
@@ -285,7 +285,7 @@ async def get_samples(
             f"batch {batch} of configuration {key.configuration_index} is not committed",
         )
     async with request.app.state.replay_slots:
-        samples = await agent.programs.replay_batch(key, batch, kind)
+        samples = await replay.replay_batch(agent, key, batch, kind)
     headers = {
         "Qpunet-Bit-Count": str(samples.bit_count),
         "Qpunet-Shot-Count": str(configuration.get_shot_count(batch)),

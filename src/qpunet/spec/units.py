@@ -4,8 +4,25 @@ import math
 import re
 from decimal import Decimal
 
+from qpunet.errors import InvalidInputError
+
 _UNIT_EXPONENTS = {"ns": -9, "us": -6, "\N{GREEK SMALL LETTER MU}s": -6, "ms": -3, "s": 0}
 _TIME = re.compile(r"([+-]?(?:\d++\.?+\d*+|\.\d++)(?:e[+-]?\d{1,3})?)\s*+([^\W\d]*)")
+
+MAX_DURATION_S = 3650 * 86_400
+_DURATION_TERM = re.compile(r"([0-9]++(?:\.[0-9]+)?) *([a-z]+) *|(.)", re.DOTALL)
+_DURATION_UNITS = {
+    name: seconds
+    for names, seconds in (
+        ("ms", 0.001),
+        ("s sec second seconds", 1),
+        ("m min minute minutes", 60),
+        ("h hr hour hours", 3600),
+        ("d day days", 86_400),
+        ("w week weeks", 604_800),
+    )
+    for name in names.split()
+}
 
 
 def parse_time(text: str) -> float:
@@ -29,3 +46,18 @@ def format_time(seconds: float) -> str:
         if value >= 0.9995:
             return f"{value:.0f} {unit}" if value >= 100 else f"{value:.3g} {unit}"
     return f"{seconds:.3g} s"
+
+
+def parse_duration(name: str, value: str | float) -> float:
+    """Return the seconds in the option `name`, such as 90, "5 min" or "1d12h"."""
+    text = str(value).strip().casefold()
+    terms = _DURATION_TERM.findall(text if text[-1:].isalpha() else f"{text}s")
+    is_valid = all(number and unit in _DURATION_UNITS for number, unit, _ in terms)
+    if is_valid and (text[-1].isalpha() or len(terms) == 1):
+        seconds = sum(float(number) * _DURATION_UNITS[unit] for number, unit, _ in terms)
+        if 0 < seconds <= MAX_DURATION_S:
+            return seconds
+    raise InvalidInputError(
+        f"{name} is {value!r}, expected a positive duration of at most 3650d, "
+        "such as 90s, 5m, 12h or 30d"
+    )

@@ -1,204 +1,169 @@
-"""A host's side of scheduling: it reports to the leader, and starts and cancels its leases."""
+"""Starts and cancels the leases of a session, and reports what this machine can accept."""
 
 import asyncio
-import contextlib
-import logging
 import math
 import time
+from typing import NoReturn
 
-from qpunet.errors import UnavailableError
-from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
-from qpunet.ledger.model import ConfigurationKey, Phase, Position
-from qpunet.ledger.state import LedgerState
+from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
+from qpunet.leases.orders import CancelLease, Order, PrepareLease, ReleasePrograms, RunLease
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared, Released, Report
+from qpunet.network.concurrency import run_first
 from qpunet.processes.resources import get_available_memory_fraction
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.dispatcher import REPORT, WAKE, Empty
-from qpunet.scheduler.leases import REPORT_INTERVAL_S, HostReport, Lease
-from qpunet.worker.lease_runner import LeaseRunner
+from qpunet.spec.plans import ConfigurationKey
+from qpunet.worker.lease_runner import LeaseResources, LeaseRunner
+from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder
-from qpunet.worker.subprocesses import (
-    SubprocessPool,
-    SubprocessUnavailableError,
-)
+from qpunet.worker.subprocesses import SubprocessPool
 
-_logger = logging.getLogger(__name__)
-
-_HOST_FAULTS = (OSError, ProgramUnavailableError, UnavailableError, SubprocessUnavailableError)
-_RETRY_DELAY_S = 0.1
-_FAULT_DELAY_S = 1.0
-"""After a fault of its own a host asks for no lease for this long, so that others get the work."""
-
+_STARTUP_POLL_INTERVAL_S = 0.02
+_ESTIMATE_RUN_BYTES = 256 << 20
 _NODE_OUTAGE_TIMEOUT_S = 2.0
-_MAX_LEASE_COUNT = 256
-"""Bounds the results that wait in memory while the ledger is unavailable."""
-
 _MIN_MEMORY_FRACTION_TO_COMPILE = 0.25
 
 
 class Executor:
-    """Runs each lease as one task. Ending a configuration in the ledger cancels its tasks."""
+    """Serves one session at a time. Its open programs outlive a session, and its leases do not."""
 
     def __init__(
         self,
-        host: LedgerHost,
+        info: ExecutorInfo,
         nodes: NodePool,
         subprocesses: SubprocessPool,
         builder: ProgramBuilder,
-        machine: str,
-        compile_slot_count: int,
     ) -> None:
-        self._host = host
-        self._nodes = nodes
-        self._subprocesses = subprocesses
-        self._runner = LeaseRunner(host, nodes, subprocesses, builder)
-        self._machine = machine
-        self._compile_slot_count = compile_slot_count
-        self._tasks: dict[Lease, asyncio.Task[None]] = {}
-        self._running: set[Lease] = set()
-        """The leases of batches or runs that still use cores. The others wait for their commits."""
-        self._phases: dict[Lease, Phase | None] = {}
-        """For each lease that computes, the phase whose end cancels it."""
-        self._state: LedgerState | None = None
+        self.info = info
+        self._prepared = PreparedPrograms()
+        self._resources = LeaseResources(info, nodes, subprocesses, builder, self._prepared)
+        self._runners: dict[int, LeaseRunner] = {}
+        self._reports: list[Report] = []
         self._report_due = asyncio.Event()
-        self._faulted_at = self._nodes_usable_at = -math.inf
-        host.register(WAKE, self._handle_wake)
-        host.subscribe(self._handle_ledger_change)
+        self._reported_programs: dict[ConfigurationKey, Prepared] = {}
+        self._availability = Availability(False, False)
+        self._nodes_usable_at = self._lease_ended_at = -math.inf
 
     @property
     def lease_count(self) -> int:
-        """The number of leases that run or wait for a commit."""
-        return len(self._tasks)
+        """The number of running leases."""
+        return len(self._runners)
 
-    async def serve(self) -> None:
-        """Report after every event and start the granted leases, until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                self._report_due.clear()
-                report = self._build_report()
-                try:
-                    grant = await self._host.call_leader(REPORT, report)
-                except UnavailableError:
-                    await asyncio.sleep(_RETRY_DELAY_S)
-                    continue
-                del self._runner.usage[: len(report.usage)]
-                for lease in set(grant.leases) - self._tasks.keys():
-                    self._start_lease(lease, grant.position, tasks)
-                await asyncio.sleep(0)  # A call to this host itself never yields.
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(REPORT_INTERVAL_S):
-                        await self._report_due.wait()
+    def get_idle_seconds(self) -> float:
+        """Return the time since a lease last ran, which is infinite before the first one."""
+        return 0.0 if self._runners else time.monotonic() - self._lease_ended_at
 
-    async def _handle_wake(self, _: Empty) -> Empty:
-        self._report_due.set()
-        return Empty()
+    async def serve_session(self, channel: LeaseChannel) -> None:
+        """Run the leases of `channel`, and close it when cancelled.
 
-    def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
-        state, prepared = self._host.state, self._runner.prepared
-        if keys is None:
-            self._report_due.set()
-        # A replaced replica may have had another history, whose results must not be committed.
-        is_replaced, self._state = state is not self._state, state
-
-        def has_ended(key: ConfigurationKey, phase: str | None) -> bool:
-            has_changed = phase is not None and (keys is None or key in keys)
-            return is_replaced or (
-                has_changed and state.get_phase(key) != phase and state.get_status(key) is not None
+        Raises:
+            UnavailableError: the session has closed.
+        """
+        self._reported_programs, self._availability = {}, Availability(False, False)
+        self._prepared.changed_keys.update(self._prepared.entries)
+        try:
+            await run_first(
+                self._receive_orders(channel), self._send_reports(channel), self._monitor_leases()
             )
+        finally:
+            channel.close()
+            runners, self._runners, self._reports = self._runners, {}, []
+            for runner in runners.values():
+                runner.cancel()
 
-        for lease, task in self._tasks.items():
-            if has_ended(lease.key, self._phases.get(lease)):
-                task.cancel()
-        for key, entry in list(prepared.entries.items()):
-            if has_ended(key, entry.phase):
-                prepared.release(key)
+    async def _receive_orders(self, channel: LeaseChannel) -> NoReturn:
+        while True:
+            for order in await channel.receive_orders():
+                self._handle_order(order, channel)
+
+    def _handle_order(self, order: Order, channel: LeaseChannel) -> None:
+        if isinstance(order, ReleasePrograms):
+            self._reported_programs.pop(order.key, None)
+            self._prepared.release(order.key)
+        elif not isinstance(order, CancelLease):
+            if isinstance(order, PrepareLease):
+                self._reported_programs.pop(order.programs.source.key, None)
+            runner = LeaseRunner(order, channel, self._resources, self._queue_report)
+            self._runners[order.lease_id] = runner
+        elif order.lease_id in self._runners:
+            self._runners[order.lease_id].cancel(order.key)
+
+    def _queue_report(self, runner: LeaseRunner, report: Report) -> None:
+        if self._runners.get(runner.lease.lease_id) is not runner:  # Its session has closed.
+            return
+        self._queue_program_reports()
+        self._reports.append(report)
+        self._report_due.set()
+        if isinstance(report, LeaseEnded):
+            del self._runners[report.lease_id]
+            self._lease_ended_at = time.monotonic()
+
+    def _queue_program_reports(self) -> None:
+        while self._prepared.changed_keys:
+            key = self._prepared.changed_keys.pop()
+            previous = self._reported_programs.pop(key, None)
+            if entry := self._prepared.entries.get(key):
+                report = self._reported_programs[key] = self._describe_programs(key, entry)
+                if report != previous:
+                    self._reports.append(report)
+            elif previous:
+                self._reports.append(Released(key))
+
+    def _describe_programs(self, key: ConfigurationKey, entry: OpenPrograms) -> Prepared:
+        program, slot_count = entry.program, self.info.compile_slot_count
+        if entry.phase == "estimate":
+            return Prepared(key, entry.phase, slot_count, _ESTIMATE_RUN_BYTES)
+        target_count = self._resources.nodes.get_target_batch_count(program)
+        return Prepared(
+            key, entry.phase, target_count, program.estimate_memory_bytes(program.batch_size)
+        )
+
+    async def _send_reports(self, channel: LeaseChannel) -> NoReturn:
+        while True:
+            await self._report_due.wait()
+            self._report_due.clear()
+            self._queue_program_reports()
+            reports, self._reports = self._reports, []
+            channel.send_reports(reports)
+
+    async def _monitor_leases(self) -> NoReturn:
+        while True:
+            runners = self._runners.values()
+            self._prepared.release_unused({key for runner in runners for key in runner.members})
+            for runner in runners:
+                runner.report_progress()
+            availability = Availability(self._can_compile(), self._check_nodes())
+            if availability != self._availability:
+                self._availability = availability
+                self._reports.append(availability)
+            self._report_due.set()
+            await self._wait_for_next_check()
+
+    async def _wait_for_next_check(self) -> None:
+        """Wait for one report interval, or until processes that are starting become ready."""
+
+        def get_readiness() -> tuple[bool, bool]:
+            return self._resources.subprocesses.is_ready, self._resources.nodes.can_run_batches
+
+        readiness = get_readiness()
+        interval_s = REPORT_INTERVAL_S if all(readiness) else _STARTUP_POLL_INTERVAL_S
+        for _ in range(round(REPORT_INTERVAL_S / interval_s)):
+            await asyncio.sleep(interval_s)
+            if get_readiness() != readiness:
+                return
+
+    def _can_compile(self) -> bool:
+        return self._resources.subprocesses.is_ready and (
+            all(isinstance(runner.lease, RunLease) for runner in self._runners.values())
+            or get_available_memory_fraction() >= _MIN_MEMORY_FRACTION_TO_COMPILE
+        )
 
     def _check_nodes(self) -> bool:
-        """Return whether batches can run. If not, give them back for other machines to run."""
-        if self._nodes.can_run_batches:
+        """Return whether batches can run. If not, return their leases for other machines to run."""
+        if self._resources.nodes.can_run_batches:
             self._nodes_usable_at = time.monotonic()
         elif time.monotonic() > self._nodes_usable_at + _NODE_OUTAGE_TIMEOUT_S:
-            for lease in self._running:
-                self._tasks[lease].cancel()
+            for runner in self._runners.values():
+                if isinstance(runner.lease, RunLease):
+                    runner.cancel()
             return False
         return True
-
-    def _build_report(self) -> HostReport:
-        member = self._host.state.members.get(self._host.name)
-        is_in_service = self._check_nodes() and member is not None and not member.is_draining
-        is_accepting = (
-            is_in_service
-            and len(self._tasks) < _MAX_LEASE_COUNT
-            and time.monotonic() > self._faulted_at + _FAULT_DELAY_S
-        )
-        self._runner.prepared.release_oldest({lease.key for lease in self._tasks})
-        prepared = self._runner.prepared.entries
-        estimate_keys = frozenset(key for key in prepared if prepared[key].phase == "estimate")
-        targets = dict.fromkeys(estimate_keys, self._compile_slot_count) | {
-            key: self._nodes.get_target_batch_count(entry.program)
-            for key, entry in prepared.items()
-            if key not in estimate_keys
-        }
-        batch_load = round(sum(1 / targets.get(lease.key, 1) for lease in self._running), 6)
-        self._runner.collect_compile_usage()
-        return HostReport(
-            self._host.name,
-            self._machine,
-            self._nodes.core_count,
-            time.monotonic_ns(),
-            batch_load if is_accepting else math.inf,
-            self._count_free_compile_slots() if is_accepting else None,
-            frozenset(self._tasks),
-            targets if is_in_service else {},
-            tuple(self._runner.usage),
-            self._count_decoded_shots(),
-            estimate_keys,
-        )
-
-    def _count_decoded_shots(self) -> dict[ConfigurationKey, int]:
-        prepared = self._runner.prepared.entries
-        keys = {lease.key for lease in self._running} & prepared.keys()
-        counts = {key: self._nodes.count_decoded_shots(prepared[key].program) for key in keys}
-        return {key: count for key, count in counts.items() if count}
-
-    def _count_free_compile_slots(self) -> int | None:
-        if not self._subprocesses.is_ready:
-            return None
-        used_count = sum(lease.kind == "compile" for lease in self._tasks)
-        if used_count and get_available_memory_fraction() < _MIN_MEMORY_FRACTION_TO_COMPILE:
-            return None
-        return self._compile_slot_count - used_count
-
-    def _start_lease(self, lease: Lease, position: Position, tasks: asyncio.TaskGroup) -> None:
-        def release_lease(_: object) -> None:
-            # A commit frees no core, so it can wait for the report that the next batch causes.
-            frees_capacity = lease in self._running or lease.kind == "compile"
-            if frees_capacity or not self._running or len(self._tasks) >= _MAX_LEASE_COUNT:
-                self._report_due.set()
-            del self._tasks[lease]
-            self._running.discard(lease)
-            self._phases.pop(lease, None)
-
-        self._tasks[lease] = tasks.create_task(self._run_lease(lease, position))
-        self._tasks[lease].add_done_callback(release_lease)
-        if lease.kind != "compile":
-            self._running.add(lease)
-
-    async def _run_lease(self, lease: Lease, position: Position) -> None:
-        """After a fault of this host, the leader leases the work again."""
-
-        def release_cores() -> None:
-            self._running.discard(lease)
-            del self._phases[lease]
-            self._report_due.set()
-
-        try:
-            if self._host.state.position < position:
-                await self._host.synchronize(position)
-            self._phases[lease] = self._host.state.get_phase(lease.key)
-            await self._runner.run_lease(lease, release_cores)
-        except Exception as error:
-            is_expected = isinstance(error, _HOST_FAULTS)
-            fields = {"lease": str(lease), "error": str(error)}
-            _logger.warning("returning a lease", exc_info=not is_expected, extra=fields)
-            self._faulted_at = time.monotonic()

@@ -1,224 +1,216 @@
-"""Runs one host's leases: it compiles, samples or estimates, and commits the results."""
+"""Runs one lease: it compiles, samples or estimates, and reports the results."""
 
 import asyncio
-import contextlib
-import weakref
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
-from typing import Literal
+import logging
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
 
-from qpunet.errors import RefusalError, StorageFullError, UnavailableError
-from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+import msgspec
+
+from qpunet.errors import RefusalError, UnavailableError
+from qpunet.gangs.batch_program import BatchFailedError, BatchProgram, ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
-from qpunet.ledger.entries import (
-    CommitBatch,
-    CommitEstimateRun,
-    CommitPlan,
-    EndConfiguration,
-    EndEstimate,
-    ReuseBatches,
-    ReuseConfiguration,
-)
-from qpunet.ledger.model import ConfigurationKey, Phase
-from qpunet.ledger.reuse import can_complete
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.leases import SHOTS_PER_RUN, Lease, Usage
-from qpunet.worker.prepared_programs import Prepared, PreparedPrograms
-from qpunet.worker.programs import EngineVersionError, ProgramBuilder
+from qpunet.leases import reports
+from qpunet.leases.channel import LeaseChannel
+from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
+from qpunet.spec.optional_decoders import is_optional_decoder
+from qpunet.spec.plans import ConfigurationKey, Phase
+from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
+from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
+from qpunet.worker.programs import ProgramBuilder, read_compressed_model
 from qpunet.worker.subprocess_tasks import EstimateRun, EstimateTask
-from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
+from qpunet.worker.subprocesses import (
+    CpuAccount,
+    SubprocessPool,
+    SubprocessUnavailableError,
+    TaskFailedError,
+    UnsupportedTaskError,
+)
 
-_RETRY_DELAY_S = 0.1
+_logger = logging.getLogger(__name__)
 
-_SamplingEntry = CommitPlan | CommitBatch | ReuseConfiguration | ReuseBatches | EndConfiguration
-_EstimateEntry = CommitEstimateRun | EndEstimate
+_TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError, SubprocessUnavailableError)
 
 
-@dataclass(eq=False)
-class _Compilation:
-    key: ConfigurationKey
-    user: str
+@dataclass(frozen=True)
+class LeaseResources:
+    """What all leases of an executor share."""
+
+    info: reports.ExecutorInfo
+    nodes: NodePool
+    subprocesses: SubprocessPool
+    builder: ProgramBuilder
+    prepared: PreparedPrograms
+
+
+@dataclass
+class _Member:
+    source: Source
     account: CpuAccount
-    reported_seconds: float = 0.0
+    batches: BatchSequence | None = None
+    task: asyncio.Task[object] = field(init=False)
 
-    def take_usage(self, is_finished: bool) -> Usage:
-        total_seconds = self.account.seconds
-        seconds, self.reported_seconds = total_seconds - self.reported_seconds, total_seconds
-        return Usage(self.key, self.user, "compile", seconds, 0, total_seconds * is_finished)
+
+class _DecoderChoice(msgspec.Struct):
+    decoder: str = "auto"
 
 
 class LeaseRunner:
-    """The executor calls `run_lease` in one task for each lease.
+    """Starts one task for each member of `lease`, which ends, fails or is cancelled by itself.
 
     Attributes:
-        usage: the CPU time that the leader has not acknowledged. The executor removes entries.
+        members: those that have not ended.
     """
 
     def __init__(
         self,
-        host: LedgerHost,
-        nodes: NodePool,
-        subprocesses: SubprocessPool,
-        builder: ProgramBuilder,
+        lease: Lease,
+        channel: LeaseChannel,
+        resources: LeaseResources,
+        queue_report: Callable[["LeaseRunner", reports.Report], None],
     ) -> None:
-        self.prepared = PreparedPrograms()
-        self.usage: list[Usage] = []
-        self._host = host
-        self._nodes = nodes
-        self._subprocesses = subprocesses
-        self._builder = builder
-        self._compilations: set[_Compilation] = set()
-        self._prepare_locks = weakref.WeakValueDictionary[ConfigurationKey, asyncio.Lock]()
+        self.lease = lease
+        self.members: dict[ConfigurationKey, _Member] = {}
+        self._channel = channel
+        self._resources = resources
+        self._queue_report = partial(queue_report, self)
+        self._compile_slots = asyncio.Semaphore(resources.info.compile_slot_count)
+        if isinstance(lease, PlanLease):
+            member = _Member(lease.source, CpuAccount(lease.is_urgent))
+            self._start_member(member, self._find_plan(member, lease))
+        elif isinstance(lease, PrepareLease):
+            member = _Member(lease.programs.source, CpuAccount(lease.is_urgent))
+            self._start_member(member, self._prepare_programs(member, lease.programs, lease.phase))
+        else:
+            barrier = BatchBarrier(resources.nodes, lease, len(lease.members))
+            for programs in lease.members:
+                batches = BatchSequence(barrier) if lease.phase == "sample" else None
+                member = _Member(programs.source, CpuAccount(is_urgent=False), batches)
+                self._start_member(member, self._run_batches(member, programs, lease))
 
-    def collect_compile_usage(self) -> None:
-        """Add what the running compilations have used since the last call to `usage`."""
-        parts = (compilation.take_usage(is_finished=False) for compilation in self._compilations)
-        self.usage += (usage for usage in parts if usage.cpu_seconds)
+    def cancel(self, key: ConfigurationKey | None = None) -> None:
+        """Stop the member `key`, or all members."""
+        for member_key, member in self.members.items():
+            if key in (None, member_key):
+                member.task.cancel()
 
-    async def run_lease(self, lease: Lease, release_cores: Callable[[], None]) -> None:
-        """Run `lease`, and call `release_cores` once it only waits for its commits.
+    def report_progress(self) -> None:
+        """Report each member's CPU time so far."""
+        for member in self.members.values():
+            self._report_member_progress(member)
 
-        A fault of the configuration ends its sampling or its estimate. Any other fault is raised.
-        """
-        key, phase = lease.key, self._host.state.get_phase(lease.key)
-        if phase is None:
-            return
-        try:
-            if lease.kind == "compile":
-                await self._compile_plan(key, phase)
-            elif lease.kind == "reuse":
-                release_cores()
-                await self._append_entry(ReuseBatches(key, lease.indices))
-            elif lease.kind == phase:
-                await self._run_batches(lease, phase, release_cores)
-        except RefusalError as error:
-            await self._end_phase(key, phase, "refused", str(error))
-        except TaskFailedError as error:
-            action = "compile" if phase == "sample" else "estimate"
-            await self._end_phase(key, phase, "failed", f"cannot {action}: {error}")
-        except (BatchFailedError, EngineVersionError) as error:
-            await self._end_phase(key, phase, "failed", str(error))
+    def _report_member_progress(self, member: _Member) -> None:
+        batches, key = member.batches, member.source.key
+        cpu_seconds = member.account.seconds + (batches.cpu_seconds if batches else 0)
+        shot_count = batches.batch.decoded_shot_count if batches and batches.batch else 0
+        self._queue_report(reports.Progress(self.lease.lease_id, key, cpu_seconds, shot_count))
 
-    @contextlib.contextmanager
-    def _charge_compilation(self, key: ConfigurationKey) -> Iterator[CpuAccount]:
-        """Report the CPU time of the yielded account as it grows, however the block ends."""
-        sweep = self._host.state.sweeps[key.sweep_id]
-        is_first = all(other.key.sweep_id != key.sweep_id for other in self._compilations)
-        account = CpuAccount(is_urgent=is_first and sweep.committed_shots == sweep.reused_shots)
-        compilation = _Compilation(key, sweep.owner, account)
-        self._compilations.add(compilation)
-        is_finished = False
-        try:
-            yield account
-            is_finished = True
-        finally:
-            self._compilations.remove(compilation)
-            if account.seconds:
-                self.usage.append(compilation.take_usage(is_finished))
+    def _start_member(self, member: _Member, work: Coroutine[Any, Any, object]) -> None:
+        self.members[member.source.key] = member
+        member.task = asyncio.create_task(work)
+        member.task.add_done_callback(lambda _: self._end_member(member))
 
-    async def _compile_plan(self, key: ConfigurationKey, phase: Phase) -> None:
-        await self._reuse_configuration(key)
-        async with contextlib.AsyncExitStack() as cached_programs:
-            if not self._host.state.get_plan(key):
-                with self._charge_compilation(key) as account:
-                    search = self._builder.search_plan(key, account)
-                    plan, decoder_model = await cached_programs.enter_async_context(search)
-                await self._append_entry(CommitPlan(key, plan), [decoder_model])
-            if self._host.state.get_phase(key) == phase:
-                await self._prepare_programs(key, phase)
+    def _end_member(self, member: _Member) -> None:
+        if member.batches:
+            member.batches.close()
+        self._report_member_progress(member)
+        if not member.task.cancelled() and (error := member.task.exception()):
+            self._queue_report(self._describe_failure(member.source.key, error))
+        del self.members[member.source.key]
+        if not self.members:
+            self._queue_report(reports.LeaseEnded(self.lease.lease_id))
 
-    async def _reuse_configuration(self, key: ConfigurationKey) -> None:
-        """Complete a queued configuration without compiling, if the ledger has all its batches."""
-        state = self._host.state
-        status = state.active_statuses.get(key)
-        if status and status.state == "queued" and (source := self._builder.find_plan_source(key)):
-            source_key, plan = source
-            if can_complete(state, status, plan):
-                await self._append_entry(ReuseConfiguration(key, source_key))
+    def _describe_failure(
+        self, key: ConfigurationKey, error: BaseException
+    ) -> reports.MemberFailed:
+        create_report = partial(reports.MemberFailed, self.lease.lease_id, key)
+        if isinstance(error, RefusalError):
+            return create_report("refused", str(error))
+        if isinstance(error, BatchFailedError):
+            return create_report("failed", str(error))
+        if isinstance(error, UnsupportedTaskError):
+            return create_report("unsupported", str(error), error.required_memory_bytes)
+        if isinstance(error, TaskFailedError):
+            is_estimate = not isinstance(self.lease, PlanLease) and self.lease.phase == "estimate"
+            action = "estimate" if is_estimate else "compile"
+            return create_report("failed", f"cannot {action}: {error}")
+        _logger.warning(
+            "returning a lease",
+            exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,
+            extra={"configuration": key, "error": str(error)},
+        )
+        return create_report("transient", str(error))
 
-    async def _prepare_programs(self, key: ConfigurationKey, phase: Phase) -> Prepared:
-        """Return the programs of the committed plan, which need not be the one found here."""
-        async with self._prepare_locks.setdefault(key, asyncio.Lock()):
-            if prepared := self.prepared.get(key):
-                return prepared
-            plan = self._host.state.get_plan(key)
-            assert plan is not None
-            with self._charge_compilation(key) as account:
-                directory = await self._builder.open_programs(key, plan, account, phase)
-            return self.prepared.add(key, plan, phase, directory)
+    def _require_decoder(self, source: Source) -> None:
+        name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
+        if is_optional_decoder(name) and name not in self._resources.info.decoders:
+            raise UnsupportedTaskError(f'decoder "{name}" is not installed')
 
-    async def _run_batches(
-        self, lease: Lease, phase: Phase, release_cores: Callable[[], None]
-    ) -> None:
-        """Run the batches or runs in sequence. Their commits overlap with the following ones."""
-        key, owner = lease.key, self._host.state.sweeps[lease.key.sweep_id].owner
-        prepared = await self._prepare_programs(key, phase)
-        run_batch = self._sample_batch if phase == "sample" else self._execute_estimate_run
-        commits: list[asyncio.Task[None]] = []
-        account, shot_count = CpuAccount(is_urgent=False), 0
+    async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
+        self._require_decoder(lease.source)
+        builder, fetch_file = self._resources.builder, self._channel.fetch_file
+        plan, directory = await builder.find_plan(
+            lease,
+            fetch_file,
+            member.account,
+            lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
+        )
+        self._resources.prepared.retain(lease.source.key, directory)
+        assert plan.decoder_digest is not None
+        model = await asyncio.to_thread(read_compressed_model, directory.path)
+        await self._channel.store_file(lease.lease_id, plan.decoder_digest, model)
+        self._queue_report(reports.PlanFound(lease.lease_id, plan))
+
+    async def _prepare_programs(
+        self, member: _Member, programs: Programs, phase: Phase
+    ) -> OpenPrograms:
+        prepared = self._resources.prepared
+        async with prepared.get_lock(programs.source.key):
+            if (entry := prepared.get_entry(programs, phase)) is None:
+                self._require_decoder(programs.source)
+                async with self._compile_slots:
+                    directory = await self._resources.builder.open_programs(
+                        programs, phase, self._channel.fetch_file, member.account
+                    )
+                entry = prepared.add_entry(programs, phase, directory)
+                self._report_member_progress(member)  # It sends `Prepared` without delay.
+        prepared.changed_keys.add(programs.source.key)
+        return entry
+
+    async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
+        key, prepared = programs.source.key, self._resources.prepared
+        entry = await self._prepare_programs(member, programs, lease.phase)
         try:
             for index in lease.indices:
-                entry = await run_batch(key, prepared, index, account)
-                commits.append(asyncio.create_task(self._append_entry(entry)))
-                shot_count += (
-                    entry.result.shot_count if isinstance(entry, CommitBatch) else SHOTS_PER_RUN
-                )
-            release_cores()
-            await asyncio.gather(*commits)
+                if member.batches:
+                    await self._sample_batch(key, member.batches, entry.program, index)
+                else:
+                    await self._execute_estimate_run(key, member.account, entry.program, index)
         except ProgramUnavailableError:
-            if self.prepared.get(key) is prepared:
-                prepared.directory.delete()
-                self.prepared.release(key)
+            if prepared.entries.get(key) is entry:
+                entry.directory.delete()
+                prepared.release(key)
             raise
-        finally:
-            for commit in commits:
-                commit.cancel()
-            if account.seconds:
-                self.usage.append(Usage(key, owner, phase, account.seconds, shot_count))
+        except BatchFailedError as error:
+            required_bytes = entry.program.estimate_memory_bytes(lease.shot_count)
+            if required_bytes > self._resources.info.memory_bytes:
+                raise UnsupportedTaskError(str(error), required_bytes) from error
+            raise
 
     async def _sample_batch(
-        self, key: ConfigurationKey, prepared: Prepared, index: int, account: CpuAccount
-    ) -> CommitBatch | CommitEstimateRun:
-        state = self._host.state
-        shot_count = state.active_statuses[key].get_shot_count(index)
-        owner = state.sweeps[key.sweep_id].owner
-        result = await self._nodes.run_batch(prepared.program, index, shot_count, user=owner)
-        account.seconds += (
-            sum(n for name, n in result.costs.items() if name.endswith("_cpu_ns")) / 1e9
-        )
-        return CommitBatch(key, index, prepared.program_digest, result)
+        self, key: ConfigurationKey, batches: BatchSequence, program: BatchProgram, index: int
+    ) -> None:
+        result = await batches.run_batch(program, index)
+        self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
+        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
 
     async def _execute_estimate_run(
-        self, key: ConfigurationKey, prepared: Prepared, index: int, account: CpuAccount
-    ) -> CommitBatch | CommitEstimateRun:
-        program = prepared.program
+        self, key: ConfigurationKey, account: CpuAccount, program: BatchProgram, index: int
+    ) -> None:
         if not program.directory.is_dir():
             raise ProgramUnavailableError(f"{program.directory} was deleted")
         task = EstimateTask(str(program.directory), program.stream_key, index)
-        run = await self._subprocesses.run(task, EstimateRun, account)
-        return CommitEstimateRun(key, prepared.runs_key, index, run.result)
-
-    async def _end_phase(
-        self, key: ConfigurationKey, phase: Phase, state: Literal["refused", "failed"], reason: str
-    ) -> None:
-        if phase == "sample":
-            await self._append_entry(EndConfiguration(key, state, reason))
-        else:
-            await self._append_entry(EndEstimate(key, state, reason))
-
-    async def _append_entry(
-        self, entry: _SamplingEntry | _EstimateEntry, blobs: Sequence[bytes] = ()
-    ) -> None:
-        """Retry until the outcome is known. A rejection would recur, so it ends the work."""
-        while True:
-            try:
-                outcome = await self._host.append(entry, blobs)
-                break
-            except UnavailableError as error:
-                if blobs and isinstance(error, StorageFullError):
-                    raise  # Another host may have space for the blobs.
-                await asyncio.sleep(_RETRY_DELAY_S)
-        phase: Phase = "estimate" if isinstance(entry, _EstimateEntry) else "sample"
-        if outcome.status == "rejected" and self._host.state.get_phase(entry.key) == phase:
-            reason = f"the ledger rejected a result: {outcome.reason}"
-            await self._end_phase(entry.key, phase, "failed", reason)
+        run = await self._resources.subprocesses.run(task, EstimateRun, account)
+        self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

@@ -1,5 +1,8 @@
-"""The programs that a host holds open for unfinished configurations."""
+"""The programs that an executor holds open for unfinished configurations."""
 
+import asyncio
+import time
+import weakref
 from collections import OrderedDict
 from collections.abc import Container
 from dataclasses import dataclass
@@ -7,64 +10,96 @@ from dataclasses import dataclass
 import msgspec
 
 from qpunet.gangs.batch_program import BatchProgram
-from qpunet.ledger.model import ConfigurationKey, Phase, Plan
-from qpunet.scheduler.reuse_keys import format_runs_key
+from qpunet.leases.orders import Programs
+from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 from qpunet.worker.program_cache import ProgramDirectory, list_directory_names
 from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 
 MAX_PREPARED_COUNT = 128
-"""Bounds a host's descriptors, disk space and reports, however many configurations are running."""
+"""Bounds an executor's descriptors and disk space, however many configurations are running."""
+
+_RETENTION_S = 30.0
+"""The longest time for which a new plan's directory stays open while the plan commits."""
 
 
 @dataclass(frozen=True)
-class Prepared:
-    """The programs of a plan, with what `phase` needs."""
+class OpenPrograms:
+    """The programs of `plan`, with what `phase` needs."""
 
     directory: ProgramDirectory
     program: BatchProgram
-    program_digest: str
-    runs_key: str
+    plan: Plan
     phase: Phase
 
 
+def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
+    """Describe the programs of `plan` in `directory` for a node pool."""
+    manifest = msgspec.json.decode(
+        (directory.path / MANIFEST_FILE_NAME).read_bytes(), type=Manifest
+    )
+    return BatchProgram(
+        key=list_directory_names(plan).with_decoder,
+        directory=directory.path,
+        stream_key=plan.stream_key,
+        batch_size=plan.batch_size,
+        timeline_digest=plan.timeline_digest or "",
+        **msgspec.structs.asdict(manifest),
+    )
+
+
 class PreparedPrograms:
-    """Owns the directories in `entries`, which has the least recently used first."""
+    """Owns the directories in `entries`, which has the least recently used first.
+
+    Attributes:
+        changed_keys: those whose entry was added or removed. The executor empties it.
+    """
 
     def __init__(self) -> None:
-        self.entries: OrderedDict[ConfigurationKey, Prepared] = OrderedDict()
+        self.entries: OrderedDict[ConfigurationKey, OpenPrograms] = OrderedDict()
+        self.changed_keys: set[ConfigurationKey] = set()
+        self._retained: dict[ConfigurationKey, tuple[float, ProgramDirectory]] = {}
+        self._locks = weakref.WeakValueDictionary[ConfigurationKey, asyncio.Lock]()
 
-    def get(self, key: ConfigurationKey) -> Prepared | None:
-        """Return the programs of `key` and mark them as used, or return None."""
-        if key in self.entries:
-            self.entries.move_to_end(key)
-        return self.entries.get(key)
+    def get_lock(self, key: ConfigurationKey) -> asyncio.Lock:
+        """Return the lock under which the programs of `key` are built."""
+        return self._locks.setdefault(key, asyncio.Lock())
 
-    def add(
-        self, key: ConfigurationKey, plan: Plan, phase: Phase, directory: ProgramDirectory
-    ) -> Prepared:
+    def get_entry(self, programs: Programs, phase: Phase) -> OpenPrograms | None:
+        """Return `programs` and mark them as used, if they are open for `phase`."""
+        entry = self.entries.get(programs.source.key)
+        if entry is None or (entry.plan, entry.phase) != (programs.plan, phase):
+            return None
+        self.entries.move_to_end(programs.source.key)
+        return entry
+
+    def add_entry(
+        self, programs: Programs, phase: Phase, directory: ProgramDirectory
+    ) -> OpenPrograms:
         """Take over the open `directory`."""
-        manifest_path = directory.path / MANIFEST_FILE_NAME
-        manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
-        program = BatchProgram(
-            key=list_directory_names(plan).with_decoder,
-            directory=directory.path,
-            stream_key=plan.stream_key,
-            batch_size=plan.batch_size,
-            **msgspec.structs.asdict(manifest),
-        )
+        key, plan = programs.source.key, programs.plan
+        self.retain(key, directory)
+        entry = OpenPrograms(directory, load_batch_program(plan, directory), plan, phase)
+        del self._retained[key]
+        self.entries[key] = entry
+        return entry
+
+    def retain(self, key: ConfigurationKey, directory: ProgramDirectory) -> None:
+        """Take over the open `directory`, so that it is not evicted before `key` gets an entry."""
         self.release(key)
-        self.entries[key] = Prepared(
-            directory, program, plan.program_digest, format_runs_key(key, plan), phase
-        )
-        return self.entries[key]
+        self._retained[key] = time.monotonic() + _RETENTION_S, directory
 
     def release(self, key: ConfigurationKey) -> None:
         """Close the directory of `key`, if there is one."""
-        if prepared := self.entries.pop(key, None):
-            prepared.directory.close()
+        self.changed_keys.add(key)
+        if entry := self.entries.pop(key, None):
+            entry.directory.close()
+        if key in self._retained:
+            self._retained.pop(key)[1].close()
 
-    def release_oldest(self, leased_keys: Container[ConfigurationKey]) -> None:
-        """Release the entries beyond `MAX_PREPARED_COUNT`, except for `leased_keys`."""
-        for key in list(self.entries)[:-MAX_PREPARED_COUNT]:
+    def release_unused(self, leased_keys: Container[ConfigurationKey]) -> None:
+        """Release what exceeds `MAX_PREPARED_COUNT` or the retention, except for `leased_keys`."""
+        now = time.monotonic()
+        expired_keys = [key for key, (deadline, _) in self._retained.items() if deadline < now]
+        for key in list(self.entries)[:-MAX_PREPARED_COUNT] + expired_keys:
             if key not in leased_keys:
                 self.release(key)

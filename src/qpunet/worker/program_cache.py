@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from qpunet.ledger.model import Plan
+from qpunet.spec.plans import Plan
 
 _RETAINED_DIRECTORY_COUNT = 16
 

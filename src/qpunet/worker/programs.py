@@ -2,186 +2,165 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 
-from qpunet.engine.version import ENGINE_VERSION
-from qpunet.errors import QpunetError, UnavailableError
-from qpunet.ledger.model import ConfigurationKey, Phase, Plan
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.reuse_keys import add_reuse_keys, compute_input_digest
-from qpunet.spec.aliases import SampleKind
+from msgspec.structs import replace
+
+from qpunet.errors import UnavailableError
+from qpunet.leases.orders import PlanLease, Programs, Source
+from qpunet.network.compression import compress_blob, decompress_blob
+from qpunet.spec.plans import Phase, Plan
 from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
-from qpunet.worker.program_transfer import ProgramTransfer
 from qpunet.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
     Compilation,
     CompileTask,
     ExtraFile,
-    PlanExport,
-    PlanExportTask,
-    Samples,
-    SampleTask,
+    Search,
+    SearchTask,
 )
-from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, TaskFailedError
+from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, UnsupportedTaskError
+
+FileFetcher = Callable[[str], Awaitable[bytes]]
+"""Returns the compressed file with a digest, as `LeaseChannel.fetch_file` does."""
 
 
-class EngineVersionError(QpunetError):
-    """A committed plan belongs to another engine version, whose shots this one cannot produce."""
+def read_compressed_model(directory: Path) -> bytes:
+    """Return the decoder model in `directory`, for `LeaseChannel.store_file`. This blocks."""
+    return compress_blob((directory / MODEL_FILE_NAME).read_bytes())
 
 
-def _check_engine_version(plan: Plan) -> None:
-    if plan.engine_version != ENGINE_VERSION:
-        raise EngineVersionError(
-            f"the configuration was planned by engine version {plan.engine_version}, and this "
-            f"cluster has version {ENGINE_VERSION}, which cannot continue, replay or estimate it. "
-            "Its committed counts stay valid; submit it again to run it on the current engine"
-        )
+async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | None:
+    if digest is None:
+        return None
+    content = await asyncio.to_thread(decompress_blob, digest, await fetch_file(digest))
+    if content is None:
+        raise UnavailableError(f"the host's copy of file {digest} is corrupt")
+    return content
 
 
 class ProgramBuilder:
-    """Compiles into `cache`. Every method may raise what `SubprocessPool.run` does."""
+    """Compiles into `cache`. The caller closes the directory that a method returns.
 
-    def __init__(self, host: LedgerHost, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
-        self._host = host
+    Every method may raise what `SubprocessPool.run` and `fetch_file` do.
+    """
+
+    def __init__(self, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
         self._subprocesses = subprocesses
         self._cache = cache
-        self._transfer = ProgramTransfer(host, cache, self._rebuild_for_peer)
 
-    def find_plan_source(self, key: ConfigurationKey) -> tuple[ConfigurationKey, Plan] | None:
-        """Return an earlier configuration with the same input to the compiler, and its plan."""
-        state = self._host.state
-        input_digest = compute_input_digest(state.get_spec(key).configuration_json)
-        source_key = state.plan_sources.get(input_digest) if input_digest else None
-        if source_key and (plan := state.get_plan(source_key)):
-            return source_key, plan
-        return None
+    async def find_plan(
+        self,
+        lease: PlanLease,
+        fetch_file: FileFetcher,
+        account: CpuAccount,
+        share_search: Callable[[bytes], None],
+    ) -> tuple[Plan, ProgramDirectory]:
+        """Return a new plan and its programs. `share_search` gets a new search's result at once."""
+        task = await self._create_task(lease.source, fetch_file)
+        search_result = lease.search_result
+        if not (search_result or lease.serialized_plan or task.plan_file):
+            search = SearchTask(
+                task.configuration_json, task.circuit, task.cache_directory, lease.thread_count
+            )
+            search_result = (await self._subprocesses.run(search, Search, account)).content
+            share_search(search_result)
+        task = replace(
+            task,
+            serialized_plan=lease.serialized_plan,
+            search_result=search_result,
+            thread_count=lease.thread_count,
+        )
+        return await self.compile_plan(task, account)
 
-    @contextlib.asynccontextmanager
-    async def search_plan(
-        self, key: ConfigurationKey, account: CpuAccount
-    ) -> AsyncIterator[tuple[Plan, bytes]]:
-        """Yield a plan and its decoder model, while the cache holds them."""
-        reused = None
-        if source := self.find_plan_source(key):
-            # A machine that builds other bits searches for its own plan.
-            with contextlib.suppress(TaskFailedError, UnavailableError):
-                reused = await self.open_programs(*source, account)
-        with reused or self._cache.create_directory() as directory:
-            if source and reused:
-                plan = source[1]
-            else:
-                found = await self._compile_programs(
-                    key, directory, account, None, ["decoder_model"]
-                )
-                assert found.plan is not None
-                plan = add_reuse_keys(found.plan, self._host.state.get_spec(key).configuration_json)
-                self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
-            yield plan, await asyncio.to_thread((directory.path / MODEL_FILE_NAME).read_bytes)
+    async def compile_plan(
+        self, task: CompileTask, account: CpuAccount
+    ) -> tuple[Plan, ProgramDirectory]:
+        """Run `task` in a new directory, and return its plan and that directory."""
+        with contextlib.ExitStack() as cleanup:
+            directory = cleanup.enter_context(self._cache.create_directory())
+            task = replace(task, output_directory=str(directory.path))
+            plan = (await self._subprocesses.run(task, Compilation, account)).plan
+            assert plan is not None
+            self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
+            cleanup.pop_all()
+        return plan, directory
 
     async def open_programs(
-        self, key: ConfigurationKey, plan: Plan, account: CpuAccount, phase: Phase = "sample"
+        self, programs: Programs, phase: Phase, fetch_file: FileFetcher, account: CpuAccount
     ) -> ProgramDirectory:
         """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
-        _check_engine_version(plan)
-        names = list_directory_names(plan)
+        plan, names = programs.plan, list_directory_names(programs.plan)
         name = names.with_decoder if phase == "sample" else names.with_estimation_file
         if directory := self._cache.open_directory(name):
             return directory
-        extra_files: list[ExtraFile] = [] if phase == "sample" else ["estimation"]
-        with contextlib.ExitStack() as cleanup:
-            directory = cleanup.enter_context(self._cache.create_directory())
-            if plan.decoder_digest in self._host.state.blob_references.rows:
-                model = await self._host.get_blob(plan.decoder_digest)
-                await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
-            else:
-                extra_files.append("decoder_model")
-            await self._rebuild_programs(key, plan, directory, account, extra_files)
-            self._cache.publish_directory(directory, name)
-            cleanup.pop_all()
-        return directory
+        files: list[ExtraFile] = [] if phase == "sample" else ["estimation"]
+        if not programs.has_decoder_file:
+            files.append("decoder_model")
+        model_digest = plan.decoder_digest if programs.has_decoder_file else None
+        return await self._rebuild_programs(
+            programs, name, files, fetch_file, account, model_digest
+        )
 
-    async def replay_batch(
-        self, key: ConfigurationKey, batch_index: int, kind: SampleKind
-    ) -> Samples:
-        """Return the shots of a committed batch, checked against its committed digest."""
-        state = self._host.state
-        plan, status = state.get_plan(key), state.get_status(key)
-        digest = state.get_batch_digest(key, batch_index)
-        assert plan and status and digest
-        _check_engine_version(plan)
-        needs_reference_sample = kind == "measurements"
-        names = list_directory_names(plan)
-        name = names.with_reference_sample if needs_reference_sample else names.plain
-        cached = self._cache.open_directory(name)
-        with cached or self._cache.create_directory() as directory:
-            if cached is None:
-                files: list[ExtraFile] = ["reference_sample"] if needs_reference_sample else []
-                await self._rebuild_programs(key, plan, directory, CpuAccount(), files)
-                self._cache.publish_directory(directory, name)
-            shot_count = status.get_shot_count(batch_index)
-            task = SampleTask(
-                str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
-            )
-            return await self._subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
-
-    async def export_plan(self, key: ConfigurationKey, plan: Plan) -> PlanExport:
-        """Return the plan file of a committed plan, whatever its engine version."""
-        spec = self._host.state.get_spec(key)
-        circuit = await self._host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
-        task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
-        return await self._subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))
-
-    async def _rebuild_for_peer(self, key: ConfigurationKey, plan: Plan) -> None:
-        with self._cache.create_directory() as directory:
-            rebuilt = await self._compile_programs(
-                key, directory, CpuAccount(), plan.serialized_plan, []
-            )
-            if rebuilt.program_digest != plan.program_digest:
-                raise TaskFailedError(f"the rebuilt programs have digest {rebuilt.program_digest}")
-            self._cache.publish_directory(directory, list_directory_names(plan).plain)
+    async def open_replay_programs(
+        self, programs: Programs, fetch_file: FileFetcher, *, with_reference_sample: bool
+    ) -> ProgramDirectory:
+        """Return the files that a `SampleTask` needs, from the cache or rebuilt."""
+        names = list_directory_names(programs.plan)
+        name = names.with_reference_sample if with_reference_sample else names.plain
+        files: list[ExtraFile] = ["reference_sample"] if with_reference_sample else []
+        return self._cache.open_directory(name) or await self._rebuild_programs(
+            programs, name, files, fetch_file, CpuAccount(), None
+        )
 
     async def _rebuild_programs(
         self,
-        key: ConfigurationKey,
-        plan: Plan,
-        directory: ProgramDirectory,
-        account: CpuAccount,
+        programs: Programs,
+        directory_name: str,
         extra_files: list[ExtraFile],
-    ) -> None:
-        rebuilt = await self._compile_programs(
-            key, directory, account, plan.serialized_plan, extra_files
+        fetch_file: FileFetcher,
+        account: CpuAccount,
+        model_digest: str | None,
+    ) -> ProgramDirectory:
+        plan = programs.plan
+        task, serialized_plan, model = await asyncio.gather(
+            self._create_task(programs.source, fetch_file),
+            _read_file(fetch_file, programs.serialized_plan_digest),
+            _read_file(fetch_file, model_digest),
         )
-        if rebuilt.decoder_digest not in (None, plan.decoder_digest):
-            raise TaskFailedError(
-                f"{self._host.name} rebuilt the decoder model as {rebuilt.decoder_digest}, "
-                f"but the shots were decoded with {plan.decoder_digest}"
+        with contextlib.ExitStack() as cleanup:
+            directory = cleanup.enter_context(self._cache.create_directory())
+            if model is not None:
+                await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
+            del model
+            task = replace(
+                task,
+                output_directory=str(directory.path),
+                serialized_plan=serialized_plan,
+                extra_files=tuple(extra_files),
+                is_committed=True,
             )
-        # The extra files do not depend on the programs, and so stay.
-        if (
-            rebuilt.program_digest != plan.program_digest
-            and not await self._transfer.fetch_programs(key, plan, directory.path)
-        ):
-            raise TaskFailedError(
-                f"{self._host.name} rebuilt programs with digest {rebuilt.program_digest}, but "
-                f"the committed plan has {plan.program_digest}, and no other host can build those"
-            )
+            rebuilt = await self._subprocesses.run(task, Compilation, account)
+            for part, digest, expected in (
+                ("programs", rebuilt.program_digest, plan.program_digest),
+                ("decoder model", rebuilt.decoder_digest, plan.decoder_digest),
+            ):
+                if digest not in (None, expected):
+                    raise UnsupportedTaskError(
+                        f"this machine rebuilds the {part} with digest {digest}, "
+                        f"but the committed plan has {expected}"
+                    )
+            self._cache.publish_directory(directory, directory_name)
+            cleanup.pop_all()
+        return directory
 
-    async def _compile_programs(
-        self,
-        key: ConfigurationKey,
-        directory: ProgramDirectory,
-        account: CpuAccount,
-        serialized_plan: bytes | None,
-        extra_files: list[ExtraFile],
-    ) -> Compilation:
-        spec = self._host.state.get_spec(key)
-        task = CompileTask(
-            spec.configuration_json,
-            await self._host.get_blob(spec.circuit_digest) if spec.circuit_digest else None,
-            str(directory.path),
-            str(self._cache.stage_directory),
-            serialized_plan,
-            tuple(extra_files),
-            await self._host.get_blob(spec.plan_file_digest) if spec.plan_file_digest else None,
+    async def _create_task(self, source: Source, fetch_file: FileFetcher) -> CompileTask:
+        circuit, plan_file = await asyncio.gather(
+            _read_file(fetch_file, source.circuit_digest),
+            _read_file(fetch_file, source.plan_file_digest),
         )
-        return await self._subprocesses.run(task, Compilation, account)
+        stage_directory = str(self._cache.stage_directory)
+        return CompileTask(
+            source.configuration_json, circuit, "", stage_directory, plan_file=plan_file
+        )

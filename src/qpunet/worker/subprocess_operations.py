@@ -9,36 +9,42 @@ import numpy as np
 
 from qpunet.arrays import map_arrays
 from qpunet.decoding.readout import extract_samples, get_bit_count
+from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
 from qpunet.errors import QpunetError
 from qpunet.estimation.runs import Estimator
-from qpunet.ledger.model import Plan
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
+    run_search,
     write_decoder_file,
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
-from qpunet.spec.batches import combine_digests
+from qpunet.spec.batches import BatchResult, combine_digests
 from qpunet.spec.configuration import Configuration
+from qpunet.spec.plans import Plan
 from qpunet.worker.subprocess_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
+    BatchTask,
     Compilation,
     CompileTask,
     EstimateRun,
     EstimateTask,
+    LocalBatch,
     Manifest,
     PlanExport,
     PlanExportTask,
     Result,
     Samples,
     SampleTask,
+    Search,
+    SearchTask,
     Task,
 )
 
@@ -51,6 +57,14 @@ def run_task(task: Task) -> Result:
     if isinstance(task, EstimateTask):
         estimator = Estimator(Path(task.program_directory))
         return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
+    if isinstance(task, SearchTask):
+        configuration = Configuration.model_validate_json(task.configuration_json)
+        directory = Path(task.cache_directory)
+        return Search(
+            run_search(configuration, task.circuit, directory, thread_count=task.thread_count)
+        )
+    if isinstance(task, BatchTask):
+        return _run_local_batch(task)
     if isinstance(task, PlanExportTask):
         configuration = Configuration.model_validate_json(task.configuration_json)
         compiled = compile_configuration(
@@ -95,6 +109,7 @@ def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | Non
         compiled.batch_size,
         compiled.qpu_count,
         decoder_digest,
+        timeline_digest=compiled.timeline_digest,
     )
 
 
@@ -106,6 +121,8 @@ def _compile_programs(task: CompileTask) -> Compilation:
         Path(task.cache_directory),
         task.serialized_plan,
         plan_file_text=task.plan_file,
+        search_result=task.search_result,
+        thread_count=task.thread_count,
     )
     compiled.write_programs(directory)
     manifest = build_manifest(directory, compiled.qpu_count)
@@ -122,10 +139,18 @@ def _compile_programs(task: CompileTask) -> Compilation:
         write_estimation_file(compiled, directory)
     if "reference_sample" in task.extra_files:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
-    if task.serialized_plan:
+    if task.is_committed:
         return Compilation(compiled.program_digest, decoder_digest)
     plan = build_ledger_plan(compiled, decoder_digest)
     return Compilation(compiled.program_digest, decoder_digest, plan)
+
+
+def _run_local_batch(task: BatchTask) -> LocalBatch:
+    directory, batch_key = Path(task.program_directory), derive_batch_key(task.stream_key, 0)
+    records, qpu_records, link_statistics = run_batch(directory, batch_key, task.shot_count)
+    tallier = Tallier(map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin"))
+    tally = tallier.tally(records, task.shot_count)
+    return LocalBatch(BatchResult(task.shot_count, qpu_records, link_statistics, tally))
 
 
 def _replay_batch(task: SampleTask) -> Samples:

@@ -4,9 +4,10 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from qpunet.ledger.model import Plan
 from qpunet.spec.aliases import SampleKind
+from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import Plan
 
 MODEL_FILE_NAME = "model.bin"
 """The decoder model, from which a subprocess builds `decoder.bin`."""
@@ -31,8 +32,10 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     """Writes a configuration's programs to `output_directory`.
 
     Attributes:
-        serialized_plan: a committed plan's decisions, or None to search for a plan.
+        serialized_plan: a plan's decisions, or None to search for a plan.
         extra_files: what to build besides the programs.
+        search_result: the `Search.content` of a configuration with the same search.
+        is_committed: the ledger has the plan, so the result needs none.
     """
 
     configuration_json: str
@@ -42,6 +45,24 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     serialized_plan: bytes | None = None
     extra_files: tuple[ExtraFile, ...] = ("decoder_model",)
     plan_file: bytes | None = None
+    search_result: bytes | None = None
+    thread_count: int = 1
+    is_committed: bool = False
+
+
+class SearchTask(msgspec.Struct, frozen=True, tag=True):
+    """Runs the part of planning that similar configurations share."""
+
+    configuration_json: str
+    circuit: bytes | None
+    cache_directory: str
+    thread_count: int
+
+
+class Search(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `SearchTask`."""
+
+    content: bytes
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
@@ -53,6 +74,20 @@ class SampleTask(msgspec.Struct, frozen=True, tag=True):
     shot_count: int
     shot_digest: str
     kind: SampleKind
+
+
+class BatchTask(msgspec.Struct, frozen=True, tag=True):
+    """Samples and decodes batch 0 without nodes."""
+
+    program_directory: str
+    stream_key: int
+    shot_count: int
+
+
+class LocalBatch(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `BatchTask`."""
+
+    result: BatchResult
 
 
 class EstimateTask(msgspec.Struct, frozen=True, tag=True):
@@ -109,8 +144,8 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = CompileTask | SampleTask | EstimateTask | PlanExportTask
-Result = Compilation | Samples | EstimateRun | PlanExport
+Task = SearchTask | CompileTask | SampleTask | BatchTask | EstimateTask | PlanExportTask
+Result = Search | Compilation | Samples | LocalBatch | EstimateRun | PlanExport
 
 
 class SubprocessReply(msgspec.Struct, Generic[AnyResult], frozen=True):

@@ -51,6 +51,14 @@ class TaskFailedError(QpunetError):
     """The task fails on any host. The message is the reason."""
 
 
+class UnsupportedTaskError(QpunetError):
+    """This machine cannot run the task, but one with more memory or other libraries might."""
+
+    def __init__(self, message: str, required_memory_bytes: int = 0) -> None:
+        super().__init__(message)
+        self.required_memory_bytes = required_memory_bytes
+
+
 @dataclass
 class CpuAccount:
     """The CPU time of some tasks, which grows while they run and stays if they are cancelled.
@@ -265,9 +273,10 @@ class SubprocessPool:
                 subprocess.lower_priority()
         if subprocess.has_priority_group and subprocess.keeps_priority is False:
             subprocess.lower_group_priority()
-        if process.memory_info().rss > self._memory_limit_bytes:
+        if (memory_bytes := process.memory_info().rss) > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
-            subprocess.kill(TaskFailedError(f"it needs more than the memory limit of {limit}"))
+            message = f"a subprocess needs more than the memory limit of {limit}"
+            subprocess.kill(UnsupportedTaskError(message, memory_bytes))
 
 
 def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:

@@ -1,4 +1,4 @@
-// The dashboard's tables of users' shares, hosts, and processes that died or restarted.
+// The dashboard's tables of users' shares, hosts, workers, and processes that died or restarted.
 "use strict";
 
 const ROLES = ["etcd", "qpu", "link", "decoder"];
@@ -28,8 +28,24 @@ function createHostTable({ hosts, processes }) {
     ["Host", (host) => host.host + (host.is_leader ? " (leader)" : ""), "name"],
     ["State", (host) => markUnhealthy([host], [host.state, host.reason].filter(Boolean).join(": ")), "name"],
     ...ROLES.map((role) => [role, (host) => describeRole(host, role)]),
+    ["Workers", (host) => formatNumber(host.worker_count)],
   ];
   return createTable(columns, hosts);
+}
+
+function createWorkerCard(groups) {
+  const columns = [
+    ["Workers", (group) => formatNumber(group.worker_count)],
+    ["Busy", (group) => formatNumber(group.busy_count)],
+    ["Cores each", (group) => formatNumber(group.cores)],
+    ["Memory limit", (group) => `${(group.memory_limit_bytes / 2 ** 30).toFixed(1)} GiB`],
+    ["Optional decoders", (group) => group.decoders.join(", ") || MISSING],
+  ];
+  const workerCount = formatNumber(sumValues(groups.map((group) => group.worker_count)));
+  const coreCount = formatNumber(sumValues(groups.map((group) => group.worker_count * group.cores)));
+  return groups.length
+    ? createCard("workers", `Workers: ${workerCount}, cores: ${coreCount}`, createTable(columns, groups))
+    : createCard("workers", "Workers", createBlock("muted", "No worker is connected."));
 }
 
 function createEventTable(events) {
@@ -52,6 +68,7 @@ function createClusterView({ cluster, queue, history }) {
       createCard("users", "CPU shares in the last minute", createShareTable(cluster.users)),
       createCard("hosts", "Node health", createHostTable(cluster)),
     ),
+    createWorkerCard(cluster.worker_groups),
     createSweepList("history", history),
     createCard("events", "Deaths and restarts", createEventTable(cluster.events)),
   ];

@@ -52,7 +52,7 @@ async function refreshSweep(sweepId) {
 async function refreshData() {
   const sweepId = getSetting("sweep");
   session.account ??= await fetchDocument("account");
-  if (!sweepId || !dashboard.cluster) dashboard.cluster = await fetchDocument("cluster");
+  if (!sweepId || !dashboard.cluster) dashboard.cluster = await fetchDocument("cluster?detail=false");
   if (sweepId) await refreshSweep(sweepId);
   else [dashboard.queue, dashboard.history] = await Promise.all(["queue", "history"].map(fetchSweepList));
   Object.assign(dashboard, { refreshedAt: new Date(), staleReason: "" });

@@ -1,0 +1,282 @@
+"""A host's end of workers' connections. `qpunet.worker.protocol` describes them."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from typing import NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from qpunet.errors import RefusalError, UnavailableError
+from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
+from qpunet.leases.reports import ExecutorInfo, Report
+from qpunet.ledger.model import hash_token
+from qpunet.ledger.worker_credentials import WorkerCredential
+from qpunet.network.concurrency import TaskSet, run_first
+from qpunet.network.streams import MessageStream
+from qpunet.network.transfer import receive_file, split_chunks
+from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.gateway import Gateway
+from qpunet.scheduler.session import Session
+from qpunet.worker import protocol
+from qpunet.worker.known_batch import compute_expected_digest
+from qpunet.worker.runtime import ComputeRuntime
+
+_logger = logging.getLogger(__name__)
+
+_HANDSHAKE_TIMEOUT_S = 20.0
+_MAX_UNREADY_S = 5.0
+"""A host without a leader for this long sends its workers to the others. Elections end sooner."""
+
+_MAX_NAME_LENGTH = 128
+_MAX_DECODER_COUNT = 64
+
+_HANDSHAKE = msgspec.msgpack.Decoder(protocol.OpenSession | protocol.AttachFiles)
+_REPORTS = msgspec.msgpack.Decoder(list[Report])
+_FILE_REQUEST = msgspec.msgpack.Decoder(protocol.FetchFile | protocol.StoreFile)
+
+
+class WorkerStatus(msgspec.Struct, frozen=True):
+    """A row of `workers` in the cluster's status."""
+
+    name: str
+    host: str
+    worker_file: str
+    cores: int
+    memory_limit_bytes: int
+    decoders: list[str]
+    connected_at: float
+    lease_count: int
+
+
+@dataclass(eq=False)
+class _Worker:
+    info: ExecutorInfo
+    credential: WorkerCredential
+    session: Session
+    messages: MessageStream
+    files: MessageStream | None = None
+    connected_at: float = field(default_factory=time.time)
+
+    def close(self) -> None:
+        self.session.close()
+        self.messages.close()
+        if self.files:
+            self.files.close()
+
+
+class WorkerEndpoint:
+    """Admits workers, and connects each one to a session of `gateway`.
+
+    Attributes:
+        event_counts: how many workers were `connected`, `disconnected` and `refused`.
+    """
+
+    def __init__(self, host: LedgerHost, gateway: Gateway, runtime: ComputeRuntime) -> None:
+        self.event_counts = Counter(dict.fromkeys(("connected", "disconnected", "refused"), 0))
+        self._host = host
+        self._gateway = gateway
+        self._runtime = runtime
+        self._versions = protocol.collect_versions()
+        self._known_batch: asyncio.Task[str] | None = None
+        self._workers: dict[str, _Worker] = {}
+        """By session secret."""
+        self._tasks = TaskSet()
+
+    def list_workers(self) -> list[WorkerStatus]:
+        """Return the workers that are connected to this host."""
+        return [
+            WorkerStatus(
+                worker.info.name,
+                self._host.name,
+                worker.credential.id,
+                worker.info.core_count,
+                worker.info.memory_bytes,
+                sorted(worker.info.decoders),
+                worker.connected_at,
+                worker.session.lease_count,
+            )
+            for worker in self._workers.values()
+        ]
+
+    async def serve(self) -> NoReturn:
+        """Send heartbeats while this host can serve. Cancellation closes every connection."""
+        ready_at = time.monotonic()
+        try:
+            while True:
+                await asyncio.sleep(REPORT_INTERVAL_S)
+                if self._host.get_status().is_ready:
+                    ready_at = time.monotonic()
+                for worker in self._workers.values():
+                    if time.monotonic() > ready_at + _MAX_UNREADY_S:
+                        worker.close()
+                    worker.messages.send(())
+        finally:
+            await self._tasks.cancel()
+
+    def accept_upgrade(
+        self, headers: Mapping[str, str], release_connection: Callable[[], None]
+    ) -> asyncio.Protocol:
+        """Return the protocol that answers an upgrade request with the lowercase `headers`.
+
+        Args:
+            release_connection: called once the worker is admitted or the connection has ended.
+        """
+
+        def start_serving(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            stream = MessageStream(reader, writer, protocol.MAX_MESSAGE_BYTES, _HANDSHAKE_TIMEOUT_S)
+            self._tasks.start(self._serve_connection(stream, headers, release_connection))
+
+        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), start_serving)
+
+    async def _serve_connection(
+        self, stream: MessageStream, headers: Mapping[str, str], release: Callable[[], None]
+    ) -> None:
+        with contextlib.closing(stream.writer), contextlib.suppress(OSError, UnavailableError):
+            try:
+                credential = await self._admit_worker(headers)
+            except (RefusalError, UnavailableError) as error:
+                self._send_error_reply(stream.writer, error)
+                return
+            finally:
+                release()
+            upgrade = f"Connection: Upgrade\r\nUpgrade: {protocol.UPGRADE_PROTOCOL}"
+            _send_http_reply(stream.writer, HTTPStatus.SWITCHING_PROTOCOLS, upgrade)
+            if isinstance(request := await stream.receive(_HANDSHAKE), protocol.OpenSession):
+                await self._serve_session(stream, request, credential)
+            elif (worker := self._workers.get(request.session_secret)) and not worker.files:
+                await self._serve_files(stream, worker)
+
+    async def _admit_worker(self, headers: Mapping[str, str]) -> WorkerCredential:
+        if not (status := self._host.get_status()).is_ready:
+            raise UnavailableError(f"host {status.name} is not ready: {status.reason}")
+        await self._host.synchronize()
+        token = headers.get("authorization", "").removeprefix("Bearer ")
+        credential = self._require_credential(hash_token(token))
+        try:
+            text = headers.get(protocol.VERSIONS_HEADER, "")
+            versions = {"qpunet": "none"} | msgspec.json.decode(text, type=dict[str, str])
+        except msgspec.DecodeError as error:
+            raise RefusalError(f"header {protocol.VERSIONS_HEADER} is invalid: {error}") from error
+        if differences := [
+            f"{name} {versions[name][:_MAX_NAME_LENGTH]} instead of {expected}"
+            for name, expected in self._versions.items()
+            if versions.get(name, expected) != expected
+        ]:
+            raise RefusalError(
+                f"the worker lacks the cluster's version: it has {', '.join(differences)}"
+            )
+        self._start_known_batch()  # It runs while the worker loads its kernels.
+        return credential
+
+    def _require_credential(self, token_hash: str) -> WorkerCredential:
+        credential = self._host.state.worker_credentials.get(token_hash)
+        state = credential.get_state(time.time()) if credential else "unknown to this cluster"
+        if credential is None or state != "valid":
+            raise RefusalError(
+                f"the worker file is {state}; `qpunet cluster worker-file` writes a new one"
+            )
+        return credential
+
+    def _send_error_reply(self, writer: asyncio.StreamWriter, error: Exception) -> None:
+        status = HTTPStatus.SERVICE_UNAVAILABLE
+        if isinstance(error, RefusalError):
+            status = HTTPStatus.FORBIDDEN
+            self._record_refusal(writer, str(error))
+        body = str(error).encode()
+        headers = f"Connection: close\r\nContent-Type: text/plain\r\nContent-Length: {len(body)}"
+        _send_http_reply(writer, status, headers, body)
+
+    def _record_refusal(self, writer: asyncio.StreamWriter, reason: str) -> None:
+        self.event_counts["refused"] += 1
+        fields = {"address": writer.get_extra_info("peername"), "reason": reason}
+        _logger.warning("refused a worker", extra=fields)
+
+    def _start_known_batch(self) -> asyncio.Task[str]:
+        task = self._known_batch
+        if task is None or (task.done() and task.exception()):
+            task = self._known_batch = self._tasks.start(compute_expected_digest(self._runtime))
+        return task
+
+    async def _serve_session(
+        self, stream: MessageStream, request: protocol.OpenSession, credential: WorkerCredential
+    ) -> None:
+        expected = await asyncio.shield(self._start_known_batch())
+        if (digest := request.known_batch_digest[:_MAX_NAME_LENGTH]) != expected:
+            reason = (
+                f"the worker does not reproduce the known batch: its digest is {digest}, and that "
+                f"of host {self._host.name} is {expected}; check its hardware and installation"
+            )
+            self._record_refusal(stream.writer, reason)
+            stream.send(protocol.SessionReply(refusal=reason))
+            return
+        decoders = sorted(name for name in request.info.decoders if len(name) <= _MAX_NAME_LENGTH)
+        info = replace(
+            request.info,
+            name=request.info.name[:_MAX_NAME_LENGTH],
+            machine=secrets.token_hex(8),
+            decoders=frozenset(decoders[:_MAX_DECODER_COUNT]),
+        )
+        secret, session = secrets.token_hex(16), self._gateway.open_session(info, is_worker=True)
+        worker = self._workers[secret] = _Worker(info, credential, session, stream)
+        fields = {"worker": info.name, "worker_file": credential.id}
+        self.event_counts["connected"] += 1
+        _logger.info("a worker connected", extra=fields)
+        try:
+            stream.timeout_s = SESSION_TIMEOUT_S
+            stream.send(protocol.SessionReply(secret))
+            await run_first(self._forward_reports(worker), self._forward_orders(worker))
+        except (RefusalError, UnavailableError) as error:
+            _logger.info("a worker disconnected", extra=fields | {"reason": str(error)})
+        finally:
+            self.event_counts["disconnected"] += 1
+            self._workers.pop(secret).close()
+
+    async def _forward_reports(self, worker: _Worker) -> NoReturn:
+        while True:
+            reports = await worker.messages.receive(_REPORTS)
+            self._require_credential(worker.credential.token_hash)
+            worker.session.send_reports(reports)
+
+    async def _forward_orders(self, worker: _Worker) -> NoReturn:
+        while True:
+            orders = await worker.session.receive_orders()
+            self._require_credential(worker.credential.token_hash)
+            worker.messages.send(orders)
+            async with asyncio.timeout(SESSION_TIMEOUT_S):
+                await worker.messages.writer.drain()
+
+    async def _serve_files(self, stream: MessageStream, worker: _Worker) -> None:
+        worker.files, stream.timeout_s = stream, None
+        with contextlib.closing(worker), contextlib.suppress(RefusalError):
+            while True:
+                request = await stream.receive(_FILE_REQUEST)
+                is_upload = isinstance(request, protocol.StoreFile)
+                content = await receive_file(stream) if is_upload else b""
+                self._require_credential(worker.credential.token_hash)
+                try:
+                    if isinstance(request, protocol.StoreFile):
+                        await worker.session.store_file(request.lease_id, request.digest, content)
+                    content = b"" if is_upload else await worker.session.fetch_file(request.digest)
+                except UnavailableError as error:
+                    stream.send(f"host {self._host.name}: {error}")
+                    continue
+                stream.send(None)
+                for chunk in split_chunks(content):
+                    stream.send(chunk)
+                    await stream.writer.drain()
+                del content, chunk
+
+
+def _send_http_reply(
+    writer: asyncio.StreamWriter, status: HTTPStatus, headers: str, body: bytes = b""
+) -> None:
+    if not writer.is_closing():
+        writer.write(f"HTTP/1.1 {status} {status.phrase}\r\n{headers}\r\n\r\n".encode() + body)

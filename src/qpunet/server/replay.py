@@ -1,0 +1,55 @@
+"""Rebuilds a committed plan's shots and plan file, for the HTTP API."""
+
+from qpunet.deployment.agent import Agent
+from qpunet.engine.version import ENGINE_VERSION
+from qpunet.errors import QpunetError, UnavailableError
+from qpunet.ledger.upgrades import describe_other_engine
+from qpunet.network.compression import compress_blob
+from qpunet.scheduler.lease_builder import build_programs
+from qpunet.spec.aliases import SampleKind
+from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
+from qpunet.worker.subprocesses import CpuAccount, UnsupportedTaskError
+
+
+async def replay_batch(
+    agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
+) -> Samples:
+    """Return the shots of a committed batch, checked against its committed digest."""
+    state = agent.host.state
+    plan, status = state.get_plan(key), state.get_status(key)
+    digest = state.get_batch_digest(key, batch_index)
+    assert plan and status and digest
+    if plan.engine_version != ENGINE_VERSION:
+        raise QpunetError(describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION))
+    programs = build_programs(state, key)
+
+    async def fetch_file(file_digest: str) -> bytes:
+        if file_digest == programs.serialized_plan_digest:
+            return compress_blob(plan.serialized_plan)
+        return await agent.host.get_compressed_blob(file_digest)
+
+    try:
+        directory = await agent.runtime.programs.open_replay_programs(
+            programs,
+            fetch_file,
+            with_reference_sample=kind == "measurements",
+        )
+    except UnsupportedTaskError as error:
+        if agent.settings.is_standalone or len(state.members) == 1:
+            raise
+        raise UnavailableError(f"host {agent.host.name} cannot replay: {error}") from error
+    with directory:
+        shot_count = status.get_shot_count(batch_index)
+        task = SampleTask(
+            str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
+        )
+        return await agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
+
+
+async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanExport:
+    """Return the plan file of a committed plan, whatever its engine version."""
+    spec = agent.host.state.get_spec(key)
+    circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
+    task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
+    return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))

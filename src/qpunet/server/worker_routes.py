@@ -1,0 +1,120 @@
+"""Routes with which administrators manage worker files."""
+
+import secrets
+import time
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Request, status
+from pydantic import BaseModel, Field, StrictFloat
+
+from qpunet.deployment.agent import Agent
+from qpunet.deployment.machine import format_endpoint
+from qpunet.ledger.entries import AddWorkerCredential, RevokeWorkerCredential
+from qpunet.ledger.model import hash_token
+from qpunet.ledger.worker_credentials import WorkerCredential
+from qpunet.server.bodies import describe_body, read_body
+from qpunet.server.context import AgentDependency, CurrentUser, require_administrator
+from qpunet.server.models import Token
+from qpunet.spec.units import parse_duration
+from qpunet.spec.validation import FrozenModel, format_value, parse_json
+from qpunet.worker.worker_file import DEFAULT_LIFETIME, WorkerFile
+
+_MAX_BODY_BYTES = 4096
+
+router = APIRouter(
+    prefix="/v1/worker-files", tags=["workers"], dependencies=[require_administrator]
+)
+
+
+class WorkerFileRequest(FrozenModel):
+    """`expires` is a duration, such as "12h". A client that chooses `token` can retry safely."""
+
+    expires: StrictFloat | Annotated[str, Field(max_length=64)] = DEFAULT_LIFETIME
+    token: Token | None = None
+
+
+class WorkerFileSummary(BaseModel):
+    """A worker file, whose `state` is `valid`, `expired` or `revoked`. Times are Unix times."""
+
+    id: str
+    state: str
+    created_by: str
+    created_at: float
+    expires_at: float
+
+
+class NewWorkerFile(WorkerFileSummary):
+    """`content` is the secret text of the file. The cluster cannot show it again."""
+
+    content: str
+
+
+class WorkerFileList(BaseModel):
+    """Worker files, newest first."""
+
+    worker_files: list[WorkerFileSummary]
+
+
+def _summarize_credential(credential: WorkerCredential) -> WorkerFileSummary:
+    return WorkerFileSummary(
+        id=credential.id,
+        state=credential.get_state(time.time()),
+        created_by=credential.created_by,
+        created_at=credential.created_at,
+        expires_at=credential.expires_at,
+    )
+
+
+async def _list_endpoints(agent: Agent) -> tuple[str, ...]:
+    """Include the hosts that are down now. A member's client port precedes its RPC port."""
+    if agent.settings.is_standalone:
+        return tuple(map(agent.settings.get_endpoint, agent.settings.ports))
+    stated = {found.host: found.endpoint for found in await agent.gather_statuses()}
+    return tuple(
+        stated.get(name) or format_endpoint("https", member.address, member.port - 1)
+        for name, member in sorted(agent.host.state.members.items())
+    )
+
+
+@router.get("")
+async def list_worker_files(agent: AgentDependency) -> WorkerFileList:
+    """List the worker files, without their secrets."""
+    credentials = agent.host.state.worker_credentials.rows.values()
+    newest_first = sorted(credentials, key=lambda credential: -credential.created_at)
+    return WorkerFileList(worker_files=list(map(_summarize_credential, newest_first)))
+
+
+@router.post(
+    "", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(WorkerFileRequest)
+)
+async def create_worker_file(
+    request: Request, agent: AgentDependency, user: CurrentUser
+) -> NewWorkerFile:
+    """Return a file with which any number of workers can compute, and do nothing else."""
+    options = parse_json(WorkerFileRequest, await read_body(request, _MAX_BODY_BYTES))
+    token, now = options.token or secrets.token_urlsafe(32), time.time()
+    expires_at = now + parse_duration("expires", options.expires)
+    endpoints = await _list_endpoints(agent)
+    entry = AddWorkerCredential(WorkerCredential(hash_token(token), user.name, now, expires_at))
+    if (outcome := await agent.host.append(entry)).status == "rejected":
+        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    summary = _summarize_credential(agent.host.state.worker_credentials[hash_token(token)])
+    ca_path = agent.identity.credentials.ca_path
+    worker_file = WorkerFile(
+        id=summary.id,
+        endpoints=endpoints,
+        worker_token=token,
+        ca_certificate=ca_path.read_text() if agent.settings.uses_tls else None,
+    )
+    return NewWorkerFile(**summary.model_dump(), content=worker_file.format_toml())
+
+
+@router.delete("/{worker_file_id}", status_code=status.HTTP_204_NO_CONTENT)
+async def revoke_worker_file(agent: AgentDependency, worker_file_id: str) -> None:
+    """Revoke a worker file. Its workers lose their leases and exit."""
+    for credential in agent.host.state.worker_credentials.rows.values():
+        if credential.id == worker_file_id:
+            await agent.host.append(RevokeWorkerCredential(credential.token_hash))
+            return
+    detail = f"no worker file has ID {format_value(worker_file_id)}"
+    raise HTTPException(status.HTTP_404_NOT_FOUND, detail)

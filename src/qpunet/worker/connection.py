@@ -1,0 +1,197 @@
+"""A worker's outbound connections to the hosts."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import random
+import ssl
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from http import HTTPStatus
+from typing import NoReturn, TypeVar
+from urllib.parse import urlsplit
+
+import cachetools
+import msgspec
+
+from qpunet.errors import InvalidInputError, RefusalError, UnavailableError
+from qpunet.leases.channel import SESSION_TIMEOUT_S
+from qpunet.leases.orders import Order
+from qpunet.leases.reports import Report
+from qpunet.network.streams import MessageStream
+from qpunet.network.transfer import receive_file, split_chunks
+from qpunet.nodes.sockets import configure_tcp_socket
+from qpunet.worker import protocol
+from qpunet.worker.worker_file import WorkerFile
+
+_Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
+
+_CONNECT_TIMEOUT_S = 2.0
+_MAX_CONNECT_TIMEOUT_S = 16.0
+"""The timeout doubles with each round, so that a dead host costs little and a slow one works."""
+
+_MIN_BACKOFF_S = 0.25
+_MAX_BACKOFF_S = 4.0
+_FILE_CACHE_BYTES = 32 << 20
+_MAX_REASON_BYTES = 4096
+
+_ORDERS = msgspec.msgpack.Decoder(list[Order])
+_SESSION_REPLY = msgspec.msgpack.Decoder(protocol.SessionReply)
+_FILE_REPLY = msgspec.msgpack.Decoder(str | None)
+
+
+class RemoteChannel:
+    """The `LeaseChannel` of a session on a host. Losing either stream closes it."""
+
+    def __init__(self, messages: MessageStream, files: MessageStream) -> None:
+        self._messages = messages
+        self._files = files
+        self._file_replies: deque[asyncio.Future[bytes | str]] = deque()
+        self._cache = cachetools.LRUCache[str, bytes](_FILE_CACHE_BYTES, getsizeof=len)
+        self._file_receiver = asyncio.create_task(self._receive_files())
+
+    def send_reports(self, reports: Sequence[Report]) -> None:
+        self._messages.send(reports)
+
+    async def receive_orders(self) -> list[Order]:
+        while not (orders := await self._messages.receive(_ORDERS)):
+            pass
+        return orders
+
+    async def fetch_file(self, digest: str) -> bytes:
+        if (content := self._cache.get(digest)) is None:
+            content = await self._request_file(protocol.FetchFile(digest))
+            if len(content) <= _FILE_CACHE_BYTES:
+                self._cache[digest] = content
+        return content
+
+    async def store_file(self, lease_id: int, digest: str, content: bytes) -> None:
+        await self._request_file(protocol.StoreFile(lease_id, digest), *split_chunks(content))
+
+    def close(self) -> None:
+        self._messages.writer.close()  # It still sends the results that are queued.
+        self._files.close()
+
+    async def _request_file(self, *messages: object) -> bytes:
+        """Requests are pipelined, so any number of them costs one round trip."""
+        if self._file_receiver.done():
+            raise UnavailableError("the session is closed")
+        for message in messages:
+            self._files.send(message)
+        self._file_replies.append(asyncio.get_running_loop().create_future())
+        if isinstance(reply := await self._file_replies[-1], str):
+            raise UnavailableError(reply)
+        return reply
+
+    async def _receive_files(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            while True:
+                reply = await self._files.receive(_FILE_REPLY) or await receive_file(self._files)
+                if not (future := self._file_replies.popleft()).done():
+                    future.set_result(reply)
+        self.close()
+        for future in self._file_replies:
+            if not future.done():
+                future.set_result("the session is closed")
+
+
+class HostConnector:
+    """Tries the hosts of `worker_file` in random order, with backoff, until one accepts.
+
+    The methods raise `RefusalError` if a host refuses this worker and no other accepts it.
+    """
+
+    def __init__(self, worker_file: WorkerFile) -> None:
+        self._endpoints = random.sample(worker_file.endpoints, len(worker_file.endpoints))
+        self._headers = (
+            f"Connection: Upgrade\r\nUpgrade: {protocol.UPGRADE_PROTOCOL}\r\n"
+            f"Authorization: Bearer {worker_file.worker_token}\r\n"
+            f"{protocol.VERSIONS_HEADER}: {json.dumps(protocol.collect_versions())}\r\n"
+        )
+        self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if worker_file.ca_certificate:
+            try:
+                self._tls_context.load_verify_locations(cadata=worker_file.ca_certificate)
+            except (ssl.SSLError, TypeError) as error:
+                raise InvalidInputError(f"ca_certificate is not valid PEM: {error}") from error
+
+    async def check_admission(self) -> None:
+        """Return once a host accepts the credential and the versions."""
+        (await self._try_hosts(self._open_stream)).close()
+
+    async def open_session(self, request: protocol.OpenSession) -> RemoteChannel:
+        """Return a new session. The host of the previous one is tried last."""
+        return await self._try_hosts(lambda endpoint: self._open_session(endpoint, request))
+
+    async def _try_hosts(self, connect: Callable[[str], Awaitable[_Result]]) -> _Result:
+        backoff_s, timeout_s = _MIN_BACKOFF_S, _CONNECT_TIMEOUT_S
+        logged_causes: dict[str, str] = {}
+        while True:
+            errors: list[Exception] = []
+            for endpoint in self._endpoints:
+                try:
+                    async with asyncio.timeout(timeout_s):
+                        result = await connect(endpoint)
+                except (OSError, UnavailableError, RefusalError) as error:
+                    errors.append(error)
+                    cause = str(error) or "it did not answer in time"
+                    if cause != logged_causes.get(endpoint) and not isinstance(error, RefusalError):
+                        _logger.warning("cannot connect to %s: %s", endpoint, cause)
+                    logged_causes[endpoint] = cause
+                else:
+                    self._endpoints.sort(key=lambda other: (other == endpoint, random.random()))
+                    return result
+            _raise_refusal(errors)
+            await asyncio.sleep(random.uniform(backoff_s / 2, backoff_s))
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+            timeout_s = min(2 * timeout_s, _MAX_CONNECT_TIMEOUT_S)
+
+    async def _open_session(self, endpoint: str, request: protocol.OpenSession) -> RemoteChannel:
+        with contextlib.ExitStack() as cleanup:
+            files = cleanup.enter_context(contextlib.closing(await self._open_stream(endpoint)))
+            messages = cleanup.enter_context(contextlib.closing(await self._open_stream(endpoint)))
+            messages.send(request)
+            reply = await messages.receive(_SESSION_REPLY)
+            if reply.refusal:
+                raise RefusalError(reply.refusal)
+            files.send(protocol.AttachFiles(reply.session_secret))
+            messages.timeout_s = SESSION_TIMEOUT_S
+            cleanup.pop_all()
+        _logger.info("connected to %s", endpoint)
+        return RemoteChannel(messages, files)
+
+    async def _open_stream(self, endpoint: str) -> MessageStream:
+        url = urlsplit(endpoint)
+        context = self._tls_context if url.scheme == "https" else None
+        reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(writer.transport.abort)
+            configure_tcp_socket(writer.get_extra_info("socket"))
+            request = f"GET /v1/worker HTTP/1.1\r\nHost: {url.netloc}\r\n{self._headers}\r\n"
+            writer.write(request.encode())
+            try:
+                status_code = int((await reader.readuntil(b"\r\n\r\n")).split()[1])
+            except (EOFError, LookupError, ValueError, asyncio.LimitOverrunError) as error:
+                raise UnavailableError("it sent no HTTP reply") from error
+            if status_code != HTTPStatus.SWITCHING_PROTOCOLS:
+                _raise_error_reply(status_code, await reader.read(_MAX_REASON_BYTES))
+            cleanup.pop_all()
+        return MessageStream(reader, writer)
+
+
+def _raise_error_reply(status_code: int, body: bytes) -> NoReturn:
+    if status_code == HTTPStatus.NOT_FOUND:
+        raise RefusalError("the cluster's version of qpunet is older than 0.3, and has no workers")
+    error_type = RefusalError if status_code == HTTPStatus.FORBIDDEN else UnavailableError
+    raise error_type(body.decode(errors="replace") or f"HTTP status {status_code}")
+
+
+def _raise_refusal(errors: list[Exception]) -> None:
+    """Raise if the `errors` of one round over all hosts show that retrying cannot help."""
+    for error in errors:
+        if isinstance(error, RefusalError):
+            raise error
+    if all(isinstance(error, ssl.SSLCertVerificationError) for error in errors):
+        raise RefusalError(f"the worker file belongs to another cluster: {errors[0]}")

@@ -1,0 +1,56 @@
+"""One small batch that a worker's nodes must compute exactly as its host does."""
+
+import json
+
+import msgspec
+import xxhash
+
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.plans import Plan
+from qpunet.worker.prepared_programs import load_batch_program
+from qpunet.worker.program_cache import ProgramDirectory
+from qpunet.worker.runtime import ComputeRuntime
+from qpunet.worker.subprocess_tasks import BatchTask, CompileTask, LocalBatch
+from qpunet.worker.subprocesses import CpuAccount
+
+_SHOT_COUNT = 4096
+_CONFIGURATION = {
+    "circuit": {
+        "generator": "surface_code:rotated_memory_x",
+        "distance": 5,
+        "rounds": 4,
+        "noise": 0.003,
+    },
+    "network": {"qpu_count": 3, "topology": "line"},
+    "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
+    "link": {"cutoff": "30 ms"},
+    "batch_size": _SHOT_COUNT,
+}
+"""It has swaps, expired pairs and waiting noise, and is too large for a lookup table."""
+
+
+async def _compile_programs(runtime: ComputeRuntime) -> tuple[Plan, ProgramDirectory]:
+    await runtime.wait_until_ready()
+    task = CompileTask(json.dumps(_CONFIGURATION), None, "", str(runtime.cache.stage_directory))
+    return await runtime.programs.compile_plan(task, CpuAccount())
+
+
+def _hash_result(plan: Plan, result: BatchResult) -> str:
+    values = [plan.program_digest, result.shot_digest, result.link_statistics, result.tally]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(values))
+
+
+async def run_known_batch(runtime: ComputeRuntime) -> str:
+    """Compile the batch and run it on the nodes. Return a digest of programs, shots and counts."""
+    plan, directory = await _compile_programs(runtime)
+    with directory:
+        program = load_batch_program(plan, directory)
+        return _hash_result(plan, await runtime.nodes.run_batch(program, 0, _SHOT_COUNT))
+
+
+async def compute_expected_digest(runtime: ComputeRuntime) -> str:
+    """Return the result of `run_known_batch` without nodes, which a host may not have."""
+    plan, directory = await _compile_programs(runtime)
+    with directory:
+        task = BatchTask(str(directory.path), plan.stream_key, _SHOT_COUNT)
+        return _hash_result(plan, (await runtime.subprocesses.run(task, LocalBatch)).result)

@@ -1,0 +1,114 @@
+"""The worker process: an executor whose sessions are connections to a cluster's hosts."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+from typing import NoReturn
+
+import uvloop
+
+from qpunet.errors import UnavailableError
+from qpunet.gangs.node_options import NodeCounts, NodeOptions
+from qpunet.gangs.node_pool import NodePool
+from qpunet.logs import configure_logging
+from qpunet.network.concurrency import run_first
+from qpunet.worker.connection import HostConnector
+from qpunet.worker.known_batch import run_known_batch
+from qpunet.worker.protocol import OpenSession
+from qpunet.worker.runtime import ComputeRuntime
+from qpunet.worker.work_directory import create_work_directory
+from qpunet.worker.worker_file import read_worker_file
+
+_logger = logging.getLogger(__name__)
+
+_MIN_SESSION_INTERVAL_S = 1.0
+_STOP_TIMEOUT_S = 3.5
+"""After this long the process exits without cleaning up, and the kernel kills its descendants."""
+
+
+def run_worker(
+    worker_file: Path,
+    *,
+    core_count: int | None,
+    cache_directory: Path | None,
+    memory_limit_bytes: int | None,
+    idle_timeout_s: float = math.inf,
+) -> None:
+    """Compute until SIGTERM or SIGINT, or until no lease has run for `idle_timeout_s`.
+
+    Raises:
+        RefusalError: the cluster does not accept this worker, or no longer does.
+    """
+    connector = HostConnector(read_worker_file(worker_file))
+    configure_logging()
+    name = f"{socket.gethostname()}:{os.getpid()}"
+    with create_work_directory(cache_directory) as directory:
+        counts = NodeCounts.from_core_count(core_count)
+        options = NodeOptions(name, str(directory / "sockets"), counts, None, memory_limit_bytes)
+        runtime = ComputeRuntime(
+            options, NodePool(options), directory / "cache", machine=name, core_count=core_count
+        )
+        uvloop.run(_serve_until_stopped(runtime, connector, idle_timeout_s))
+
+
+async def _serve_until_stopped(
+    runtime: ComputeRuntime, connector: HostConnector, idle_timeout_s: float
+) -> None:
+    stop_event = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    processes = asyncio.create_task(runtime.serve())
+    processes.add_done_callback(lambda _: stop_event.set())
+    try:
+        await run_first(
+            stop_event.wait(),
+            _serve_sessions(runtime, connector),
+            _wait_until_idle(runtime, idle_timeout_s),
+        )
+        if not processes.done():
+            _logger.info("stopping")
+            timer = threading.Timer(_STOP_TIMEOUT_S, os._exit, [0])
+            timer.daemon = True
+            timer.start()
+    finally:
+        processes.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            try:
+                await processes
+            except ExceptionGroup as errors:
+                raise errors.exceptions[0] from None
+
+
+async def _serve_sessions(runtime: ComputeRuntime, connector: HostConnector) -> NoReturn:
+    info = runtime.executor.info
+    _logger.info(
+        "loading kernels; the first start on a processor type compiles them",
+        extra={"cores": info.core_count, "memory_limit_mib": info.memory_bytes >> 20},
+    )
+    await connector.check_admission()
+    request = OpenSession(info, await run_known_batch(runtime))
+    while True:
+        channel = await connector.open_session(request)
+        earliest_retry_time = time.monotonic() + _MIN_SESSION_INTERVAL_S
+        try:
+            await runtime.executor.serve_session(channel)
+        except UnavailableError as error:
+            _logger.warning("lost the host: %s", error)
+        await asyncio.sleep(earliest_retry_time - time.monotonic())
+
+
+async def _wait_until_idle(runtime: ComputeRuntime, timeout_s: float) -> None:
+    """Time without a host counts as idle, and time for loading kernels does not."""
+    await runtime.wait_until_ready()
+    remaining_s = timeout_s
+    while remaining_s > 0:
+        await asyncio.sleep(remaining_s)
+        remaining_s = timeout_s - runtime.executor.get_idle_seconds()
+    _logger.info("no lease for %g s", timeout_s)

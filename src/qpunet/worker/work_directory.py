@@ -1,0 +1,41 @@
+"""A worker's private directory, for its cache and its nodes' sockets."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import socket
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from qpunet.errors import InvalidInputError
+
+_LOCK_FILE_NAME = "lock"
+
+
+@contextlib.contextmanager
+def create_work_directory(parent: Path | None) -> Iterator[Path]:
+    """Yield a new directory in `parent`, and delete those that this machine's killed workers left.
+
+    Any number of workers and machines may share `parent`. The default is the temporary directory.
+    """
+    parent = (parent or Path(tempfile.gettempdir())).absolute()
+    prefix = f"qpunet-worker-{os.getuid()}-{socket.gethostname()}."
+    with contextlib.ExitStack() as cleanup:
+        try:
+            parent.mkdir(0o700, parents=True, exist_ok=True)
+            path = Path(tempfile.mkdtemp(prefix=prefix, dir=parent))
+            cleanup.callback(shutil.rmtree, path, ignore_errors=True)
+            lock = cleanup.enter_context((path / "new-lock").open("wb"))
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            os.rename(lock.name, path / _LOCK_FILE_NAME)
+        except OSError as error:
+            raise InvalidInputError(
+                f"cannot use the cache directory {parent}: {error.strerror}; set --cache-dir"
+            ) from error
+        for other_path in parent.glob(f"{prefix}*/{_LOCK_FILE_NAME}"):
+            with contextlib.suppress(OSError), other_path.open("r+b") as other_lock:
+                fcntl.flock(other_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(other_path.parent)
+        yield path
