@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks.cluster import simulated_host
+from benchmarks.cluster.simulated_executor import Simulation, perturb_result
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
 from qpunet.engine.local import run_batch
@@ -54,7 +55,7 @@ class Workload:
         return SubmitSweep("user", name, name, [replace(self.spec, shots=shots)] * size)
 
     def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatch:
-        result = simulated_host.perturb_result(self.result)
+        result = perturb_result(self.result)
         return CommitBatch(key, index, self.plan.program_digest, result)
 
     async def start_configuration(self, cluster: LedgerCluster) -> ConfigurationKey:
@@ -180,7 +181,7 @@ async def measure_leader(directory: Path, workload: Workload, options: argparse.
         processes = [psutil.Process(cluster.processes[i].pid) for i in (leader, *followers)]
         await asyncio.sleep(3)
         await print_rates("idle", asyncio.sleep(5))
-        simulation = simulated_host.Simulation(workload.plan, workload.result, options.rate)
+        simulation = Simulation(workload.plan, b"", workload.result, 8 / options.rate, 4, 8)
         for index in cluster.processes:
             await cluster.call(index, simulated_host.START_SIMULATION, simulation)
         size = SWEEP_SIZE if options.users > 1 else 3 * options.hosts

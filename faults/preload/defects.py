@@ -99,26 +99,26 @@ def _plant_partial_commit() -> None:
 
     from qpunet.ledger import sampling
 
-    def commit_batch(original: Any, state: Any, entry: Any) -> Any:
+    def commit_batch(original: Any, state: Any, entry: Any, *args: Any) -> Any:
         if entry.batch_index == 1:
             result = replace(entry.result, qpu_records=entry.result.qpu_records[:-1])
             entry = replace(entry, result=result)
-        return original(state, entry)
+        return original(state, entry, *args)
 
     _wrap_function(sampling, "commit_batch", commit_batch)
-    _wrap_function(sampling, "_require_complete_batch", lambda *_: None)
+    _wrap_function(sampling, "require_complete_batch", lambda *_: None)
 
 
 def _plant_wrong_reuse() -> None:
     """All plans with one batch size share their batches, whatever their programs."""
     from msgspec.structs import replace
 
-    from qpunet.worker import programs
+    from qpunet.scheduler import session_lease
 
     def add_reuse_keys(_: Any, plan: Any, *args: Any) -> Any:
         return replace(plan, reuse_key=str(plan.batch_size))
 
-    _wrap_function(programs, "add_reuse_keys", add_reuse_keys)
+    _wrap_function(session_lease, "add_reuse_keys", add_reuse_keys)
 
 
 def _plant_repeated_run() -> None:

@@ -6,11 +6,11 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
 from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, RequestEstimates, ReuseBatches
 from qpunet.ledger.reuse import find_batch
 from qpunet.scheduler import ledger_feed
 from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
 from qpunet.scheduler.protocol import Grant, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult
@@ -26,7 +26,10 @@ class Cluster:
         self.elect_leader()
 
     def elect_leader(self):
-        self.scheduler = Scheduler(lambda *arguments: bool(find_batch(self.state, *arguments)), self.generator.getrandbits(60))
+        self.scheduler = Scheduler(
+            lambda *arguments: bool(find_batch(self.state, *arguments)),
+            self.generator.getrandbits(60),
+        )
         self.feed = ledger_feed.LedgerFeed(self.scheduler, self.state)
         self.events = {}
 

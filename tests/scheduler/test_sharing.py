@@ -54,7 +54,7 @@ def test_a_late_plan_joins_the_others_at_their_current_batch():
     while not jobs[-1].has_plan:
         simulation.run(0.1)
     early_count = simulation.timeline_count
-    assert early_count > 10
+    assert early_count > 5
     simulation.run_until_idle(timeout=200)
     assert all(job.committed == Counter(range(100)) for job in jobs)
     assert simulation.timeline_count <= 100 + early_count

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import sys
 import time
@@ -78,10 +79,11 @@ class Barriers:
 
         sample_batch = LeaseRunner._sample_batch
 
-        async def sample_batch_after_barrier(runner, key, prepared, index, account):
-            if index == runner._host.state.active_statuses[key].batch_count - 1:
+        async def sample_batch_after_barrier(runner, key, batches, program, index):
+            shot_count = json.loads(runner.members[key].source.configuration_json)["shots"]
+            if (index + 1) * program.batch_size >= shot_count:
                 while not self.last_batch.try_pass():
                     await asyncio.sleep(0.05)
-            return await sample_batch(runner, key, prepared, index, account)
+            return await sample_batch(runner, key, batches, program, index)
 
         LeaseRunner._sample_batch = sample_batch_after_barrier

@@ -74,7 +74,10 @@ def create_reference_jobs(user, family_count=30, seed=0):
 
 
 class Simulation:
-    """Each machine shares its cores between its leases, in proportion to what they can use."""
+    """Each machine shares its cores between its leases, in proportion to what they can use.
+
+    Urgent compilations have scheduling groups of their own, and so can get at least half.
+    """
 
     def __init__(self, machine_count=1, hosts_per_machine=2, core_count=8, oversubscription=1):
         self.scheduler = Scheduler()
@@ -182,10 +185,18 @@ class Simulation:
             for executor in executors
             for lease in executor.leases.values()
         }
-        total = sum(demands.values())
+        core_count = executors[0].info.core_count if executors else 0
+        urgent = sum(demand for (_, x), demand in demands.items() if x.assignment.is_urgent)
+        other = sum(demands.values()) - urgent
+        urgent_cores = min(urgent, max(core_count / 2, core_count - other))
         for (executor, lease), demand in demands.items():
             assignment = lease.assignment
-            seconds = STEP_S * demand * min(1, executor.info.core_count / total) * executor.speed
+            rate = (
+                urgent_cores / urgent
+                if assignment.is_urgent
+                else (core_count - urgent_cores) / other
+            )
+            seconds = STEP_S * demand * min(1, rate) * executor.speed
             self.cpu_seconds[self.jobs[assignment.keys[0]].user] += seconds
             self.kind_seconds[assignment.kind] += seconds
             lease.used_seconds += seconds
@@ -215,7 +226,9 @@ class Simulation:
                 self.compile_counts[work.key, executor.info.machine] += bool(lease.seconds)
                 if assignment.kind == "prepare":
                     count = executor.info.compile_slot_count * self._oversubscription
-                    executor.prepared[work.key] = Prepared(work.key, "sample", count, job.batch_bytes)
+                    executor.prepared[work.key] = Prepared(
+                        work.key, "sample", count, job.batch_bytes
+                    )
                     self._send(executor, executor.prepared[work.key])
                 elif not job.has_plan:
                     job.has_plan, work.batch_limit = True, job.batch_count

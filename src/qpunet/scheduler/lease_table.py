@@ -13,6 +13,9 @@ PRIORITY_SECONDS = 2.0
 _COMPILE_LOAD = 0.75
 """Of a machine whose every core compiles. The rest covers the pauses between compilations."""
 
+_OVERRUN_FACTOR = 4
+"""A first batch that exceeds its prediction by this factor is expected to do so again."""
+
 _OVERLAP_SECONDS_PER_CORE = 8.0
 """A shorter lease of several members leaves room for another, which covers its start and end."""
 
@@ -95,10 +98,12 @@ class LeaseTable:
             if (work := works.get(cost.key)) and work in lease.works:
                 self._queue.record_cost(work, cost)
         if usage.running_count and lease.assignment.indices:
-            lower_bound = lease.cpu_seconds / len(lease.works) / len(lease.assignment.indices)
+            seconds = lease.cpu_seconds / len(lease.works) / len(lease.assignment.indices)
+            if lease.cpu_seconds > _OVERRUN_FACTOR * lease.expected_seconds:
+                seconds *= _OVERRUN_FACTOR
             for work in lease.works:
                 if not work.is_measured:
-                    work.batch_seconds = max(work.batch_seconds, lower_bound)
+                    work.batch_seconds = max(work.batch_seconds, seconds)
         lease.decoded_shots = usage.decoded_shots
         (self.decoding.add if usage.decoded_shots else self.decoding.discard)(lease)
         self._set_running_count(lease, min(usage.running_count, lease.running_count))

@@ -96,6 +96,8 @@ class ActiveLease:
 
     @property
     def is_long(self) -> bool:
+        if self.assignment.indices and self.works[0].is_long:
+            return True
         return max(self.expected_seconds, self.cpu_seconds) > LONG_BATCH_SECONDS * len(self.works)
 
 

@@ -106,19 +106,23 @@ class SweepViews:
         """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
         if "queued" in self._host.state.sweeps[sweep_id].state_counts:
             await self._refresh_scheduler_status()
+        elif self._host.state.sweeps[sweep_id].is_active:
+            await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
         rows = await self._snapshots.read_rows(sweep_id)
         sweeps, statuses = self._host.state.sweeps, [row.status for row in rows]
-        sweep, queue = sweeps[sweep_id], {}
+        sweep, queue = sweeps[sweep_id], dict[int, tuple[int | None, str]]()
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
-            queue = explain_queue(sweep, statuses, sweeps, compiling)
+            queue.update(explain_queue(sweep, statuses, sweeps, compiling))
+        for status in statuses:
+            if status.is_active and (reason := self._scheduler_status.get_wait_reason(status.key)):
+                index = status.key.configuration_index
+                queue[index] = queue.get(index, (None,))[0], reason
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
         return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
 
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
-        if "running" in self._host.state.sweeps[sweep_id].state_counts:
-            await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
         sweep, rows, explanations = await self._read_sweep(sweep_id)
         configurations = [
             {
