@@ -130,12 +130,15 @@ class LeaseRunner:
             return create_report("refused", str(error))
         if isinstance(error, BatchFailedError):
             return create_report("failed", str(error))
+        is_estimate = not isinstance(self.lease, PlanLease) and self.lease.phase == "estimate"
+        action = (
+            "estimate" if is_estimate else "run" if isinstance(self.lease, RunLease) else "compile"
+        )
+        reason = f"cannot {action}: {error}"
         if isinstance(error, UnsupportedTaskError):
-            return create_report("unsupported", str(error), error.required_memory_bytes)
+            return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):
-            is_estimate = not isinstance(self.lease, PlanLease) and self.lease.phase == "estimate"
-            action = "estimate" if is_estimate else "compile"
-            return create_report("failed", f"cannot {action}: {error}")
+            return create_report("failed", reason)
         _logger.warning(
             "returning a lease",
             exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,

@@ -275,7 +275,7 @@ class SubprocessPool:
             subprocess.lower_group_priority()
         if (memory_bytes := process.memory_info().rss) > self._memory_limit_bytes:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
-            message = f"a subprocess needs more than the memory limit of {limit}"
+            message = f"it needs more than the memory limit of {limit}"
             subprocess.kill(UnsupportedTaskError(message, memory_bytes))
 
 
