@@ -35,7 +35,7 @@ def test_a_failing_plugin_fails_only_its_configuration(cluster):
     assert [result["state"] for result in results] == ["failed", "failed", "refused", "completed"]
     assert "exit code 7" in results[0]["reason"]
     assert "no correction exists" in results[1]["reason"]
-    assert "'missing' is not installed" in results[2]["reason"]
+    assert '"plugin:missing" is not installed' in results[2]["reason"]
 
 
 def test_a_slow_plugin_shows_progress_and_blocks_no_other_user(cluster):

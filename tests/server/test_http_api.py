@@ -33,7 +33,7 @@ def test_every_route_of_the_api_needs_a_token(shared_cluster):
     operations = [(m, path) for path in paths if path.startswith("/v1") for m in paths[path]]
     assert len(operations) > 10
     for method, path in operations:
-        url = path.format(sweep_id="0", index=0, batch=0, name="admin")
+        url = path.format(sweep_id="0", index=0, batch=0, name="admin", worker_file_id="0")
         assert session.request(method, url).status_code == 401, path
         assert session.request(method, url, headers={"Authorization": ""}).status_code == 401
 

@@ -162,7 +162,10 @@ async def get_health(agent: AgentDependency) -> Response:
 
 
 @router.get("/metrics", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
-async def get_metrics(request: Request) -> Response:
+async def get_metrics(request: Request, views: ViewsDependency) -> Response:
     """Return this host's Prometheus metrics. They name no user or sweep, and need no token."""
-    content = prometheus_client.generate_latest(request.app.state.metrics.registry)
+    metrics = request.app.state.metrics
+    scheduler_status = await views.fetch_scheduler_status(_SHARES_TIMEOUT_S)
+    metrics.queued_cpu_seconds = scheduler_status.queued_cpu_seconds
+    content = prometheus_client.generate_latest(metrics.registry)
     return Response(content, media_type=prometheus_client.CONTENT_TYPE_LATEST)

@@ -15,6 +15,7 @@ class Metrics(Collector):
 
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
+        self.queued_cpu_seconds = 0.0
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -33,6 +34,7 @@ class Metrics(Collector):
             ("ledger_index", "The last applied ledger index.", host.state.position.index),
             ("hosts", "Members of the cluster.", len(host.state.members)),
             ("leases", "Leases that this host holds.", status.lease_count),
+            ("queued_cpu_seconds", "Estimated, in the whole cluster.", self.queued_cpu_seconds),
             ("worker_cores", "Of this host's workers.", sum(w.cores for w in status.workers)),
         ]:
             yield GaugeMetricFamily(f"qpunet_{name}", description, value)

@@ -15,6 +15,7 @@ from qpunet.gangs.node_pool import NodePool
 from qpunet.leases import reports
 from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.optional_decoders import is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
@@ -149,7 +150,11 @@ class LeaseRunner:
     def _require_decoder(self, source: Source) -> None:
         name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
         if is_optional_decoder(name) and name not in self._resources.info.decoders:
-            raise UnsupportedTaskError(f'decoder "{name}" is not installed')
+            remedy = "its package" if name.startswith(PLUGIN_PREFIX) else f'"qpunet[{name}]"'
+            raise UnsupportedTaskError(
+                f'decoder "{name}" is not installed; install {remedy} on a host or worker, '
+                'or use decoder = "auto"'
+            )
 
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
