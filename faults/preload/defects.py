@@ -133,12 +133,13 @@ def _plant_repeated_run() -> None:
 
 def _plant_clock_seeded_link() -> None:
     """Link nodes mix the time into their random streams."""
-    from qpunet.engine.links import LinkRun
+    from qpunet.engine.links import LinkProgram
 
-    def start_run(original: Any, run: Any, program: Any, batch_key: int, *args: Any) -> None:
-        original(run, program, batch_key ^ int(time.time()), *args)
+    def derive_key(original: Any, program: Any, batch_key: int) -> Any:
+        return original(program, batch_key ^ start_time)
 
-    _wrap_function(LinkRun, "__init__", start_run)
+    start_time = time.time_ns()
+    _wrap_function(LinkProgram, "derive_timeline_key", derive_key)
 
 
 _DEFECTS = {

@@ -8,7 +8,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.engine.links import LinkProgram, LinkRun
+from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
@@ -43,13 +43,15 @@ def test_shards_concatenate_to_the_whole_batch(layer):
 def test_interleaved_runs_do_not_depend_on_their_step_size(group_count):
     program = LinkProgram(build_link_arrays({"qpu": {"t2": 2}}))
     shot_count = TILE_SHOTS + 700
-    runs = {key: LinkRun(program, key, TILE_SHOTS, shot_count) for key in (1, 2)}
+    members = {key: LinkMember(program, key) for key in (1, 2)}
+    runs = {key: LinkRun([members[key]], TILE_SHOTS, shot_count) for key in members}
     while not runs[1].is_finished:
         assert all(0 < run.advance(group_count) <= group_count for run in runs.values())
-    for key, run in runs.items():
+    for key, member in members.items():
         expected = program.simulate(key, TILE_SHOTS, shot_count)
-        assert all(map(np.array_equal, map(run.serialize_events, range(4)), expected.events))
-        assert run.summarize_statistics() == expected.statistics
+        actual = member.take_output()
+        assert all(map(np.array_equal, actual.events, expected.events))
+        assert actual.statistics == expected.statistics
 
 
 def test_events_do_not_depend_on_the_predicted_event_count():

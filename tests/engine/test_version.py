@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {2: ("0709ce8aea0280d58bfaf738e2af8920", "c08c3f7588564690f3e4fe306b41d77e")}
+DIGESTS_BY_VERSION = {3: ("c95acead64d38a0d893a29c43f3bc965", "cdad28f9006bb6236a135fbce7b299cf")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -342,3 +342,28 @@ def test_qpu_override_sets_the_protocol_error_of_its_qpus_only(noisy_qpu):
     expected = {source: (8 / 15 * error, both), repeater: (both, both), destination: (error, 0)}
     for errors, rate in zip(get_protocol_errors(batch), expected[noisy_qpu], strict=False):
         assert_rate(errors, rate)
+
+
+@pytest.mark.parametrize("hop_count", [2, 3])
+def test_repeater_with_one_attempt_serves_its_hops_in_sequence(hop_count):
+    """The outer two of three hops share no QPU, and so attempt together."""
+    link = {"success_probability": 0.05, "max_parallel_attempts": 1, "cutoff": "inf"}
+    batch = simulate_choi_circuit(hop_count, network={"topology": "line"}, link=link)
+    expected = compute_mean_maximum(0.05, hop_count - 1) + 20
+    assert get_mean_attempt_times(batch) == approximate_mean(expected, 30)
+    assert batch.get_mean("link_attempt_count") == approximate_mean(20 * hop_count, 35)
+
+
+def test_repeater_with_one_attempt_stores_and_replaces_its_first_pair():
+    """The repeater always attempts, until a pair arrives within the cutoff of the previous one."""
+    probability, cutoff_attempts, t2 = 0.05, 15, 0.05
+    link = {"success_probability": probability, "max_parallel_attempts": 1, "memory_t2": t2}
+    link["cutoff"] = cutoff_attempts * ATTEMPT_TIME
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
+    attempts = np.arange(1, cutoff_attempts + 1)
+    weights = probability * (1 - probability) ** (attempts - 1)
+    expected_time = (1 + 1 / weights.sum()) / probability
+    assert get_mean_attempt_times(batch) == approximate_mean(expected_time, 60)
+    assert batch.get_mean("link_attempt_count") == pytest.approx(get_mean_attempt_times(batch))
+    flips = (1 - np.exp(-2 * attempts * ATTEMPT_TIME / t2)) / 2
+    assert_rate(get_protocol_errors(batch)[0], weights @ flips / weights.sum())

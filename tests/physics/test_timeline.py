@@ -55,7 +55,7 @@ def build_requests(gates, request_pairs, durations):
 
 def sample_consumptions(evaluation, attempts):
     """Return int[request, lane] ticks, given the attempts that each request's first pair takes."""
-    sampler = ClockSampler(evaluation.pilot.timeline)
+    sampler = ClockSampler(evaluation.pilot.timeline, evaluation.pilot.faults)
     sampler.run(0, (attempts - 0.5) * -math.log(1 - SUCCESS_PROBABILITY))
     return sampler.clocks[np.flatnonzero(evaluation.schedule.clocks["request"] >= 0)]
 
@@ -145,7 +145,7 @@ def test_no_consumption_depends_on_a_later_draw(plan, prefetch):
     evaluation = change_options(evaluation, ScheduleOptions(prefetch))
     generator, lanes = np.random.default_rng(0), np.arange(LANE_COUNT)
     draws = generator.exponential(size=(len(evaluation.request_pairs), LANE_COUNT))
-    sampler = ClockSampler(evaluation.pilot.timeline)
+    sampler = ClockSampler(evaluation.pilot.timeline, evaluation.pilot.faults)
     sampler.run(0, draws)
     _, heralds, original = sampler.totals.trace.copy().transpose(1, 0, 2)
     for requests in generator.integers(len(draws), size=(20, LANE_COUNT)):

@@ -26,7 +26,7 @@ from qpunet.compiler.waiting_sites import (
     insert_link_noise,
 )
 from qpunet.engine.decoherence import compute_error_probabilities
-from qpunet.engine.timeline_format import FIRST_DATA_CLASS
+from qpunet.engine.fault_format import FIRST_DATA_CLASS
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import kernel
 

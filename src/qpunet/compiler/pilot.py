@@ -5,16 +5,22 @@ from dataclasses import dataclass
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.lowering.link_timeline import TimingProblem, choose_tick, lower_timeline
+from qpunet.compiler.lowering.link_timeline import (
+    TimingProblem,
+    choose_sum_unit,
+    choose_tick,
+    lower_timeline,
+)
 from qpunet.compiler.schedule.tasks import PICOSECONDS
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.decoherence import compute_error_probabilities
-from qpunet.engine.links import Constants, summarize_totals
-from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, Timeline
+from qpunet.engine.decoherence import compute_error_probabilities, measure_wait
+from qpunet.engine.fault_format import LinkFaults
+from qpunet.engine.link_statistics import Constants, summarize_totals
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.simd import convert, load, prefetch, sum_lanes
+from qpunet.kernels.simd import load, prefetch, sum_lanes
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
 
 _MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
@@ -31,20 +37,23 @@ class Pilot:
     """Means over the pilot's shots.
 
     Attributes:
-        timeline: the program that ran; see `lower_timeline`.
+        timeline, faults: the program that ran; see `lower_timeline`.
         tick: picoseconds.
+        sum_unit: the picoseconds in which `statistics` adds up times.
         idle_means: shape (group_count, 2): the probabilities of X (equal to Y) and of Z of each
             group of waiting sites.
         pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption.
         envelopes: the mean envelope of each segment, in ticks.
         trace: the times of some shots; see `Totals`.
-        traced_clocks: int32, shape (clock_count, traced lanes): the clocks of the same shots.
+        traced_clocks: shape (clock_count, traced lanes): the clocks of the same shots.
     """
 
     problem: TimingProblem
     timeline: Timeline
+    faults: LinkFaults
     constants: Constants
     tick: int
+    sum_unit: int
     shot_count: int
     statistics: LinkStatistics
     idle_means: Array
@@ -63,8 +72,12 @@ class Pilot:
         return self.tick / PICOSECONDS
 
     @property
+    def sum_unit_s(self) -> float:
+        return self.sum_unit / PICOSECONDS
+
+    @property
     def mean_duration_s(self) -> float:
-        return self.statistics.duration * self.tick_s / self.shot_count
+        return self.statistics.duration * self.sum_unit_s / self.shot_count
 
     @property
     def ebits_per_shot(self) -> float:
@@ -101,7 +114,7 @@ def _add_idle_probabilities(
         for lane in range(0, LANE_COUNT, 16):
             prefetch(clocks, upcoming.stop * LANE_COUNT + lane)
         start, stop = load(clocks, group.start * LANE_COUNT), load(clocks, group.stop * LANE_COUNT)
-        elapsed = max(convert(stop - start, np.float32) + offsets[index], 0)
+        elapsed = measure_wait(stop - start, offsets[index])
         decay = decay_classes[group.decay_class]
         x, z = compute_error_probabilities(elapsed, decay.relaxation, decay.dephasing)
         sums[index, 0] += sum_lanes(x) if decay.relaxation > 0 else 0
@@ -114,11 +127,12 @@ def _add_lanes(rows: Array, sums: Array) -> None:
         sums[index] += sum_lanes(load(rows, index * LANE_COUNT))
 
 
-def _run_at_tick(problem: TimingProblem, groups: Array, tick: int) -> Pilot | None:
+def _run_with_sum_unit(problem: TimingProblem, groups: Array, sum_unit: int) -> Pilot | None:
     """Return None if the clock's range is too small."""
-    (timeline, constants), routes = lower_timeline(problem, tick), problem.routes
+    tick, routes = choose_tick(problem, sum_unit), problem.routes
+    timeline, faults, constants = lower_timeline(problem, tick, sum_unit)
     min_draw_count = int(routes.hop_counts.max(initial=1)) << int(routes.hop_rounds.max(initial=0))
-    sampler = ClockSampler(timeline, _MAX_RETRY_FACTOR * min_draw_count)
+    sampler = ClockSampler(timeline, faults, _MAX_RETRY_FACTOR * min_draw_count)
     totals = sampler.totals
     shot_count = min(
         max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
@@ -129,19 +143,21 @@ def _run_at_tick(problem: TimingProblem, groups: Array, tick: int) -> Pilot | No
     for key in range(shot_count // LANE_COUNT):
         sampler.run(key)
         longest = totals.scalars[columns.MAX_DURATION]
-        if min_draw_count > 1 and longest * _CLOCK_HEADROOM > MAX_TICKS:
+        if min_draw_count > 1 and longest * _CLOCK_HEADROOM > timeline.parameters[0]["max_ticks"]:
             return None
-        if abandoned := totals.scalars[columns.ABANDONED]:
+        if abandoned := int(totals.scalars[columns.ABANDONED]):
             raise RefusalError(_describe_stalled_request(problem, abandoned - 1))
-        _add_idle_probabilities(groups, offsets, timeline.decay_classes, sampler.clocks, idle_sums)
+        _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
     return Pilot(
         problem,
         timeline,
+        faults,
         constants,
         tick,
+        sum_unit,
         shot_count,
-        summarize_totals(timeline, totals, constants, shot_count),
+        summarize_totals(timeline, totals, constants, sampler.sampler_row, shot_count),
         idle_sums / shot_count,
         pair_sums / shot_count,
         totals.envelopes / shot_count,
@@ -154,9 +170,10 @@ def run_pilot(problem: TimingProblem, groups: Array) -> Pilot:
     """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows.
 
     Raises:
-        RefusalError: a swapped or purified pair is practically never delivered.
+        RefusalError: a swapped or purified pair is practically never delivered, or the clock
+            cannot span the shortest and the longest times.
     """
-    tick = choose_tick(problem)
-    while (pilot := _run_at_tick(problem, groups, tick)) is None:
-        tick *= 10
+    sum_unit = choose_sum_unit(problem)
+    while (pilot := _run_with_sum_unit(problem, groups, sum_unit)) is None:
+        sum_unit *= 10
     return pilot

@@ -115,6 +115,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
     }
     summary = {
         "tick_s": pilot.tick_s,
+        "sum_unit_s": pilot.sum_unit_s,
         "qubit_count": circuit.qubit_count,
         "detector_count": len(circuit.detectors),
         "observable_count": len(circuit.observables),

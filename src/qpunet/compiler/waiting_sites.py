@@ -22,8 +22,8 @@ from qpunet.compiler.schedule.tasks import (
     get_second_qubit,
     is_overwritten,
 )
+from qpunet.engine.fault_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
 from qpunet.engine.streams import derive_key
-from qpunet.engine.timeline_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
 from qpunet.kernels.jit import inline_kernel, kernel
 
 SITE = np.dtype([("operation", "i4"), ("qubit", "i4"), ("group", "i4")])

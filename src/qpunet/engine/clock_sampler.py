@@ -3,10 +3,11 @@
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.engine.decoherence import create_error_sampler
+from qpunet.engine.error_samplers import ErrorSampler
+from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.requests import create_workspace
 from qpunet.engine.timeline import simulate_shots
-from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals, get_time_type
 
 _TRACE_SIZE = 1 << 18
 
@@ -15,20 +16,24 @@ class ClockSampler:
     """Simulates `LANE_COUNT` shots at a time of a timeline with a register for each clock.
 
     Args:
+        faults: without sites.
         max_draw_count: the draws after which a swapped or purified request is abandoned.
 
     Attributes:
-        clocks: int32 ticks, shape (clock_count, LANE_COUNT), of the latest run.
+        clocks: ticks, shape (clock_count, LANE_COUNT), of the latest run.
         pair_errors: float32, shape (repeated requests, 3, LANE_COUNT): the probabilities of X, Z
             and Y at consumption in the latest run.
         totals: the sums over all runs.
+        sampler_row: the `SAMPLER` row with the sums of infidelities over all runs.
     """
 
-    def __init__(self, timeline: Timeline, max_draw_count: int = 1 << 62) -> None:
-        self._timeline, self._workspace = (
-            timeline,
-            create_workspace(timeline, np.int32, create_error_sampler(), max_draw_count),
-        )
+    def __init__(
+        self, timeline: Timeline, faults: LinkFaults, max_draw_count: int = 1 << 62
+    ) -> None:
+        self._timeline, self._sampler = timeline, ErrorSampler(faults)
+        rows = self._sampler.initial_row
+        self._workspace = create_workspace(timeline, get_time_type(timeline), rows, max_draw_count)
+        self.sampler_row = rows[0]
         traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
         self.totals = create_totals(timeline, traced_lane_count)
         zero_address = timeline.parameters[0]["zero_address"]
@@ -46,4 +51,4 @@ class ClockSampler:
         workspace = self._workspace
         if first_draws is not None:
             workspace = workspace._replace(first_draws=first_draws.astype(np.float32).ravel())
-        simulate_shots(self._timeline, workspace, (key, 0, LANE_COUNT), self.totals)
+        simulate_shots(self._timeline, workspace, (key, 0, LANE_COUNT), False, self.totals)

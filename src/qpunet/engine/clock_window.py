@@ -8,7 +8,7 @@ registers, whose base stays 0. The results are the same in either width.
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.engine.timeline_format import LANE_COUNT, MAX_INT32_TICKS
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.simd import Vector, broadcast, convert, load, pack_mask, select, store
@@ -18,12 +18,14 @@ _MIN_SHIFT = 12288
 
 
 def can_use_window(parameters: Row) -> bool:
-    """Return whether a step of the program advances by a small part of the int16 range."""
-    return bool(parameters["max_advance"] <= _MAX_ADVANCE)
+    """Return whether a step of an int32 program advances by a small part of the int16 range."""
+    return bool(
+        parameters["max_advance"] <= _MAX_ADVANCE and parameters["max_ticks"] == MAX_INT32_TICKS
+    )
 
 
 @inline_kernel
-def get_never(registers: Array) -> Vector:
+def get_max_time(registers: Array) -> Vector:
     """Return the time at which an occupied slot is free, until its release is known."""
     return broadcast(registers.dtype.type(np.iinfo(registers.dtype).max))
 
@@ -48,8 +50,8 @@ def subtract_shift(registers: Array, time: Vector, shift: Vector) -> Vector:
 
 @inline_kernel
 def widen_time(bases: Array, time: Vector) -> Vector:
-    """Return the int32 ticks since the start of the shot."""
-    return convert(time, np.int32) + load(bases, 0)
+    """Return the ticks since the start of the shot, in the type of `bases`."""
+    return convert(time, bases.dtype) + load(bases, 0)
 
 
 @inline_kernel
@@ -59,20 +61,24 @@ def measure_biased(registers: Array, start: Vector, stop: Vector) -> Vector:
 
 
 @inline_kernel
-def remove_bias(registers: Array, interval: Vector) -> Vector:
-    """Return the int32 length of an interval from `measure_biased`."""
-    return convert(interval, np.int32) - np.iinfo(registers.dtype).min
+def remove_bias(registers: Array, bases: Array, interval: Vector) -> Vector:
+    """Return the length of an interval from `measure_biased`, in the type of `bases`."""
+    return convert(interval, bases.dtype) - np.iinfo(registers.dtype).min
 
 
 @leaf_kernel
 def move_window(registers: Array, bases: Array, address: int, end: int) -> None:
-    """Raise the int32 `bases` by `find_shift` of the clock at `address`, and lower every time."""
+    """Raise `bases` by `find_shift` of the clock at `address`, and lower every time."""
     keep_code_compact()
-    shift, never = find_shift(load(registers, address), end), get_never(registers)
-    store(bases, 0, load(bases, 0) + convert(shift, np.int32))
+    shift, max_time = find_shift(load(registers, address), end), get_max_time(registers)
+    store(bases, 0, load(bases, 0) + convert(shift, bases.dtype))
     for row in range(0, len(registers), LANE_COUNT):
         time = load(registers, row)
-        store(registers, row, select(time == never, never, subtract_shift(registers, time, shift)))
+        store(
+            registers,
+            row,
+            select(time == max_time, max_time, subtract_shift(registers, time, shift)),
+        )
 
 
 @inline_kernel

@@ -1,11 +1,19 @@
-"""Pauli errors of qubits that wait, over each shot's own elapsed time."""
+"""Pauli errors of qubits that wait, over each shot's own elapsed time.
 
-from typing import Any, NamedTuple
+`sampler` is a `SAMPLER` row. One Poisson process per shot serves the sparse sites of every segment
+in turn. A lane's budget is the expected number of candidates that remain until its next one, and
+its exposure is their expected number in the current segment. Each candidate takes the next of
+`LANE_COUNT` prepared gaps and choices, and the gap refills its lane's budget.
+"""
+
+from typing import Any
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Z
+from qpunet.engine import error_samplers as rows
+from qpunet.engine.fault_format import IDLE_SITE, SEGMENT
 from qpunet.engine.streams import (
     IDLE_STREAMS,
     TILE_BITS,
@@ -17,71 +25,13 @@ from qpunet.engine.streams import (
     to_exponential,
     to_uniform,
 )
-from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.engine.timeline_format import DECAY_CLASS, LANE_COUNT
 from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.jit import inline_kernel, leaf_kernel
-from qpunet.kernels.simd import (
-    Vector,
-    allocate_aligned,
-    convert,
-    count_trailing_zeros,
-    load,
-    pack_mask,
-    store,
-)
+from qpunet.kernels.intrinsics import Pointer, get_pointers, to_pointer
+from qpunet.kernels.jit import inline_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.simd import Vector, convert, count_trailing_zeros, load, pack_mask, store
 
-PROCESS_STATE = np.dtype(
-    [("sparse_key", "u8"), ("packed_key", "u8")]
-    + [(name, "i8") for name in ("tile", "shot_in_tile", "draw_count", "event_count")]
-)
-"""`tile` is the row of the sampler's output, and `shot_in_tile` starts the lane group."""
-
-
-class ErrorSampler(NamedTuple):
-    """The random state and the output of waiting errors.
-
-    One Poisson process per shot serves the sparse sites of every segment in turn.
-
-    Attributes:
-        state: one `PROCESS_STATE` row.
-        budgets: float32, by lane: the expected number of candidates that remain until the next.
-        exposures: float32, by lane: the expected number of candidates in the current segment.
-        gaps: float32, `LANE_COUNT` exponential samples, which the lanes use up in order.
-        choices: int32, two rows of 31 random bits for each gap, for the site and for the Pauli.
-        events: int64, the current tile's sparse errors: `site << 16 | pauli << TILE_BITS | shot`.
-            Those that reach its last element are counted and dropped.
-        masks: uint64, shape (tiles, packed sites, 2, TILE_WORDS): the X bits and the Z bits.
-        site_offsets: int32, shape (tiles, sparse sites + 2): where each site's events start.
-        site_events: uint16, shape (tiles, capacity): the low bits of `events`, by site.
-    """
-
-    state: Array
-    budgets: Array
-    exposures: Array
-    gaps: Array
-    choices: Array
-    events: Array
-    masks: Array
-    site_offsets: Array
-    site_events: Array
-
-
-def create_error_sampler(
-    tile_count: int = 0, site_counts: tuple[int, int] = (0, 0), event_capacity: int = 0
-) -> ErrorSampler:
-    """Allocate a sampler for (packed, sparse) `site_counts`, with `event_capacity` a tile."""
-    budgets, exposures, gaps = allocate_aligned(3 * LANE_COUNT, np.float32).reshape(3, -1)
-    return ErrorSampler(
-        np.zeros(1, PROCESS_STATE),
-        budgets,
-        exposures,
-        gaps,
-        allocate_aligned(2 * LANE_COUNT, np.int32),
-        np.empty(event_capacity + 1, np.int64),
-        np.zeros((tile_count, site_counts[0], 2, TILE_WORDS), np.uint64),
-        np.zeros((tile_count, site_counts[1] + 2), np.int32),
-        np.empty((tile_count, event_capacity), np.uint16),
-    )
+_SITE_BYTES = IDLE_SITE.itemsize
 
 
 @inline_kernel
@@ -96,107 +46,133 @@ def compute_error_probabilities(
 
 
 @inline_kernel
+def measure_wait(interval: Vector, offset: float) -> Vector:
+    """Return integer `interval` plus `offset` as float32, and at least 0.
+
+    After a long delay the two nearly cancel, so the whole ticks are added before the rounding.
+    """
+    whole_ticks = np.floor(offset)
+    return max(convert(interval + np.int64(whole_ticks), np.float32) + (offset - whole_ticks), 0)
+
+
+@inline_kernel
 def draw_packed_errors(
-    sampler: ErrorSampler, site: int, probabilities: tuple[Vector, Vector, Vector]
+    sampler: Row, site: int, probabilities: tuple[Vector, Vector, Vector]
 ) -> None:
     """Draw a packed site's Pauli in every lane, from float32 `probabilities` of X, Z and Y."""
-    state, (x, z, y) = sampler.state[0], probabilities
-    uniform = to_uniform(draw_words(state.packed_key, site))
-    row, word = np.uint64(site), np.uint64(state.shot_in_tile // LANE_COUNT % TILE_WORDS)
-    sampler.masks[state.tile, row, 0, word] = pack_mask(uniform < x + y)
-    sampler.masks[state.tile, row, 1, word] = pack_mask((uniform >= x) & (uniform < x + y + z))
+    masks, (x, z, y) = to_pointer(sampler.masks, np.uint64), probabilities
+    uniform = to_uniform(draw_words(sampler.packed_key, site))
+    word = site * 2 * TILE_WORDS + sampler.shot_in_tile // LANE_COUNT
+    masks[word] = pack_mask(uniform < x + y)
+    masks[word + TILE_WORDS] = pack_mask((uniform >= x) & (uniform < x + y + z))
 
 
-@leaf_kernel
+@int64_kernel
 def sample_packed_sites(
-    sampler: ErrorSampler, registers: Array, sites: Array, decay_classes: Array
+    sampler: Row, registers: Pointer, sites: Pointer, site_count: int, time_type: Any
 ) -> None:
-    """Draw in every lane the error of each site."""
+    """Draw in every lane the error of each site. `time_type` holds any interval of `registers`."""
     keep_code_compact()
-    for site in sites:
-        elapsed = convert(load(registers, site.stop_address), np.int32)
-        elapsed -= convert(load(registers, site.start_address), np.int32)
-        decay = decay_classes[site.decay_class]
-        x, z = compute_error_probabilities(
-            max(convert(elapsed, np.float32) + site.offset, 0), decay.relaxation, decay.dephasing
-        )
+    for index in range(site_count):
+        site = sites[index]
+        interval = convert(load(registers, site.stop_address), time_type)
+        interval -= convert(load(registers, site.start_address), time_type)
+        decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[site.decay_class]
+        wait = measure_wait(interval, site.offset)
+        x, z = compute_error_probabilities(wait, decay.relaxation, decay.dephasing)
         draw_packed_errors(sampler, site.site, (x, z, x))
 
 
 @leaf_kernel
-def _draw_gaps(gaps: Array, choices: Array, key: Any, draw_count: int) -> None:
+def _draw_candidates(sampler: Row, draw_count: int) -> None:
     keep_code_compact()
+    lanes, key = to_pointer(sampler.lanes, np.float32), sampler.sparse_key
     index = 3 * (draw_count // LANE_COUNT)
-    store(gaps, 0, to_exponential(draw_words(key, index)))
-    for row in range(2):
-        store(choices, row * LANE_COUNT, draw_words(key, index + 1 + row) & 0x7FFFFFFF)
+    store(lanes, rows.GAPS, to_exponential(draw_words(key, index)))
+    choices = draw_words(key, index + 1) & 0x7FFFFFFF
+    store(to_pointer(sampler.lanes, np.int32), rows.SITE_CHOICES, choices)
+    store(lanes, rows.PAULI_CHOICES, to_uniform(draw_words(key, index + 2)))
+
+
+@leaf_kernel
+def start_lane_group(sampler: Row, first_shot: int) -> None:
+    """Start the streams and sums of a lane group, and draw the first budget of every lane."""
+    keep_code_compact()
+    sampler.sparse_key = derive_key(sampler.batch_key, IDLE_STREAMS + first_shot)
+    sampler.packed_key = derive_key(sampler.batch_key, IDLE_STREAMS + first_shot + 1)
+    sampler.shot_in_tile, sampler.draw_count = first_shot % TILE_SHOTS, LANE_COUNT
+    _draw_candidates(sampler, 0)
+    lanes = to_pointer(sampler.lanes, np.float32)
+    store(lanes, rows.BUDGETS, load(lanes, rows.GAPS))
+    store(lanes, rows.AGEING_SUMS, 0.0)
+    store(lanes, rows.MAX_INFIDELITIES, 0.0)
+
+
+@int64_kernel
+def _test_candidates(
+    sampler: Row, registers: Pointer, sites: Pointer, site_count: int, exhausted: int
+) -> None:
+    """Take candidates in the lanes of the bit set `exhausted` until no budget is negative.
+
+    X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
+    the exact waiting channel. A pass takes one candidate in each lane, so that no candidate waits
+    for the result of the one before it.
+    """
+    keep_code_compact()
+    lanes, choices = to_pointer(sampler.lanes, np.float32), to_pointer(sampler.lanes, np.int32)
+    decay_classes = to_pointer(sampler.decay_classes, DECAY_CLASS)
+    events, capacity = to_pointer(sampler.events, np.int64), sampler.event_capacity
+    draw_count, event_count = sampler.draw_count, sampler.event_count
+    while exhausted:
+        pending, exhausted = exhausted, 0
+        while pending:
+            lane, position = count_trailing_zeros(pending), draw_count & (LANE_COUNT - 1)
+            if position == 0:
+                _draw_candidates(sampler, draw_count)
+            pending, draw_count = pending & pending - 1, draw_count + 1
+            budget = lanes[rows.BUDGETS + lane] + lanes[rows.GAPS + position]
+            lanes[rows.BUDGETS + lane] = budget
+            exhausted |= np.int64(budget < np.float32(0)) << lane
+            site = sites[choices[rows.SITE_CHOICES + position] * site_count >> 31]
+            decay = decay_classes[site.decay_class]
+            ticks = registers[site.stop_address + lane] - registers[site.start_address + lane]
+            wait = np.float32(ticks + site.offset)
+            drawn = lanes[rows.PAULI_CHOICES + position] * lanes[rows.EXPOSURES + lane]
+            drawn *= np.float32(site.repeat_count)
+            flip_limit = wait * decay.relaxation * np.float32(0.25)
+            pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
+            event = site.site << 16 | pauli << TILE_BITS | sampler.shot_in_tile + lane
+            events[min(event_count, capacity)] = event
+            event_count += drawn < wait * decay.error_rate
+    sampler.draw_count, sampler.event_count = draw_count, event_count
 
 
 @inline_kernel
-def start_processes(sampler: ErrorSampler, batch_key: int, first_shot: int) -> None:
-    """Start the streams of a lane group, and draw the first budget of every lane."""
-    state = sampler.state[0]
-    state.sparse_key = derive_key(batch_key, IDLE_STREAMS + first_shot)
-    state.packed_key = derive_key(batch_key, IDLE_STREAMS + first_shot + 1)
-    state.shot_in_tile, state.draw_count = first_shot % TILE_SHOTS, LANE_COUNT
-    _draw_gaps(sampler.budgets, sampler.choices, state.sparse_key, 0)
-
-
-@leaf_kernel
-def finish_tile(sampler: ErrorSampler) -> bool:
-    """Sort the current tile's events by site. Returns False if some of them were dropped."""
-    keep_code_compact()
-    state = sampler.state[0]
-    if state.event_count >= len(sampler.events):
-        return False
-    offsets, events = sampler.site_offsets[state.tile], sampler.events[: state.event_count]
-    for event in events:
-        offsets[np.uint64((event >> 16) + 2)] += 1
-    for index in range(2, len(offsets)):
-        offsets[index] += offsets[index - 1]
-    for event in events:
-        row = np.uint64((event >> 16) + 1)
-        sampler.site_events[state.tile, np.uint64(offsets[row])] = event
-        offsets[row] += 1
-    state.tile, state.event_count = state.tile + 1, 0
-    return True
-
-
-@leaf_kernel
 def sample_sparse_sites(
-    sampler: ErrorSampler,
-    registers: Array,
-    sites: Array,
-    decay_classes: Array,
+    sampler: Row, registers: Pointer, sites: Pointer, site_count: int, exposure: Vector
 ) -> None:
-    """Spend the sampler's `exposures` from its budgets, and draw a candidate at each zero.
-
-    X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
-    the exact waiting channel.
-    """
-    keep_code_compact()
-    budget = load(sampler.budgets, 0) - load(sampler.exposures, 0)
-    store(sampler.budgets, 0, budget)
+    """Spend `exposure` from the budgets, and test a candidate at each zero."""
+    lanes = to_pointer(sampler.lanes, np.float32)
+    budget = load(lanes, rows.BUDGETS) - exposure
+    store(lanes, rows.BUDGETS, budget)
     exhausted = pack_mask(budget < 0)
-    state = sampler.state[0]
-    draw_count, event_count = state.draw_count, state.event_count
-    while exhausted:
-        lane, position = count_trailing_zeros(exhausted), draw_count & (LANE_COUNT - 1)
-        if position == 0:
-            _draw_gaps(sampler.gaps, sampler.choices, state.sparse_key, draw_count)
-        draw_count += 1
-        site = sites[np.uint64(sampler.choices[position] * len(sites) >> 31)]
-        decay = decay_classes[np.uint64(site.decay_class)]
-        ticks = registers[np.uint64(site.stop_address + lane)]
-        ticks -= registers[np.uint64(site.start_address + lane)]
-        wait = (np.float32(ticks) + site.offset) * np.float32(len(sites) * 2.0**31)
-        drawn = np.float32(sampler.choices[LANE_COUNT + position] * site.repeat_count)
-        drawn *= sampler.exposures[lane]
-        flip_limit = wait * decay.relaxation * np.float32(0.25)
-        pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
-        event = site.site << 16 | pauli << TILE_BITS | state.shot_in_tile + lane
-        sampler.events[np.uint64(min(event_count, len(sampler.events) - 1))] = event
-        event_count += drawn < wait * decay.error_rate
-        sampler.budgets[lane] += sampler.gaps[position]
-        exhausted &= exhausted - np.uint64(sampler.budgets[lane] >= 0)
-    state.draw_count, state.event_count = draw_count, event_count
+    if exhausted:
+        store(lanes, rows.EXPOSURES, exposure * (1 / site_count))
+        _test_candidates(sampler, registers, sites, site_count, exhausted)
+
+
+@int64_kernel
+def sample_segment(
+    samplers: Array, registers: Array, index: int, envelope: Vector, time_type: Any
+) -> None:
+    """Draw every configuration's errors of segment `index`, whose `envelope` is float32 ticks."""
+    keep_code_compact()
+    for sampler in samplers:
+        segment = to_pointer(sampler.segments, SEGMENT)[index]
+        sites = to_pointer(sampler.idle_sites + segment.site_start * _SITE_BYTES, IDLE_SITE)
+        site_count = segment.site_stop - segment.site_start
+        if segment.is_packed:
+            sample_packed_sites(sampler, get_pointers(registers), sites, site_count, time_type)
+        elif site_count:
+            exposure = (envelope + segment.margin) * segment.error_rate
+            sample_sparse_sites(sampler, get_pointers(registers), sites, site_count, exposure)

@@ -8,16 +8,14 @@ from qpunet.arrays import Array, Row
 from qpunet.engine.link_totals import (
     AGE_MAXIMUM,
     AGE_SUM,
-    AGEING_SUM,
     ATTEMPT_SUM,
     EXPIRED_SUM,
-    INFIDELITY_MAXIMUM,
     add_to_row,
     get_link_row,
-    raise_row,
+    update_row_maximum,
 )
 from qpunet.engine.pools import Claims, find_interruption, wait_for_idle_slots, wait_for_own_slots
-from qpunet.engine.streams import compute_decay, draw_words, to_coarse_exponential
+from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import HERALD, READY
 from qpunet.kernels.jit import inline_kernel
 from qpunet.kernels.simd import Vector, convert, floor, load, multiply_add, pack_mask, select, store
@@ -30,9 +28,9 @@ def count_attempts(hop: Row, exponential: Vector) -> Vector:
 
 
 @inline_kernel
-def to_ticks(hop: Row, attempts: Vector) -> Vector:
-    """Return the int32 duration of `attempts`."""
-    return convert(multiply_add(attempts, hop.attempt_ticks, 0.5), np.int32)
+def to_ticks(hop: Row, attempts: Vector, time_type: Any) -> Vector:
+    """Return the duration of `attempts`."""
+    return convert(multiply_add(attempts, hop.attempt_ticks, 0.5), time_type)
 
 
 @inline_kernel
@@ -60,10 +58,10 @@ def herald_pairs(
 
 
 @inline_kernel
-def age_pairs(times: Array, hop: Row, decay: Row, key: Any, sums: Array) -> Vector:
+def age_pairs(times: Array, hop: Row, key: Any, sums: Array) -> Vector:
     """Regenerate the pairs that outlive the cutoff, and add the ages of all pairs to `sums`.
 
-    `times` holds the int32 registers `READY` and `HERALD`. Returns the ages as float32.
+    `times` holds the registers `READY` and `HERALD`. Returns the ages as float32.
     """
     ready, herald = load(times, READY), load(times, HERALD)
     retry_count = 0
@@ -71,18 +69,12 @@ def age_pairs(times: Array, hop: Row, decay: Row, key: Any, sums: Array) -> Vect
         is_expired = ready - herald > hop.cutoff
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
         attempts = select(is_expired, attempts, 0)
-        herald += select(is_expired, max(to_ticks(hop, attempts) + hop.cutoff, 1), 0)
+        herald += select(is_expired, max(to_ticks(hop, attempts, times.dtype) + hop.cutoff, 1), 0)
         add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
         add_to_row(sums, get_link_row(hop.link, EXPIRED_SUM), min(attempts, 1))
         retry_count += 1
     store(times, HERALD, herald)
     age = convert(max(ready - herald, 0), np.float32)
-    x, z, y = hop.eigenvalues[0], hop.eigenvalues[1], hop.eigenvalues[2]
-    loss = compute_decay(age * decay.dephasing) * ((x + y) / 4)
-    if decay.relaxation > 0:
-        loss += compute_decay(age * decay.relaxation) * (z / 4)
     add_to_row(sums, get_link_row(hop.link, AGE_SUM), age)
-    add_to_row(sums, AGEING_SUM, loss)
-    raise_row(sums, AGE_MAXIMUM, age)
-    raise_row(sums, INFIDELITY_MAXIMUM, loss + (3.0 - x - z - y) / 4)
+    update_row_maximum(sums, AGE_MAXIMUM, age)
     return age

@@ -17,10 +17,9 @@ from qpunet.kernels.simd import (
     store,
     sum_lanes,
 )
-from qpunet.spec.batches import INFIDELITY_SCALE
 
 # Rows of the float32 sums and maxima of direct pairs. Each link has three rows from `_LINK_ROWS`.
-AGEING_SUM, AGE_MAXIMUM, INFIDELITY_MAXIMUM, _LINK_ROWS = range(4)
+AGE_MAXIMUM, _LINK_ROWS = range(2)
 ATTEMPT_SUM, EXPIRED_SUM, AGE_SUM, _ROWS_PER_LINK = range(4)
 
 
@@ -42,7 +41,7 @@ def add_to_row(sums: Array, row: int, values: Vector) -> None:
 
 
 @inline_int64_kernel
-def raise_row(sums: Array, row: int, values: Vector) -> None:
+def update_row_maximum(sums: Array, row: int, values: Vector) -> None:
     """Raise a row of the lane sums to at least float32 `values`."""
     store(sums, row * LANE_COUNT, max(load(sums, row * LANE_COUNT), values))
 
@@ -84,11 +83,8 @@ def flush_sums(sums: Array, hops: Array, shot_count: int, scalars: Array, links:
         row[columns.SLOT_TIME] += int(attempts * hop.attempt_ticks) + expired * hop.cutoff + age
         scalars[columns.AGE] += age
         max_cutoff = max(max_cutoff, hop.cutoff)
-    scalars[columns.INFIDELITY] += int(_sum_row(sums, AGEING_SUM, shot_count) * INFIDELITY_SCALE)
     # Conversion to float32 can round an age up.
     max_age = int(max_lanes(mask_lanes(load(sums, AGE_MAXIMUM * LANE_COUNT), shot_count)))
     scalars[columns.MAX_AGE] = max(scalars[columns.MAX_AGE], min(max_age, max_cutoff))
-    infidelities = load(sums, INFIDELITY_MAXIMUM * LANE_COUNT) * INFIDELITY_SCALE
-    update_maximum(scalars, columns.MAX_INFIDELITY, infidelities, shot_count)
     for address in range(0, len(sums), LANE_COUNT):
         store(sums, address, 0.0)

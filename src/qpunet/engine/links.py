@@ -7,6 +7,9 @@ The buffer for one QPU holds, for each tile in turn and with each part padded to
 - the events: uint16, `pauli << TILE_BITS | shot in tile`. An event that occurs twice cancels.
 """
 
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -14,19 +17,14 @@ import numpy as np
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import can_use_window
-from qpunet.engine.decoherence import ErrorSampler, create_error_sampler, finish_tile
+from qpunet.engine.error_samplers import SAMPLER, ErrorSampler
+from qpunet.engine.fault_format import LinkFaults
+from qpunet.engine.link_statistics import Constants, summarize_totals
 from qpunet.engine.requests import Workspace, create_workspace
-from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.engine.streams import TILE_SHOTS
 from qpunet.engine.timeline import simulate_shots
-from qpunet.engine.timeline_format import (
-    LANE_COUNT,
-    Timeline,
-    TimelineTotals,
-    create_totals,
-)
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals, get_time_type
 from qpunet.errors import QpunetError
-from qpunet.kernels.jit import kernel
-from qpunet.kernels.simd import load, store
 from qpunet.spec.batches import LinkStatistics
 
 GROUPS_PER_TILE = TILE_SHOTS // LANE_COUNT
@@ -42,197 +40,178 @@ class LinkOutput(NamedTuple):
     statistics: LinkStatistics
 
 
-@kernel
-def _serialize_tiles(
-    sampler: ErrorSampler, packed: tuple[int, int], sparse: tuple[int, int]
-) -> Array:
-    """Return the buffer of the QPU that has the given ranges of `packed` and `sparse` sites."""
-    mask_words, offset_count = (packed[1] - packed[0]) * 2 * TILE_WORDS, sparse[1] - sparse[0] + 1
-    offset_words, word_count = (offset_count + 1) // 2, 0
-    for offsets in sampler.site_offsets:
-        word_count += mask_words + offset_words + (offsets[sparse[1]] - offsets[sparse[0]] + 3) // 4
-    buffer, position = np.zeros(word_count, np.uint64), 0
-    for tile, offsets in enumerate(sampler.site_offsets):
-        first_word = (tile * sampler.masks.shape[1] + packed[0]) * 2 * TILE_WORDS
-        for word in range(0, mask_words, TILE_WORDS):
-            store(buffer, position + word, load(sampler.masks, first_word + word))
-        position += mask_words
-        start, stop, target = (
-            offsets[sparse[0]],
-            offsets[sparse[1]],
-            buffer[position:].view(np.int32),
-        )
-        for index, offset in enumerate(offsets[sparse[0] : sparse[1] + 1]):
-            target[index] = offset - start
-        position += offset_words
-        events = buffer[position:].view(np.uint16)
-        for index, event in enumerate(sampler.site_events[tile, start:stop]):
-            events[index] = event
-        position += (stop - start + 3) // 4
-    return buffer.view(np.uint8)
-
-
-class Constants(NamedTuple):
-    """The parts of the statistics that are equal in every shot. Times are ticks; all are int64.
-
-    Attributes:
-        busy_times: by QPU, when it would finish if pairs took no time.
-        hold_times: by QPU, its slots' time after consumptions, except for kept slots.
-        link_qpus: shape (link_count, 2).
-        link_slots: by link, the communication qubits that a hop takes at each end.
-        direct_counts: by link, its direct requests.
-        fresh_infidelities: by link, in units of 1 / `INFIDELITY_SCALE`.
-        max_hold_time: a scalar, the longest term of `hold_times`.
-    """
-
-    busy_times: Array
-    hold_times: Array
-    link_qpus: Array
-    link_slots: Array
-    direct_counts: Array
-    fresh_infidelities: Array
-    max_hold_time: Array
-
-
-def summarize_totals(
-    timeline: Timeline, totals: TimelineTotals, constants: Constants, shot_count: int
-) -> LinkStatistics:
-    """Reduce the totals of `shot_count` shots."""
-    scalars, links = totals.scalars.tolist(), totals.links.T
-    occupied_times = totals.hold_times + constants.hold_times * shot_count
-    slot_times = links[columns.SLOT_TIME] * constants.link_slots
-    np.add.at(occupied_times, constants.link_qpus.ravel(), np.repeat(slot_times, 2))
-    fresh, direct_counts = constants.fresh_infidelities, constants.direct_counts
-    max_fresh = int(fresh[direct_counts > 0].max(initial=0))
-    stall_times = np.maximum(totals.finish_times - constants.busy_times * shot_count, 0)
-    return LinkStatistics(
-        duration=scalars[columns.DURATION],
-        delivered_pair_count=len(timeline.requests) * shot_count,
-        infidelity=scalars[columns.INFIDELITY] + int(fresh @ direct_counts) * shot_count,
-        max_infidelity=max(scalars[columns.MAX_INFIDELITY], max_fresh),
-        pair_age=scalars[columns.AGE],
-        max_pair_age=scalars[columns.MAX_AGE],
-        max_hold_time=max(scalars[columns.MAX_HOLD], int(constants.max_hold_time)),
-        qpu_occupied_time=occupied_times.tolist(),
-        qpu_stall_time=stall_times.tolist(),
-        link_ebit_count=(links[columns.EBITS] + direct_counts * shot_count).tolist(),
-        link_attempt_count=links[columns.ATTEMPTS].tolist(),
-        link_expired_count=links[columns.EXPIRED].tolist(),
-    )
-
-
 class LinkProgram:
-    """A loaded `link.bin`.
-
-    Besides the fields of `Timeline` and `Constants`, it holds `packed_offsets` and
-    `sparse_offsets`, which give each QPU's range of sites.
+    """A loaded `link.bin`, which holds the fields of `Timeline`, `LinkFaults` and `Constants`.
 
     Attributes:
+        packed_offsets, sparse_offsets: each QPU's range of sites.
+        site_digest: equal for programs with equal `idle_sites`.
         event_capacity: the sparse events of one tile for which a run allocates memory.
         window_credit: positive while int16 registers are worth a try; see `engine.clock_window`.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
         self.timeline = Timeline(*(arrays[name] for name in Timeline._fields))
+        self.faults = LinkFaults(*(arrays[name] for name in LinkFaults._fields))
         self.constants = Constants(*(arrays[name] for name in Constants._fields))
         self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
+        self.site_digest = arrays["site_digest"].tobytes()
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
         self.window_credit = int(can_use_window(self.timeline.parameters[0]))
+        self._timeline_key_mask = int(arrays["timeline_key_mask"])
+
+    def derive_timeline_key(self, batch_key: int) -> int:
+        """Return the key of the streams that set the times; see `streams.derive_batch_key`."""
+        return batch_key ^ self._timeline_key_mask
 
     def simulate(self, batch_key: int, first_shot: int, shot_count: int) -> LinkOutput:
         """Simulate `shot_count` shots from `first_shot`, a multiple of `TILE_SHOTS`."""
-        run = LinkRun(self, batch_key, first_shot, shot_count)
+        member = LinkMember(self, batch_key)
+        run = LinkRun([member], first_shot, shot_count)
         while not run.is_finished:
             run.advance(shot_count)
-        buffers = [run.serialize_events(qpu) for qpu in range(len(self.packed_offsets) - 1)]
-        return LinkOutput(buffers, run.summarize_statistics())
+        return member.take_output()
+
+
+@dataclass(eq=False)
+class LinkMember:
+    """One configuration's batch in a `LinkRun`, which sets `sampler` and `statistics`."""
+
+    program: LinkProgram
+    batch_key: int
+    sampler: ErrorSampler = field(init=False)
+    statistics: LinkStatistics = field(init=False)
+
+    @property
+    def timeline_key(self) -> int:
+        """Equal only for members that have one timeline."""
+        return self.program.derive_timeline_key(self.batch_key)
+
+    def take_output(self) -> LinkOutput:
+        """Return the results of the finished run, and free the sampler."""
+        packed, sparse = self.program.packed_offsets, self.program.sparse_offsets
+        ranges = zip(itertools.pairwise(packed), itertools.pairwise(sparse), strict=True)
+        buffers = list(itertools.starmap(self.sampler.serialize_sites, ranges))
+        del self.sampler
+        return LinkOutput(buffers, self.statistics)
 
 
 class LinkRun:
-    """A simulation that can pause between lane groups: one tile of a large circuit takes seconds.
+    """Computes one timeline, and draws on it the errors that each member would get alone.
+
+    It can pause between lane groups: one tile of a large circuit takes seconds.
 
     Args:
+        members: they must have one `timeline_key`.
         first_shot: a multiple of `TILE_SHOTS`.
     """
 
     _workspace: Workspace
     _next_shot: int
+    _summarized_shot: int
 
-    def __init__(
-        self, program: LinkProgram, batch_key: int, first_shot: int, shot_count: int
-    ) -> None:
+    def __init__(self, members: Sequence[LinkMember], first_shot: int, shot_count: int) -> None:
+        if len(keys := {member.timeline_key for member in members}) != 1:
+            raise ValueError(f"members have {len(keys)} timeline keys, expected 1")
         self.first_shot, self.shot_count = first_shot, shot_count
-        self._program, self._batch_key = program, batch_key
-        self._uses_window = program.window_credit > 0
-        self._restart_sampler()
+        # Members with one table of sites run in succession, while it is in the processor's cache.
+        self._members = sorted(members, key=lambda member: member.program.site_digest)
+        self._program, self._timeline_key = members[0].program, keys.pop()
+        self._time_type = get_time_type(self._program.timeline)
+        self._uses_window = self._program.window_credit > 0
+        self._restart()
 
     @property
     def is_finished(self) -> bool:
-        return self._next_shot >= self.first_shot + self.shot_count
+        return self.simulated_shot_count == self.shot_count
 
     @property
     def simulated_shot_count(self) -> int:
-        return min(self._next_shot - self.first_shot, self.shot_count)
+        return self._next_shot - self.first_shot
+
+    def remove_member(self, member: LinkMember) -> None:
+        """Stop drawing the errors of `member`."""
+        samplers = np.delete(self._workspace.samplers, self._members.index(member))
+        self._workspace = self._workspace._replace(samplers=samplers)
+        self._members.remove(member)
 
     def advance(self, max_group_count: int) -> int:
         """Simulate the next lane groups, and return their number."""
-        program, start, sampler = self._program, self._next_shot, self._workspace.sampler
-        shot_count = min(max_group_count * LANE_COUNT, self.first_shot + self.shot_count - start)
-        simulate_shots(
-            program.timeline, self._workspace, (self._batch_key, start, shot_count), self._totals
-        )
-        self._next_shot += shot_count
-        if self._totals.scalars[columns.OUT_OF_WINDOW]:
+        start = self._next_shot
+        stop = min(start + max_group_count * LANE_COUNT, self.first_shot + self.shot_count)
+        # Sums of int64 times are rounded. Doing so for each tile makes them equal in every slicing.
+        rounds_sums = self._time_type is np.int64
+        tile_ends = range(start - start % TILE_SHOTS + TILE_SHOTS, stop * rounds_sums, TILE_SHOTS)
+        for end in (*tile_ends, stop):
+            if not self._simulate_until(end):
+                self._restart()
+                break
+            if self.is_finished or (rounds_sums and end % TILE_SHOTS == 0):
+                self._add_statistics()
+        self._program.window_credit += self.is_finished and self._uses_window
+        return -((start - stop) // LANE_COUNT)
+
+    def _simulate_until(self, end_shot: int) -> bool:
+        """Return False if the run has to start again."""
+        shots = (self._timeline_key, self._next_shot, end_shot - self._next_shot)
+        is_last = end_shot == self.first_shot + self.shot_count
+        simulate_shots(self._program.timeline, self._workspace, shots, is_last, self._totals)
+        self._next_shot = end_shot
+        if self._totals.scalars[columns.OUT_OF_WINDOW] and self._uses_window:
             self._uses_window = False
-            program.window_credit -= _WINDOW_FAILURE_COST
-            self._restart_sampler()
-        elif self._totals.scalars[columns.ABANDONED]:
+            self._program.window_credit -= _WINDOW_FAILURE_COST
+            return False
+        if self._totals.scalars[columns.ABANDONED] or self._totals.scalars[columns.OUT_OF_WINDOW]:
             raise QpunetError("a swapped or purified pair took longer than the clock's range")
-        elif (event_count := int(sampler.state["event_count"][0])) >= len(sampler.events):
-            program.event_capacity = 2 * event_count
-            self._restart_sampler()
-        elif self.is_finished:
-            program.window_credit += self._uses_window
-            if self._next_shot % TILE_SHOTS:
-                finish_tile(sampler)
-        return -(-shot_count // LANE_COUNT)
+        samplers = self._workspace.samplers
+        overflowed = np.flatnonzero(samplers["event_count"] > samplers["event_capacity"])
+        for index in overflowed:
+            self._members[index].program.event_capacity = 2 * int(samplers["event_count"][index])
+        return len(overflowed) == 0
 
-    def serialize_events(self, qpu: int) -> Array:
-        """Return the buffer of `qpu`, once the run has finished."""
-        packed, sparse = self._program.packed_offsets, self._program.sparse_offsets
-        ranges = (packed[qpu], packed[qpu + 1]), (sparse[qpu], sparse[qpu + 1])
-        return _serialize_tiles(self._workspace.sampler, *ranges)
+    def _add_statistics(self) -> None:
+        timeline, samplers = self._program.timeline, self._workspace.samplers
+        shot_count, self._summarized_shot = self._next_shot - self._summarized_shot, self._next_shot
+        for member, sampler in zip(self._members, samplers, strict=True):
+            constants = member.program.constants
+            added = summarize_totals(timeline, self._totals, constants, sampler, shot_count)
+            member.statistics = member.statistics.merge(added)
+        for sums in (*self._totals, samplers["infidelity"]):
+            sums[:] = 0
 
-    def summarize_statistics(self) -> LinkStatistics:
-        program = self._program
-        return summarize_totals(program.timeline, self._totals, program.constants, self.shot_count)
-
-    def _restart_sampler(self) -> None:
-        program = self._program
-        self._totals = create_totals(program.timeline)
-        site_counts = (program.packed_offsets[-1], program.sparse_offsets[-1])
-        sampler = create_error_sampler(
-            -(-self.shot_count // TILE_SHOTS), site_counts, program.event_capacity
-        )
-        register_type = np.int16 if self._uses_window else np.int32
-        self._workspace = create_workspace(program.timeline, register_type, sampler, _NO_DRAW_LIMIT)
-        self._next_shot = self.first_shot
+    def _restart(self) -> None:
+        tile_count, timeline = -(-self.shot_count // TILE_SHOTS), self._program.timeline
+        site_tables: dict[bytes, Array] = {}
+        for member in self._members:
+            program = member.program
+            sites = site_tables.setdefault(program.site_digest, program.faults.idle_sites)
+            member.statistics = LinkStatistics()
+            member.sampler = ErrorSampler(
+                program.faults._replace(idle_sites=sites),
+                member.batch_key,
+                tile_count,
+                (program.packed_offsets[-1], program.sparse_offsets[-1]),
+                program.event_capacity,
+            )
+        samplers = np.concatenate([member.sampler.initial_row for member in self._members])
+        register_type = np.int16 if self._uses_window else self._time_type
+        self._workspace = create_workspace(timeline, register_type, samplers, _NO_DRAW_LIMIT)
+        self._totals = create_totals(timeline)
+        self._next_shot = self._summarized_shot = self.first_shot
 
 
 def load_kernels() -> None:
-    """Compile every kernel of `LinkProgram`, or load it from the cache."""
+    """Compile the kernels of `LinkProgram`, or load them from the cache.
+
+    Those for int64 times are rarely needed, and so are compiled on first use.
+    """
     parameters = np.zeros(1, columns.PARAMETERS)
     parameters["register_file_size"] = LANE_COUNT
-    dtypes = (columns.STEP, columns.SEGMENT, columns.INPUT, columns.REQUEST, columns.CLAIM)
-    rows = [
-        parameters,
-        *(np.zeros(0, dtype) for dtype in (*dtypes, columns.HOP, columns.IDLE_SITE)),
-    ]
-    rows += [np.zeros(2, columns.DECAY_CLASS), np.zeros(0, np.int32), np.zeros(1, columns.INPUT)]
-    timeline, sampler = Timeline(*rows), create_error_sampler(1)
+    dtypes = (columns.STEP, columns.INPUT, columns.REQUEST, columns.CLAIM, columns.HOP, np.int32)
+    rows = [parameters, *(np.zeros(0, dtype) for dtype in dtypes)]
+    timeline = Timeline._make([*rows, np.zeros(1, columns.INPUT)])
     for register_type in (np.int16, np.int32):
-        workspace = create_workspace(timeline, register_type, sampler, _NO_DRAW_LIMIT)
-        simulate_shots(timeline, workspace, (0, 0, 1), create_totals(timeline))
-    finish_tile(sampler)
-    _serialize_tiles(sampler, (0, 0), (0, 0))
+        workspace = create_workspace(timeline, register_type, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT)
+        simulate_shots(timeline, workspace, (0, 0, 0), True, create_totals(timeline))
+    ErrorSampler(LinkFaults._make(rows[:4])).serialize_sites((0, 0), (0, 0))

@@ -1,11 +1,14 @@
-"""Bell-diagonal pairs in vectors of shots: ageing, purification and swapping.
+"""Bell-diagonal pairs in vectors of shots: ageing and purification.
 
 A pair's Pauli error is tracked as the eigenvalues of its channel, conditional on every purification
 outcome so far, and is drawn once on delivery. That gives the same joint distribution of times and
 errors as drawing it at the start.
+
+Swapping and ageing only multiply eigenvalues, so they commute. A route therefore only adds up how
+long its pairs were stored, and `complete_pair` applies both at the end.
 """
 
-from qpunet.arrays import Row
+from qpunet.arrays import Array, Row
 from qpunet.engine.streams import compute_decay
 from qpunet.kernels.jit import inline_kernel
 from qpunet.kernels.simd import Vector
@@ -23,7 +26,7 @@ def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
 
 @inline_kernel
 def age_pair(pair: Eigenvalues, ticks: Vector | float, decay: Row) -> Eigenvalues:
-    """Return the pair after float32 `ticks`. `decay` is the `PAIR_CLASS` row."""
+    """Return the pair after float32 `ticks`. `decay` has the rates of a pair."""
     x, z, y = pair
     dephasing = 1 - compute_decay(ticks * decay.dephasing)
     if decay.relaxation > 0:
@@ -52,9 +55,12 @@ def purify_pairs(first: Eigenvalues, second: Eigenvalues, hop: Row) -> tuple[Vec
 
 
 @inline_kernel
-def swap_pairs(first: Eigenvalues, second: Eigenvalues, error: Vector) -> Eigenvalues:
-    """Return the pair that a Bell measurement makes, with `error` for its CX and each result."""
-    readout = 1 - 2 * error
-    scale = (1 - 16 / 15 * error) * readout
-    x, z, y = first[0] * second[0], first[1] * second[1], first[2] * second[2]
-    return x * scale, z * scale, y * scale * readout
+def scale_pair(pair: Eigenvalues, factors: Eigenvalues | Array) -> Eigenvalues:
+    """Return `pair` after an independent error with the eigenvalues `factors`."""
+    return pair[0] * factors[0], pair[1] * factors[1], pair[2] * factors[2]
+
+
+@inline_kernel
+def complete_pair(purified: Eigenvalues, constant: Array, age: Vector, decay: Row) -> Eigenvalues:
+    """Return a route's pair from its purified hops, its `constant` eigenvalues and total `age`."""
+    return age_pair(scale_pair(purified, constant), age, decay)

@@ -12,7 +12,7 @@ unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i
 from typing import Any
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.clock_window import get_never
+from qpunet.engine.clock_window import get_max_time
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel
 from qpunet.kernels.simd import Vector, load, select, store
@@ -54,7 +54,7 @@ def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vecto
 @inline_kernel
 def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the start of the first interval without an idle slot that ends after `time`."""
-    interruption = get_never(registers)
+    interruption = get_max_time(registers)
     for claim in claims:
         for index in range(claim.depth):
             start = _load_start(registers, claim, index)
@@ -78,7 +78,7 @@ def replace_earliest(registers: Array, address: int, count: int, time: Vector) -
 def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vector) -> None:
     """Add a request that takes its slots at `start` and whose pair is consumed at `consume`."""
     for claim in claims:
-        end = consume + claim.hold_time if claim.hold_time >= 0 else get_never(registers)
+        end = consume + claim.hold_time if claim.hold_time >= 0 else get_max_time(registers)
         end_count = claim.size + claim.depth
         replace_earliest(registers, claim.address, end_count, end)
         if claim.depth:
@@ -87,7 +87,7 @@ def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vect
 
 @inline_kernel
 def release_slot(registers: Array, pool: Row, time: Vector) -> None:
-    """Replace the pool's last end, which is `get_never`, by `time`."""
+    """Replace the pool's last end, which is `get_max_time`, by `time`."""
     if pool.depth:  # The pool has forgotten which slots were idle before its first end.
         time = max(time, _load_end(registers, pool, 0))
     for index in range(pool.size + pool.depth):

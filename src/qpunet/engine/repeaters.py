@@ -5,6 +5,9 @@ failed round loses both. An intermediate QPU swaps as soon as it holds both of i
 overlap in time, so the route pays one swap's duration, after the last. The cutoff applies to each
 stored pair from the moment that it was heralded, purified or swapped.
 
+A repeater that can attempt only one pair at a time serves its two hops in the order in which they
+need one. Of hops that need one at the same time, those with an even index go first.
+
 Shots take different branches, so each step has a `mask` of the lanes that it applies to, and a loop
 runs until its mask is empty. Other lanes compute values that are never stored. No lane reads
 another's draws, so shots are independent.
@@ -14,21 +17,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, Row
+from qpunet.arrays import Array
 from qpunet.engine.heralding import count_attempts, to_ticks
 from qpunet.engine.link_totals import mask_lanes
-from qpunet.engine.pair_states import Eigenvalues, age_pair, purify_pairs, swap_pairs
+from qpunet.engine.pair_states import Eigenvalues, age_pair, complete_pair, purify_pairs, scale_pair
 from qpunet.engine.streams import draw_words, to_coarse_exponential, to_uniform
 from qpunet.engine.timeline_format import (
     ATTEMPTS,
-    DECAY_CLASS,
     EBITS,
     EXPIRED,
     LANE_COUNT,
-    MAX_TICKS,
-    PAIR_CLASS,
+    PARAMETERS,
     SLOT_TIME,
     Timeline,
+    get_time_type,
 )
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel
@@ -39,23 +41,20 @@ from qpunet.kernels.simd import (
     convert,
     load,
     pack_mask,
-    reinterpret,
     select,
     store,
     sum_lanes,
 )
 
-# A slot is rows of float32 or int32 lanes: a hop's counters, then a stored pair and when it was
-# made (-1 if the slot is empty). Hop h's pair is a segment of the hops from h to below `_STOP`.
-_TIME, _X, _Z, _Y, _STOP, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 6)
+# A slot's float32 rows: a hop's counters, its latest purified pair, and the total time for which
+# the pairs that were swapped into its segment were stored.
+_X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
+# Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
+# (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`.
+_TIME, _STOP, _BUSY_UNTIL, _INTEGER_COUNT = range(4)
 
 _STATE = np.dtype(
-    [
-        *DECAY_CLASS.descr,
-        ("min_pair_fidelity", "f4"),
-        ("key", "u8"),
-        *((name, "i8") for name in ("protocol_time", "draw_count", "max_draw_count")),
-    ]
+    [*PARAMETERS.descr, ("key", "u8"), ("draw_count", "i8"), ("max_draw_count", "i8")]
 )
 
 
@@ -63,8 +62,9 @@ class Route(NamedTuple):
     """One request's hops, and scratch space.
 
     Attributes:
-        state: one `_STATE` row, with the decay rates of a pair and the request's random stream.
-        slots: one slot per hop, followed by one per purification level.
+        state: one `_STATE` row, with the timeline's parameters and the request's random stream.
+        slots: float32, one slot per hop, followed by one per purification level.
+        integers: the integer rows of the same slots, in the time type.
         first_draws: float32, rows of `LANE_COUNT` exponential samples for each lane's first
             elementary pairs.
         pair_counts: int32, by lane: its elementary pairs so far, if `first_draws` has several rows.
@@ -72,6 +72,7 @@ class Route(NamedTuple):
 
     state: Array
     slots: Array
+    integers: Array
     first_draws: Array
     pair_counts: Array
     hops: Array
@@ -79,16 +80,15 @@ class Route(NamedTuple):
 
 def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     """Return a route without hops. A request stops after `max_draw_count` draws."""
-    slot_count = len(timeline.finish_times) + timeline.hops["purification_rounds"].max(initial=0)
+    slot_count = len(timeline.finish_times) + int(
+        timeline.hops["purification_rounds"].max(initial=0)
+    )
     slots = allocate_aligned(slot_count * _SLOT_SIZE * LANE_COUNT, np.float32)
     slots[:] = 0
-    parameters, decay = timeline.parameters[0], timeline.decay_classes[PAIR_CLASS].item()
-    row = (*decay, parameters["min_pair_fidelity"], 0, parameters["protocol_time"], 0)
-    state, counts = (
-        np.array([(*row, max_draw_count)], _STATE),
-        allocate_aligned(LANE_COUNT, np.int32),
-    )
-    return Route(state, slots, slots[:0], counts, timeline.hops[:0])
+    integers = allocate_aligned(slot_count * _INTEGER_COUNT * LANE_COUNT, get_time_type(timeline))
+    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count)], _STATE)
+    counts = allocate_aligned(LANE_COUNT, np.int32)
+    return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
 
 
 @inline_kernel
@@ -102,7 +102,7 @@ def _draw_bits(route: Route) -> Vector:
 def is_abandoned(route: Route, time: Vector) -> Vector:
     """Return the lanes in which the request has used up its draws or the clock's range."""
     state = route.state[0]
-    return time > (-1 if state.draw_count > state.max_draw_count else MAX_TICKS)
+    return time > (-1 if state.draw_count > state.max_draw_count else state.max_ticks)
 
 
 @inline_int64_kernel
@@ -112,18 +112,24 @@ def _load_field(route: Route, slot: int, field: int) -> Vector:
 
 @inline_int64_kernel
 def _load_integer(route: Route, slot: int, field: int) -> Vector:
-    return reinterpret(_load_field(route, slot, field), np.int32)
+    return load(route.integers, (slot * _INTEGER_COUNT + field) * LANE_COUNT)
 
 
 @inline_int64_kernel
 def _store_field(route: Route, slot: int, field: int, mask: Vector, value: Vector) -> None:
-    merged = select(mask, reinterpret(value, np.float32), _load_field(route, slot, field))
+    merged = select(mask, value, _load_field(route, slot, field))
     store(route.slots, (slot * _SLOT_SIZE + field) * LANE_COUNT, merged)
 
 
 @inline_int64_kernel
-def _broadcast_integer(value: int) -> Vector:
-    return broadcast(np.int32(value))
+def _store_integer(route: Route, slot: int, field: int, mask: Vector, value: Vector) -> None:
+    merged = select(mask, value, _load_integer(route, slot, field))
+    store(route.integers, (slot * _INTEGER_COUNT + field) * LANE_COUNT, merged)
+
+
+@inline_int64_kernel
+def _broadcast_integer(route: Route, value: int) -> Vector:
+    return broadcast(route.integers.dtype.type(value))
 
 
 @inline_int64_kernel
@@ -133,21 +139,10 @@ def _load_pair(route: Route, slot: int) -> Eigenvalues:
 
 @inline_int64_kernel
 def _store_pair(route: Route, slot: int, mask: Vector, time: Vector, pair: Eigenvalues) -> None:
-    _store_field(route, slot, _TIME, mask, time)
+    _store_integer(route, slot, _TIME, mask, time)
     _store_field(route, slot, _X, mask, pair[0])
     _store_field(route, slot, _Z, mask, pair[1])
     _store_field(route, slot, _Y, mask, pair[2])
-
-
-@inline_kernel
-def _age_pair(pair: Eigenvalues, ticks: Vector, state: Row) -> Eigenvalues:
-    return age_pair(pair, convert(ticks, np.float32), state)
-
-
-@inline_kernel
-def _select_pair(mask: Vector, first: Eigenvalues, second: Eigenvalues) -> Eigenvalues:
-    x, z, y = first
-    return select(mask, x, second[0]), select(mask, z, second[1]), select(mask, y, second[2])
 
 
 @inline_int64_kernel
@@ -183,7 +178,7 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
             store(route.pair_counts, 0, select(mask, counts + 1, counts))
     attempts = count_attempts(route.hops[hop], sample)
     _add_count(route, hop, ATTEMPTS, mask, attempts)
-    return select(mask, start + to_ticks(route.hops[hop], attempts), start)
+    return select(mask, start + to_ticks(route.hops[hop], attempts, route.integers.dtype), start)
 
 
 @inline_int64_kernel
@@ -206,26 +201,25 @@ def _purify_fresh_pair(
             mask &= ~is_stored
             if not pack_mask(mask):
                 break
-        kept = _age_pair(_load_pair(route, slot), time - stored_time, state)
+        kept = age_pair(_load_pair(route, slot), convert(time - stored_time, np.float32), state)
         success, pair = purify_pairs(kept, pair, link)
         pair = age_pair(pair, float(state.protocol_time), state)
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
-        _store_field(route, slot, _TIME, mask, _broadcast_integer(-1))
+        _store_integer(route, slot, _TIME, mask, -1)
         time = select(mask, time + state.protocol_time, time)
         mask &= to_uniform(_draw_bits(route)) < success
     return mask, time, pair
 
 
 @int64_kernel
-def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> None:
+def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
     """Generate and purify from `time` until the hop's slot holds a pair of the top level."""
     keep_code_compact()
     link, first_level = route.hops[hop], len(route.hops)
     values = link.eigenvalues
     fresh = (broadcast(values[0]), broadcast(values[1]), broadcast(values[2]))
-    _store_field(route, hop, _STOP, mask, _broadcast_integer(hop + 1))
     for level in range(link.purification_rounds):
-        _store_field(route, first_level + level, _TIME, mask, _broadcast_integer(-1))
+        _store_integer(route, first_level + level, _TIME, mask, -1)
     while pack_mask(mask):
         start, time = time, _herald_pair(route, hop, mask, time)
         if link.parallel_attempts > 1:
@@ -239,12 +233,42 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
         mask &= ~is_finished
 
 
+@inline_int64_kernel
+def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> None:
+    """Fill the hop's slot with a new pair, for which it asks at `time`."""
+    if route.state[0].has_serial_hops:
+        for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
+            time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
+    if route.hops[hop].purification_rounds:
+        _purify_hop(route, hop, mask, time)
+    else:
+        _store_integer(route, hop, _TIME, mask, _herald_pair(route, hop, mask, time))
+    _store_integer(route, hop, _STOP, mask, hop + 1)
+    _store_field(route, hop, _AGE, mask, 0.0)
+    if route.state[0].has_serial_hops:
+        _store_integer(route, hop, _BUSY_UNTIL, mask, _load_integer(route, hop, _TIME))
+
+
+@int64_kernel
+def _generate_segments(route: Route, first_hop: Vector, stop: Vector, time: Vector) -> None:
+    """Generate from `time` a new pair on each hop from `first_hop` to below `stop`."""
+    keep_code_compact()
+    for parity in range(2):
+        for hop in range(parity, len(route.hops), 2):
+            mask = (first_hop <= hop) & (stop > hop)
+            if pack_mask(mask):
+                _generate_segment(route, hop, mask, time)
+
+
 @inline_kernel
 def _find_next_events(route: Route) -> tuple[tuple[Vector, Vector, Vector], tuple[Vector, Vector]]:
     """Return the earliest swap as (time, left hop, right hop), and the oldest (time, hop)."""
     previous_time, following = _load_integer(route, 0, _TIME), _load_integer(route, 0, _STOP)
-    previous = left = right = oldest = _broadcast_integer(0)
-    swap_time, oldest_time = _broadcast_integer(2 * MAX_TICKS - 1), previous_time
+    previous = left = right = oldest = _broadcast_integer(route, 0)
+    swap_time, oldest_time = (
+        _broadcast_integer(route, 2 * route.state[0].max_ticks - 1),
+        previous_time,
+    )
     for hop in range(1, len(route.hops)):
         starts_segment, time = following == hop, _load_integer(route, hop, _TIME)
         is_earlier = starts_segment & (max(previous_time, time) < swap_time)
@@ -261,59 +285,50 @@ def _find_next_events(route: Route) -> tuple[tuple[Vector, Vector, Vector], tupl
 @inline_kernel
 def _replace_segment(route: Route, mask: Vector, first_hop: Vector, time: Vector) -> None:
     """Count the expiry of the segment at `first_hop`, and generate its hops again from `time`."""
-    stop = _broadcast_integer(0)
+    stop = _broadcast_integer(route, 0)
     for hop in range(len(route.hops)):
         is_first = mask & (first_hop == hop)
         _add_count(route, hop, EXPIRED, is_first, 1.0)
         stop = select(is_first, _load_integer(route, hop, _STOP), stop)
-        if pack_mask(stop > hop):
-            _generate_segment(route, hop, stop > hop, time)
-
-
-@inline_kernel
-def _take_segment(
-    route: Route, mask: Vector, first_hop: Vector, time: Vector
-) -> tuple[Eigenvalues, Vector, Vector]:
-    """Return the pair at `time`, the stop and the first QPU's `protocol_error` of each segment."""
-    stored_time, stop, pair, error = time, time, _load_pair(route, 0), broadcast(np.float32(0))
-    for hop in range(len(route.hops)):
-        is_taken = mask & (first_hop == hop)
-        if pack_mask(is_taken):
-            stored_time = select(is_taken, _load_integer(route, hop, _TIME), stored_time)
-            stop = select(is_taken, _load_integer(route, hop, _STOP), stop)
-            pair = _select_pair(is_taken, _load_pair(route, hop), pair)
-            error = select(is_taken, route.hops[hop].protocol_errors[0], error)
-            if route.hops[hop].purification_rounds == 0:
-                _add_count(route, hop, EBITS, is_taken & (stop == hop + 1), 1.0)
-    return _age_pair(pair, time - stored_time, route.state[0]), stop, error
+    _generate_segments(route, first_hop, stop, time)
 
 
 @inline_kernel
 def _swap_segments(route: Route, mask: Vector, swap: tuple[Vector, Vector, Vector]) -> None:
+    """Join the segments of `swap` = (time, left hop, right hop) in the slot of the left one."""
     time, left, right = swap
-    first, _, _ = _take_segment(route, mask, left, time)
-    second, stop, error = _take_segment(route, mask, right, time)
-    pair = swap_pairs(first, second, error)
-    for hop in range(len(route.hops) - 1):
-        is_left = mask & (left == hop)
-        if pack_mask(is_left):
-            _store_pair(route, hop, is_left, time, pair)
-            _store_field(route, hop, _STOP, is_left, stop)
+    stop, age = right, broadcast(np.float32(0))
+    for hop in range(len(route.hops) - 1, -1, -1):
+        is_left, is_right = mask & (left == hop), mask & (right == hop)
+        is_taken = is_left | is_right
+        if not pack_mask(is_taken):
+            continue
+        own_stop = _load_integer(route, hop, _STOP)
+        if route.hops[hop].purification_rounds == 0:
+            _add_count(route, hop, EBITS, is_taken & (own_stop == hop + 1), 1.0)
+        stored_ticks = convert(time - _load_integer(route, hop, _TIME), np.float32)
+        age = select(is_taken, age + stored_ticks + _load_field(route, hop, _AGE), age)
+        stop = select(is_right, own_stop, stop)
+        _store_integer(route, hop, _TIME, is_left, time)
+        _store_integer(route, hop, _STOP, is_left, stop)
+        _store_field(route, hop, _AGE, is_left, age)
 
 
 @inline_kernel
-def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vector, Eigenvalues]:
-    """Return the time and state of an end-to-end pair whose hops all start at `start`.
+def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vector, Vector]:
+    """Return the time and total age of an end-to-end pair that is requested at `start`.
 
     The route is a chain of segments. The next event is the earliest swap of two neighbours, unless
     the oldest segment expires before it.
     """
     hop_count, cutoff, state = len(route.hops), route.hops[0].cutoff, route.state[0]
-    for hop in range(hop_count):
-        _generate_segment(route, hop, mask, start)
+    zero = _broadcast_integer(route, 0)
+    for hop in range(hop_count * state.has_serial_hops):
+        _store_integer(route, hop, _BUSY_UNTIL, mask, 0)
+    _generate_segments(route, zero, select(mask, hop_count, zero), start)
     time = _load_integer(route, 0, _TIME)
     if hop_count == 1:
-        return time, _load_pair(route, 0)
+        return time, _load_field(route, 0, _AGE)
     while True:
         mask &= (_load_integer(route, 0, _STOP) < hop_count) & ~is_abandoned(route, time)
         if not pack_mask(mask):
@@ -325,49 +340,57 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
             _replace_segment(route, is_expired, oldest, oldest_time + max(cutoff, 1))
         if pack_mask(mask & ~is_expired):
             _swap_segments(route, mask & ~is_expired, swap)
-    latency = state.protocol_time
-    return time + latency, age_pair(_load_pair(route, 0), float(latency), state)
+    return time + state.protocol_time, _load_field(route, 0, _AGE) + state.protocol_time
 
 
 @inline_kernel
-def _is_usable(route: Route, pair: Eigenvalues, age: Vector) -> Vector:
-    is_usable, state = age <= route.hops[0].cutoff, route.state[0]
+def _multiply_purified_hops(route: Route) -> Eigenvalues:
+    one = broadcast(np.float32(1))
+    product = (one, one, one)
+    for hop in range(len(route.hops)):
+        if route.hops[hop].purification_rounds:
+            product = scale_pair(product, _load_pair(route, hop))
+    return product
+
+
+@inline_kernel
+def _is_usable(route: Route, purified: Eigenvalues, age: Vector, wait: Vector) -> Vector:
+    """Return whether a route's pair with the total `age` is still usable `wait` ticks later."""
+    hop, state = route.hops[0], route.state[0]
+    is_usable = wait <= hop.cutoff
     if state.min_pair_fidelity > 0:
-        x, z, y = _age_pair(pair, age, state)
+        age += convert(wait, np.float32)
+        x, z, y = complete_pair(purified, hop.route_eigenvalues, age, state)
         is_usable &= (1 + x + z + y) / 4 >= state.min_pair_fidelity
     return is_usable
 
 
 @inline_kernel
-def _find_usable_age(route: Route, mask: Vector, pair: Eigenvalues, unusable_age: Vector) -> Vector:
-    """Return the highest age at which `pair` is usable, or 0, by bisection."""
+def _find_usable_wait(route: Route, purified: Eigenvalues, age: Vector, unusable: Vector) -> Vector:
+    """Return the longest wait below `unusable` after which a pair is usable, or 0, by bisection."""
     if route.state[0].min_pair_fidelity == 0:
-        return _broadcast_integer(route.hops[0].cutoff)
-    usable_age, unusable_age = _broadcast_integer(0), select(mask, unusable_age, 0)
-    while pack_mask(unusable_age - usable_age > 1):
-        middle = usable_age + (unusable_age - usable_age >> 1)
-        is_usable = _is_usable(route, pair, middle)
-        usable_age = select(is_usable, middle, usable_age)
-        unusable_age = select(is_usable, unusable_age, middle)
-    return usable_age
+        return _broadcast_integer(route, route.hops[0].cutoff)
+    usable = _broadcast_integer(route, 0)
+    while pack_mask(unusable - usable > 1):
+        middle = usable + (unusable - usable >> 1)
+        is_usable = _is_usable(route, purified, age, middle)
+        usable, unusable = select(is_usable, middle, usable), select(is_usable, unusable, middle)
+    return usable
 
 
 @inline_kernel
-def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Eigenvalues]:
+def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Eigenvalues, Vector]:
     """Return the heralding time of the first pair that is usable at or after `ready`.
 
-    The second result is its state at consumption.
+    The other results are its `purified` and its `age` at consumption, for `complete_pair`.
     """
-    mask, herald, delivered = start >= 0, start, _load_pair(route, 0)
+    mask = start >= 0
     while True:
-        time, pair = _generate_route_pair(route, mask, start)
-        herald, delivered = select(mask, time, herald), _select_pair(mask, pair, delivered)
-        age = max(ready - time, 0)
-        mask &= ~(_is_usable(route, pair, age) | is_abandoned(route, time))
-        if not pack_mask(mask):
-            break
+        # The slots of a lane outside `mask` keep the pair that it has accepted.
+        herald, age = _generate_route_pair(route, mask, start)
+        purified, wait = _multiply_purified_hops(route), max(ready - herald, 0)
+        mask &= ~_is_usable(route, purified, age, wait)
+        if not pack_mask(mask) or pack_mask(is_abandoned(route, herald)):
+            return herald, purified, age + convert(wait, np.float32)
         _add_count(route, 0, EXPIRED, mask, 1.0)
-        start = time + max(_find_usable_age(route, mask, pair, age), 1)
-    if pack_mask(herald < ready):
-        delivered = _age_pair(delivered, max(ready - herald, 0), route.state[0])
-    return herald, delivered
+        start = herald + max(_find_usable_wait(route, purified, age, select(mask, wait, 0)), 1)

@@ -7,8 +7,7 @@ import numpy as np
 from qpunet.arrays import Array, Row
 from qpunet.engine import stored_pairs
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import get_never, widen_time
-from qpunet.engine.decoherence import ErrorSampler
+from qpunet.engine.clock_window import get_max_time, widen_time
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
 from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
 from qpunet.engine.pools import record_claims, wait_for_own_slots
@@ -39,6 +38,7 @@ class Workspace(NamedTuple):
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
+        samplers: a `SAMPLER` row for each configuration.
         route: a `Route` without hops.
     """
 
@@ -46,13 +46,13 @@ class Workspace(NamedTuple):
     bases: Array
     draws: Array
     first_draws: Array
-    sampler: ErrorSampler
+    samplers: Array
     pairs: PairScratch
     route: Route
 
 
 def create_workspace(
-    timeline: Timeline, register_type: type, sampler: ErrorSampler, max_draw_count: int
+    timeline: Timeline, register_type: type, samplers: Array, max_draw_count: int
 ) -> Workspace:
     """Allocate scratch space.
 
@@ -60,10 +60,10 @@ def create_workspace(
     """
     return Workspace(
         allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
-        allocate_aligned(LANE_COUNT, np.int32),
+        allocate_aligned(LANE_COUNT, columns.get_time_type(timeline)),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
         np.empty(0, np.float32),
-        sampler,
+        samplers,
         stored_pairs.create_pair_scratch(timeline),
         create_route(timeline, max_draw_count),
     )
@@ -87,7 +87,7 @@ def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
     """Return how long the attempts of direct request `index` take, and count them."""
     attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
     add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
-    return convert(to_ticks(hop, attempts), workspace.registers.dtype)
+    return convert(to_ticks(hop, attempts, workspace.bases.dtype), workspace.registers.dtype)
 
 
 @inline_kernel
@@ -131,11 +131,7 @@ def _herald_direct_pair(
     store(times, READY, widen_time(workspace.bases, ready))
     store(times, HERALD, widen_time(workspace.bases, herald))
     stored_pairs.store_direct_pair(
-        workspace.pairs,
-        workspace.sampler,
-        timeline.decay_classes,
-        (request, hop),
-        derive_key(key, -1 - index),
+        workspace.pairs, workspace.samplers, hop, index, derive_key(key, -1 - index)
     )
     return (
         start,
@@ -153,7 +149,7 @@ def _herald_repeated_pair(
     totals: TimelineTotals,
     shot_count: int,
 ) -> Vector:
-    """Return the heralding time, or `get_never` after a failure that `totals` names."""
+    """Return the heralding time, or `get_max_time` after a failure that `totals` names."""
     (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
     request = timeline.requests[np.uint64(index)]
     store(times, START, widen_time(workspace.bases, start))
@@ -162,13 +158,12 @@ def _herald_repeated_pair(
     if len(workspace.first_draws):
         stride = len(workspace.first_draws) // len(timeline.requests)
         draws = get_rows(workspace.first_draws, index * stride, stride)
-    state, slots, _, pair_counts, _ = workspace.route
-    route = Route(
-        state, slots, draws, pair_counts, timeline.hops[request.hop_start : request.hop_stop]
-    )
+    state, slots, integers, _, pair_counts, _ = workspace.route
+    hops = timeline.hops[request.hop_start : request.hop_stop]
+    route = Route(state, slots, integers, draws, pair_counts, hops)
     state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
     if not stored_pairs.deliver_repeated_pair(
-        route, times, request.site, workspace.sampler, totals, shot_count
+        route, times, index, workspace.samplers, totals, shot_count
     ):
         totals.scalars[columns.ABANDONED] = index + 1
     elif pack_mask(
@@ -178,7 +173,7 @@ def _herald_repeated_pair(
         totals.scalars[columns.OUT_OF_WINDOW] = 1
     else:
         return convert(load(times, HERALD) - load(workspace.bases, 0), registers.dtype)
-    return get_never(registers)
+    return get_max_time(registers)
 
 
 @inline_kernel

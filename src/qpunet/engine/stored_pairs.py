@@ -1,6 +1,7 @@
 """Pairs that wait in memory: early direct pairs, and swapped or purified ones.
 
-These run outside the loop over steps, in int32 whatever the type of its registers.
+These run outside the loop over steps, in the program's time type whatever the type of its
+registers. Each function first finds the pair's times, and then draws every configuration's errors.
 """
 
 from typing import Any, NamedTuple
@@ -9,27 +10,35 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.decoherence import (
-    ErrorSampler,
-    draw_packed_errors,
-    sample_packed_sites,
-    sample_sparse_sites,
-)
+from qpunet.engine.decoherence import draw_packed_errors, sample_packed_sites, sample_sparse_sites
+from qpunet.engine.error_samplers import AGEING_SUMS, MAX_INFIDELITIES
+from qpunet.engine.fault_format import IDLE_SITE, PACKED_SITE, PAIR, PAIR_CLASS, SPARSE_SITE
 from qpunet.engine.heralding import age_pairs
 from qpunet.engine.link_totals import count_sum_rows, mask_lanes, sum_ticks, update_maximum
-from qpunet.engine.pair_states import compute_pauli_probabilities
+from qpunet.engine.pair_states import complete_pair, compute_pauli_probabilities
 from qpunet.engine.repeaters import Route, deliver_pair, flush_counts, is_abandoned
+from qpunet.engine.streams import compute_decay
 from qpunet.engine.timeline_format import (
+    DECAY_CLASS,
     HERALD,
     LANE_COUNT,
-    PAIR_CLASS,
     READY,
     Timeline,
     TimelineTotals,
+    get_time_type,
 )
 from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.simd import allocate_aligned, load, pack_mask, store, sum_lanes
+from qpunet.kernels.intrinsics import get_pointers, to_pointer
+from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.simd import (
+    Vector,
+    allocate_aligned,
+    load,
+    max_lanes,
+    pack_mask,
+    store,
+    sum_lanes,
+)
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 START = HERALD + LANE_COUNT
@@ -39,7 +48,7 @@ class PairScratch(NamedTuple):
     """Scratch space of the current request.
 
     Attributes:
-        times: int32, the rows `READY`, `HERALD` and `START`.
+        times: the rows `READY`, `HERALD` and `START`.
         sums: the float32 lane sums of `link_totals`.
         ageing_site: one `IDLE_SITE` row over `times`.
     """
@@ -55,43 +64,69 @@ def create_pair_scratch(timeline: Timeline) -> PairScratch:
         count_sum_rows(timeline.parameters[0]["link_count"]) * LANE_COUNT, np.float32
     )
     sums[:] = 0
-    site = np.array([(HERALD, READY, 0, 0, PAIR_CLASS, 1)], columns.IDLE_SITE)
-    return PairScratch(allocate_aligned(START + LANE_COUNT, np.int32), sums, site)
+    site = np.array([(HERALD, READY, 0, 0, PAIR_CLASS, 1)], IDLE_SITE)
+    return PairScratch(allocate_aligned(START + LANE_COUNT, get_time_type(timeline)), sums, site)
+
+
+@inline_kernel
+def _update_max_infidelities(sampler: Row, infidelity: Vector) -> None:
+    lanes = to_pointer(sampler.lanes, np.float32)
+    store(lanes, MAX_INFIDELITIES, max(load(lanes, MAX_INFIDELITIES), infidelity))
+
+
+@inline_kernel
+def _add_infidelities(sampler: Row, infidelity: Vector, shot_count: int) -> None:
+    sampler.infidelity += int(sum_lanes(mask_lanes(infidelity, shot_count)) * INFIDELITY_SCALE)
+
+
+@leaf_kernel
+def flush_infidelities(sampler: Row, shot_count: int) -> None:
+    """Add the first `shot_count` lanes of a finished lane group to the sampler's statistics."""
+    keep_code_compact()
+    lanes = to_pointer(sampler.lanes, np.float32)
+    _add_infidelities(sampler, load(lanes, AGEING_SUMS), shot_count)
+    highest = max_lanes(mask_lanes(load(lanes, MAX_INFIDELITIES), shot_count))
+    sampler.max_infidelity = max(sampler.max_infidelity, int(highest * INFIDELITY_SCALE))
 
 
 @leaf_kernel
 def store_direct_pair(
-    scratch: PairScratch,
-    sampler: ErrorSampler,
-    decay_classes: Array,
-    rows: tuple[Row, Row],
-    key: Any,
+    scratch: PairScratch, samplers: Array, hop: Row, request_index: int, key: Any
 ) -> None:
-    """Keep the pair of `rows` = (request, hop) from `HERALD` until `READY`, and draw its ageing."""
+    """Keep a request's pair from `HERALD` until `READY`, and draw its ageing."""
     keep_code_compact()
-    (request, hop), decay, sites = rows, decay_classes[PAIR_CLASS], scratch.ageing_site
-    age = age_pairs(scratch.times, hop, decay, key, scratch.sums)
-    sites[0].site = max(request.site, -2 - request.site)
-    if request.site >= 0:
-        sample_packed_sites(sampler, scratch.times, sites, decay_classes)
-    elif request.site < -1:
-        store(sampler.exposures, 0, age * decay.error_rate)
-        sample_sparse_sites(sampler, scratch.times, sites, decay_classes)
+    age = age_pairs(scratch.times, hop, key, scratch.sums)
+    times, sites = get_pointers(scratch.times), get_pointers(scratch.ageing_site)
+    for sampler in samplers:
+        pair = to_pointer(sampler.pairs, PAIR)[request_index]
+        decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
+        x, z, y = pair.eigenvalues[0], pair.eigenvalues[1], pair.eigenvalues[2]
+        loss = compute_decay(age * decay.dephasing) * ((x + y) / 4)
+        if decay.relaxation > 0:
+            loss += compute_decay(age * decay.relaxation) * (z / 4)
+        lanes = to_pointer(sampler.lanes, np.float32)
+        store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
+        _update_max_infidelities(sampler, loss + (3.0 - x - z - y) / 4)
+        sites[0].site = pair.site
+        if pair.site_kind == PACKED_SITE:
+            sample_packed_sites(sampler, times, sites, 1, scratch.times.dtype)
+        elif pair.site_kind == SPARSE_SITE:
+            sample_sparse_sites(sampler, times, sites, 1, age * decay.error_rate)
 
 
 @leaf_kernel
 def deliver_repeated_pair(
     route: Route,
     times: Array,
-    site: int,
-    sampler: ErrorSampler,
+    request_index: int,
+    samplers: Array,
     totals: TimelineTotals,
     shot_count: int,
 ) -> bool:
     """Find `HERALD` of a swapped or purified pair, and draw its error. False if it is abandoned."""
     keep_code_compact()
     start, ready, scalars = load(times, START), load(times, READY), totals.scalars
-    herald, pair = deliver_pair(route, start, ready)
+    herald, purified, age = deliver_pair(route, start, ready)
     store(times, HERALD, herald)
     if pack_mask(is_abandoned(route, max(herald, ready))):
         update_maximum(scalars, columns.MAX_DURATION, max(herald, ready), LANE_COUNT)
@@ -100,14 +135,18 @@ def deliver_repeated_pair(
     if pack_mask(herald < ready):
         scalars[columns.AGE] += sum_ticks(max(ready - herald, 0), shot_count)
         update_maximum(scalars, columns.MAX_AGE, ready - herald, shot_count)
-    infidelity = (3 - pair[0] - pair[1] - pair[2]) * (INFIDELITY_SCALE / 4)
-    scalars[columns.INFIDELITY] += int(sum_lanes(mask_lanes(infidelity, shot_count)))
-    update_maximum(scalars, columns.MAX_INFIDELITY, infidelity, shot_count)
-    x, z, y = compute_pauli_probabilities(pair)
-    if len(sampler.masks):
-        draw_packed_errors(sampler, site, (x, z, y))
-    if len(totals.pair_errors):
-        store(totals.pair_errors, 3 * site * LANE_COUNT, max(x, 0))
-        store(totals.pair_errors, (3 * site + 1) * LANE_COUNT, max(z, 0))
-        store(totals.pair_errors, (3 * site + 2) * LANE_COUNT, max(y, 0))
+    for sampler in samplers:
+        row = to_pointer(sampler.pairs, PAIR)[request_index]
+        decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
+        pair = complete_pair(purified, row.eigenvalues, age, decay)
+        infidelity = (3 - pair[0] - pair[1] - pair[2]) * 0.25
+        _add_infidelities(sampler, infidelity, shot_count)
+        _update_max_infidelities(sampler, infidelity)
+        x, z, y = compute_pauli_probabilities(pair)
+        if sampler.packed_site_count:
+            draw_packed_errors(sampler, row.site, (x, z, y))
+        if len(totals.pair_errors):
+            store(totals.pair_errors, 3 * row.site * LANE_COUNT, max(x, 0))
+            store(totals.pair_errors, (3 * row.site + 1) * LANE_COUNT, max(z, 0))
+            store(totals.pair_errors, (3 * row.site + 2) * LANE_COUNT, max(y, 0))
     return True

@@ -65,8 +65,13 @@ _COARSE_LOG_SERIES = (
 
 
 def derive_batch_key(stream_key: int, batch_index: int) -> int:
-    """Return the 63-bit key of one batch of the configuration with `stream_key`."""
-    return xxhash.xxh3_64_intdigest(batch_index.to_bytes(8, "little"), stream_key) >> 1
+    """Return the 63-bit key of the faults of one batch of the configuration with `stream_key`.
+
+    The key is the XOR of three hashes: of the programs, of `seed` with `batch_size`, and of the
+    batch index. The key of the batch's timeline has the timeline's hash instead of the programs'.
+    A link program stores the XOR of those two, which turns the one key into the other.
+    """
+    return stream_key ^ xxhash.xxh3_64_intdigest(batch_index.to_bytes(8, "little")) >> 1
 
 
 @inline_kernel

@@ -4,21 +4,13 @@ from typing import Any
 
 import numpy as np
 
-from qpunet.arrays import Array, Row
+from qpunet.arrays import Array
 from qpunet.engine import clock_window
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import get_never, is_behind_window
-from qpunet.engine.decoherence import (
-    finish_tile,
-    sample_packed_sites,
-    sample_sparse_sites,
-    start_processes,
-)
-from qpunet.engine.link_totals import (
-    flush_sums,
-    sum_ticks,
-    update_maximum,
-)
+from qpunet.engine.clock_window import get_max_time, is_behind_window
+from qpunet.engine.decoherence import sample_segment, start_lane_group
+from qpunet.engine.error_samplers import finish_tile
+from qpunet.engine.link_totals import flush_sums, sum_ticks, update_maximum
 from qpunet.engine.pools import release_slot
 from qpunet.engine.requests import (
     DRAW_BLOCK,
@@ -27,6 +19,7 @@ from qpunet.engine.requests import (
     serve_plain_request,
     serve_request,
 )
+from qpunet.engine.stored_pairs import flush_infidelities
 from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
 from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, TimelineTotals
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
@@ -44,7 +37,6 @@ from qpunet.kernels.simd import (
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
-_SITES_PER_CACHE_LINE = 64 // columns.IDLE_SITE.itemsize
 
 
 @inline_kernel
@@ -80,44 +72,28 @@ def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int
 
 
 @inline_kernel
-def _sample_segment(
-    timeline: Timeline, workspace: Workspace, segment: Row, site_start: int, envelope: Vector
-) -> None:
-    registers, sampler, sites = (
-        workspace.registers,
-        workspace.sampler,
-        timeline.idle_sites[site_start : segment.site_stop],
-    )
-    if segment.is_packed:
-        sample_packed_sites(sampler, registers, sites, timeline.decay_classes)
-    else:
-        store(
-            sampler.exposures,
-            0,
-            (convert(envelope, np.float32) + segment.margin) * segment.error_rate,
-        )
-        sample_sparse_sites(sampler, registers, sites, timeline.decay_classes)
-
-
-@inline_kernel
 def _run_steps(
     timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: TimelineTotals
 ) -> bool:
-    """Run every step, or return False after a failure that `totals` names."""
+    """Run every step, or return False after a failure that `totals` names.
+
+    A step does not store where its rows are in the other tables. Those are in step order, so each
+    has a cursor at its first unused row: `input_index` in `inputs`, `claim_start` in `claims`,
+    `request_index` in `requests` and `release_index` in `release_qpus`.
+    """
+    time_type = workspace.bases.dtype
     registers, parameters, scalars = workspace.registers, timeline.parameters[0], totals.scalars
     window_end, traced_count = (
         clock_window.get_window_end(registers, parameters),
         totals.trace.shape[2],
     )
     is_large = registers.nbytes > _CACHED_REGISTER_BYTES
-    input_index = site_start = claim_start = request_index = release_index = 0
-    for segment_index, segment in enumerate(timeline.segments):
-        earliest_read, prefetched_site = get_never(registers), site_start
+    input_index = claim_start = request_index = release_index = 0
+    for segment_index in range(len(totals.envelopes)):
+        earliest_read = get_max_time(registers)
         envelope, first_step = ~earliest_read, segment_index * SEGMENT_STEPS
         for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
             step = timeline.steps[np.uint64(step_index)]
-            prefetch(timeline.idle_sites, prefetched_site)
-            prefetched_site += _SITES_PER_CACHE_LINE
             time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
             if is_large:
                 _prefetch_inputs(timeline, registers, input_index, input_stop)
@@ -136,7 +112,7 @@ def _run_steps(
                 if traced_count:  # Each row overwrites the surplus lanes of the one before.
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column
-                        store(totals.trace, row * traced_count, convert(traced, np.int32))
+                        store(totals.trace, row * traced_count, convert(traced, time_type))
                 time, claim_start, request_index = (
                     times[2],
                     claim_start + len(claims),
@@ -145,7 +121,7 @@ def _run_steps(
             elif step.kind == columns.RELEASE:
                 release_slot(registers, timeline.claims[claim_start], time)
                 qpu = timeline.release_qpus[release_index]
-                hold_time = convert(time, np.int32) - convert(earliest, np.int32)
+                hold_time = convert(time, time_type) - convert(earliest, time_type)
                 totals.hold_times[qpu] += sum_ticks(hold_time, shot_count)
                 update_maximum(scalars, columns.MAX_HOLD, hold_time, shot_count)
                 claim_start, release_index = claim_start + 1, release_index + 1
@@ -161,11 +137,11 @@ def _run_steps(
         if is_behind_window(workspace.registers, earliest_read, parameters.max_offset):
             scalars[columns.OUT_OF_WINDOW] = 1
             return False
-        envelope_ticks = clock_window.remove_bias(registers, envelope)
+        envelope_ticks = clock_window.remove_bias(registers, workspace.bases, envelope)
         if traced_count:
             totals.envelopes[segment_index] += sum_ticks(envelope_ticks, LANE_COUNT)
-        _sample_segment(timeline, workspace, segment, site_start, envelope_ticks)
-        site_start = segment.site_stop
+        bound = convert(envelope_ticks, np.float32)
+        sample_segment(workspace.samplers, registers, segment_index, bound, time_type)
     return True
 
 
@@ -173,12 +149,12 @@ def _run_steps(
 def _add_durations(
     timeline: Timeline, workspace: Workspace, shot_count: int, totals: TimelineTotals
 ) -> None:
-    duration = broadcast(np.int32(0))
+    duration = broadcast(workspace.bases.dtype.type(0))
     for qpu, finish in enumerate(timeline.finish_times):
         time = broadcast(finish.offset)
         if finish.address != timeline.parameters[0].zero_address:
             clock = load(workspace.registers, finish.address)
-            totals.scalars[columns.OUT_OF_WINDOW] |= is_behind_window(workspace.registers, clock, 0)
+            totals.scalars[columns.OUT_OF_WINDOW] += is_behind_window(workspace.registers, clock, 0)
             time += clock_window.widen_time(workspace.bases, clock)
         totals.finish_times[qpu] += sum_ticks(time, shot_count)
         duration = max(duration, time)
@@ -188,25 +164,35 @@ def _add_durations(
 
 @leaf_kernel
 def simulate_shots(
-    timeline: Timeline, workspace: Workspace, shots: tuple[int, int, int], totals: TimelineTotals
+    timeline: Timeline,
+    workspace: Workspace,
+    shots: tuple[int, int, int],
+    is_last: bool,
+    totals: TimelineTotals,
 ) -> None:
-    """Simulate `shots` = (batch key, first shot, shot count), which start a lane group.
+    """Simulate `shots` = (timeline key, first shot, shot count), which start a lane group.
 
-    Errors go to the workspace's sampler. An abandoned request sets `ABANDONED` to its index plus 1.
-    The results are also invalid if `OUT_OF_WINDOW` is set, or if the sampler dropped events.
+    Errors go to the workspace's samplers. With `is_last`, their last tile ends with these shots.
+    An abandoned request sets `ABANDONED` to its index plus 1. The results are also invalid if
+    `OUT_OF_WINDOW` is set, or if a sampler dropped events.
     """
-    batch_key, first_shot, total_shot_count = shots
-    for shot in range(first_shot, first_shot + total_shot_count, LANE_COUNT):
+    timeline_key, first_shot, total_shot_count = shots
+    end_shot = first_shot + total_shot_count
+    for shot in range(first_shot, end_shot, LANE_COUNT):
         for address in range(0, timeline.parameters[0].zero_address + 1, LANE_COUNT):
             store(workspace.registers, address, 0)
         store(workspace.bases, 0, 0)
-        start_processes(workspace.sampler, batch_key, shot)
-        shot_count = min(first_shot + total_shot_count - shot, LANE_COUNT)
-        key = derive_key(batch_key, PAIR_STREAMS + shot)
+        for sampler in workspace.samplers:
+            start_lane_group(sampler, shot)
+        shot_count = min(end_shot - shot, LANE_COUNT)
+        key = derive_key(timeline_key, PAIR_STREAMS + shot)
         if not _run_steps(timeline, workspace, key, shot_count, totals):
             return
         _add_durations(timeline, workspace, shot_count, totals)
         flush_sums(workspace.pairs.sums, timeline.hops, shot_count, totals.scalars, totals.links)
-        is_tile_end = (shot + shot_count) % TILE_SHOTS == 0
-        if is_tile_end and not finish_tile(workspace.sampler):
-            return
+        next_shot = shot + shot_count
+        is_tile_end = next_shot % TILE_SHOTS == 0 or (is_last and next_shot == end_shot)
+        for sampler in workspace.samplers:
+            flush_infidelities(sampler, shot_count)
+            if is_tile_end and not finish_tile(sampler):
+                return

@@ -1,8 +1,12 @@
-"""The link program: what link nodes execute for every shot.
+"""The timeline part of a link program: everything that determines the times of a shot.
+
+It holds nothing else, because its digest keys the random streams of those times and decides which
+configurations share them. The errors are in `engine.fault_format`.
 
 Times are ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is the
 offset of that row in the register file. The file holds two scratch registers, the pools, the start
-of the shot, and the other clocks. It is int32, or int16 as in `engine.clock_window`.
+of the shot, and the other clocks. It has the program's time type, which is int32 or int64, or is
+int16 as in `engine.clock_window`.
 
 The program is a list of steps. A step takes the latest of its inputs, may serve a request or
 release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
@@ -20,7 +24,7 @@ LANE_COUNT = VECTOR_LANES
 """Shots simulated together. Draws are numbered within a lane group, so this affects the bits."""
 
 SEGMENT_STEPS = 64
-MAX_TICKS = 1 << 30
+MAX_INT32_TICKS = 1 << 30
 
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
@@ -36,40 +40,23 @@ PLAIN_SIZE, PLAIN_DEPTH = 4, 2
 STEP = np.dtype([("kind", "i4"), ("address", "i4"), ("input_stop", "i4")])
 """Each `*_stop` ends a range that starts at the previous row's stop."""
 
-SEGMENT = np.dtype(
-    [("site_stop", "i4"), ("is_packed", "i4"), ("margin", "f4"), ("error_rate", "f4")]
-)
-"""No site waits longer than the segment's envelope plus `margin`. The envelope is the longest time
-from a step's earliest measured input to its clock. If `is_packed`, errors are drawn for each site
-and shot. Otherwise candidates arrive at `error_rate` per tick of that bound, and each is kept with
-the probability that it is an error of a uniformly chosen site."""
-
 INPUT = np.dtype([("address", "i4"), ("offset", "i4")])
 """A time: a register plus a constant. A step first lists its measured inputs, from which waits
 start. The low bits of `address` are flags, so the loop over inputs has no trip count to unroll."""
+WIDE_INPUT = np.dtype([("address", "i4"), ("offset", "i8")])
+"""Replaces `INPUT` in a program whose time type is int64."""
 ENDS_MEASURED, ENDS_STEP, IS_UNMEASURED = 1, 2, 4
 
 REQUEST = np.dtype(
-    [
-        (name, "i4")
-        for name in (
-            "ready_address",
-            "herald_address",
-            "trigger_address",
-            "trigger_offset",
-            "claim_count",
-            "hop_start",
-            "hop_stop",
-            "site",
-        )
-    ]
+    [("trigger_offset", "i8")]
+    + [(name, "i4") for name in ("ready_address", "herald_address", "trigger_address")]
+    + [(name, "i4") for name in ("claim_count", "hop_start", "hop_stop")]
 )
 """One end-to-end pair, which is consumed at its step's clock. It attempts on its own slots from the
-trigger on. `site` is the packed site of a repeated pair's error. For a direct pair's ageing, it is
-a packed site, -2 minus a sparse site, or -1."""
+trigger on."""
 
 CLAIM = np.dtype(
-    [("address", "i4"), ("size", "i4"), ("hold_time", "i4"), ("rank", "i2"), ("depth", "i2")]
+    [("address", "i4"), ("size", "i4"), ("hold_time", "i8"), ("rank", "i2"), ("depth", "i2")]
 )
 """One of the `size` slots of the pool at `address`; see `engine.pools`. The request waits for the
 slot that is free `rank`-th (from 0), and returns it `hold_time` after consumption, or through a
@@ -77,57 +64,43 @@ release if `hold_time` is -1."""
 
 HOP = np.dtype(
     [
+        ("cutoff", "i8"),
+        ("attempt_time", "i8"),
         ("link", "i4"),
-        ("cutoff", "i4"),
         ("attempt_scale", "f4"),
         ("attempt_ticks", "f4"),
-        ("attempt_time", "i4"),
+        ("purification_rounds", "i2"),
+        ("parallel_attempts", "i2"),
         ("eigenvalues", "f4", 3),
         ("protocol_errors", "f4", 2),
-        ("purification_rounds", "i4"),
-        ("parallel_attempts", "i4"),
+        ("route_eigenvalues", "f4", 3),
     ]
 )
-"""One link of a route, with a fresh pair's `Eigenvalues` and the `protocol_error` at each end. Row
-i serves the direct requests on link i, and the routes of repeated requests follow those rows.
-`attempt_time` is `attempt_ticks` rounded to an integer."""
+"""One link of a route. Row i serves the direct requests on link i, and the routes of repeated
+requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer.
 
-IDLE_SITE = np.dtype(
-    [
-        ("start_address", "i4"),
-        ("stop_address", "i4"),
-        ("offset", "f4"),
-        ("site", "i4"),
-        ("decay_class", "i2"),
-        ("repeat_count", "i2"),
-    ]
-)
-"""A wait from a register to another one plus `offset`, and its packed or sparse site. A sparse
-site that decays faster than the others of its segment has `repeat_count` equal rows."""
+The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
+`Eigenvalues` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
+route has the `eigenvalues` of the request's `PAIR` as `route_eigenvalues`."""
 
 DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
-COMM_CLASS, PAIR_CLASS, FIRST_DATA_CLASS = range(3)
-"""Rows of the decay classes. A pair decays like two communication qubits."""
 
 PARAMETERS = np.dtype(
-    [
-        ("min_pair_fidelity", "f8"),
-        ("protocol_time", "i8"),
-        ("zero_address", "i8"),
-        ("register_file_size", "i8"),
-        ("link_count", "i8"),
-        ("max_offset", "i8"),
-        ("max_advance", "i8"),
-    ]
+    [(name, "i8") for name in ("protocol_time", "zero_address", "register_file_size", "link_count")]
+    + [(name, "i8") for name in ("max_offset", "max_advance", "max_ticks")]
+    + [("has_serial_hops", "i4")]
+    + [(name, "f4") for name in ("min_pair_fidelity", "relaxation", "dephasing")]
 )
 """`protocol_time` is a two-qubit gate and a measurement: a swap, a purification round, and the
 least time for which a consumed pair keeps its slots. No offset or hold time exceeds `max_offset`.
-No step computes a time over `max_advance` after the latest clock, except for a repeated request."""
+No step computes a time over `max_advance` after the latest clock, except for a repeated request.
+No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop at a time.
+The last three fields describe repeated pairs, and are 0 unless they affect times."""
 
 
 class Timeline(NamedTuple):
-    """The arrays of a link program.
+    """The arrays of a timeline.
 
     Attributes:
         parameters: one `PARAMETERS` row.
@@ -137,35 +110,42 @@ class Timeline(NamedTuple):
 
     parameters: Array
     steps: Array
-    segments: Array
     inputs: Array
     requests: Array
     claims: Array
     hops: Array
-    idle_sites: Array
-    decay_classes: Array
     release_qpus: Array
     finish_times: Array
+
+
+def get_time_type(timeline: Timeline) -> type:
+    """Return the NumPy type that holds every time of `timeline`."""
+    return np.int64 if timeline.inputs.dtype == WIDE_INPUT else np.int32
+
+
+def count_segments(timeline: Timeline) -> int:
+    return -(-len(timeline.steps) // SEGMENT_STEPS)
 
 
 # Columns of `TimelineTotals.links`. `SLOT_TIME` runs from the first attempt to consumption.
 EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
 # Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
 # draws.
-DURATION, AGE, INFIDELITY, MAX_DURATION, MAX_AGE, MAX_INFIDELITY, MAX_HOLD = range(7)
-ABANDONED, OUT_OF_WINDOW, SCALAR_COUNT = range(7, 10)
+DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, OUT_OF_WINDOW, SCALAR_COUNT = range(8)
 # Columns of `TimelineTotals.trace`.
 TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
 
 
 class TimelineTotals(NamedTuple):
-    """Sums over shots, int64 unless stated, without the ebits and fresh errors of direct pairs.
+    """Sums over shots, without the ebits of direct pairs.
+
+    They are int64, or float64 if the times are int64, whose sums could overflow.
 
     Attributes:
         hold_times: by QPU, the time from consumption to release of kept communication qubits.
         finish_times: by QPU.
         envelopes: by segment, only with traced lanes.
-        trace: int32, shape (request_count, TRACE_COLUMN_COUNT, traced lanes): the times in the last
+        trace: shape (request_count, TRACE_COLUMN_COUNT, traced lanes): the times in the last
             lane group's first lanes. The start omits the time that an interruption lost.
         pair_errors: float32, shape (packed sites or 0, 3, LANE_COUNT): the probabilities of X, Z
             and Y of the last lane group's repeated pairs.
@@ -184,15 +164,17 @@ def create_totals(timeline: Timeline, traced_lane_count: int = 0) -> TimelineTot
     """Return zeroed totals for `timeline`. Without traced lanes, they keep no pair errors."""
     is_repeated = timeline.steps["kind"] == REPEATED_REQUEST if traced_lane_count else False
     # Whole vectors are stored in the trace, so it has spare rows.
-    trace = np.zeros(
-        (len(timeline.requests) + LANE_COUNT, TRACE_COLUMN_COUNT, traced_lane_count), np.int32
+    time_type = get_time_type(timeline)
+    trace: Array = np.zeros(
+        (len(timeline.requests) + LANE_COUNT, TRACE_COLUMN_COUNT, traced_lane_count), time_type
     )
+    sum_type = np.int64 if time_type is np.int32 else np.float64
     return TimelineTotals(
-        np.zeros(SCALAR_COUNT, np.int64),
-        np.zeros((timeline.parameters[0]["link_count"], LINK_COLUMN_COUNT), np.int64),
-        np.zeros(len(timeline.finish_times), np.int64),
-        np.zeros(len(timeline.finish_times), np.int64),
-        np.zeros(len(timeline.segments), np.int64),
+        np.zeros(SCALAR_COUNT, sum_type),
+        np.zeros((timeline.parameters[0]["link_count"], LINK_COLUMN_COUNT), sum_type),
+        np.zeros(len(timeline.finish_times), sum_type),
+        np.zeros(len(timeline.finish_times), sum_type),
+        np.zeros(count_segments(timeline), sum_type),
         trace[: len(timeline.requests)],
         np.zeros((np.count_nonzero(is_repeated), 3, LANE_COUNT), np.float32),
     )

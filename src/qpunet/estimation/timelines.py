@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
 from qpunet.estimation.random_numbers import (
@@ -27,7 +28,7 @@ from qpunet.kernels.jit import kernel, leaf_kernel
 from qpunet.kernels.simd import broadcast, convert, load, store
 
 WAIT_TERM = np.dtype(
-    [(name, "i4") for name in ("fault", "start", "stop", "offset")] + [("rate", "f4")]
+    [(name, "i4") for name in ("fault", "start", "stop")] + [("rate", "f4"), ("offset", "i8")]
 )
 """A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
 TIMELINE_PREFIX = "timeline_"
@@ -86,7 +87,8 @@ class TimelineSampler:
         )
         if self.size:
             program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
-            self._clock_sampler = ClockSampler(program)
+            faults = LinkFaults._make(arrays[TIMELINE_PREFIX + name] for name in LinkFaults._fields)
+            self._clock_sampler = ClockSampler(program, faults)
 
     def draw_timelines(self, generator: Generator, count: int) -> Timelines:
         """Return `count` independent timelines."""

@@ -14,6 +14,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
+Pointer = Any
+"""A result of `get_pointers` or `to_pointer` inside a kernel."""
+
 
 class _RecordPointer(types.Type):  # type: ignore[misc]
     """A pointer whose items are references to records, which `types.CPointer` cannot express."""
@@ -78,6 +81,17 @@ def get_pointers(_: Any, arrays: Any) -> Any:
         return _emit_pointer(context, builder, arrays, arguments[0])
 
     return _get_pointer_type(arrays)(arrays), generate
+
+
+@intrinsic
+def to_pointer(_: Any, address: Any, element: Any) -> Any:
+    """Return a pointer to values of the NumPy type `element` at an integer `address`."""
+    pointer = _get_pointer_type(types.Array(element.dtype, 1, "C"))
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(pointer))
+
+    return pointer(types.int64, element), generate
 
 
 @intrinsic

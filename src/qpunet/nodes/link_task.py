@@ -5,7 +5,7 @@ from functools import cached_property
 from pathlib import Path
 
 from qpunet.arrays import map_arrays
-from qpunet.engine.links import GROUPS_PER_TILE, LinkProgram, LinkRun
+from qpunet.engine.links import GROUPS_PER_TILE, LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.nodes.messages import EVENT_FRAME, LinkResult, RunLinks
 from qpunet.nodes.task import LoadedPrograms, StepSizer, Task
@@ -48,7 +48,8 @@ class LinkTask(Task):
                 tile_count * TILE_SHOTS, self._request.shots.end_shot - self._next_shot
             )
             batch_key = derive_batch_key(self.header.stream_key, self.header.batch_index)
-            self._run = LinkRun(program, batch_key, self._next_shot, shot_count)
+            self._member = LinkMember(program, batch_key)
+            self._run = LinkRun([self._member], self._next_shot, shot_count)
         start_ns = time.monotonic_ns()
         group_count = self._run.advance(step_sizer.unit_count)
         step_sizer.record_step(group_count, time.monotonic_ns() - start_ns)
@@ -57,10 +58,11 @@ class LinkTask(Task):
             self._run = None
 
     def _finish_run(self, run: LinkRun) -> None:
+        events, statistics = self._member.take_output()
         for qpu, node in enumerate(self._request.qpu_nodes):
             label = (EVENT_FRAME, qpu, run.first_shot, run.shot_count)
-            self._send(node, label, run.serialize_events(qpu), "link")
-        self._statistics = self._statistics.merge(run.summarize_statistics())
+            self._send(node, label, events[qpu], "link")
+        self._statistics = self._statistics.merge(statistics)
         self._next_shot += run.shot_count
         if self._next_shot == self._request.shots.end_shot:
             self.results.append(LinkResult(self._statistics))

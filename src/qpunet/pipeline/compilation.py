@@ -21,9 +21,13 @@ from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.export import export_circuit, format_circuit
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.lowering.frame_lowering import get_record_rows, lower_frames
-from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.compiler.lowering.timeline_digest import hash_timeline
+from qpunet.compiler.lowering.frame_lowering import get_record_rows
+from qpunet.compiler.lowering.sampling_files import (
+    SamplingFiles,
+    hash_timeline,
+    hash_to_key,
+    lower_sampling_files,
+)
 from qpunet.compiler.program_files import (
     compute_program_digest,
     hash_sampling_files,
@@ -101,19 +105,18 @@ class CompiledConfiguration:
     @property
     def stream_key(self) -> int:
         """The key of all random streams. Decoder, postselection and shot count do not affect it."""
-        return xxhash.xxh3_64_intdigest(self._sampling_digest + self._seed_parameters) >> 1
+        return self._sampling_files.key ^ hash_to_key(self._seed_parameters)
 
     @cached_property
     def timeline_digest(self) -> str:
         """Equal for configurations whose shots have the same waits."""
-        pilot = self.plan.evaluation.pilot
-        digest = hash_timeline(pilot.timeline, pilot.tick)
+        digest = hash_timeline(self.plan.evaluation.pilot)
         return xxhash.xxh3_128_hexdigest(digest + self._seed_parameters)
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
         directory.mkdir(parents=True, exist_ok=True)
-        contents = [*self._sampling_files, self._readout_file]
+        contents = [*self._sampling_files.contents, self._readout_file]
         for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)
 
@@ -176,15 +179,12 @@ class CompiledConfiguration:
         return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
 
     @cached_property
-    def _sampling_files(self) -> list[bytes]:
-        """The contents of all but the last of `list_program_files`."""
-        link_program, link_sites = lower_link_program(self.plan.evaluation)
-        programs = lower_frames(self.plan.evaluation.distributed, link_sites)
-        return [pack_arrays(program) for program in (link_program, *programs)]
+    def _sampling_files(self) -> SamplingFiles:
+        return lower_sampling_files(self.plan.evaluation)
 
     @cached_property
     def _sampling_digest(self) -> bytes:
-        return hash_sampling_files(self._sampling_files)
+        return hash_sampling_files(self._sampling_files.contents)
 
     @cached_property
     def _readout_file(self) -> bytes:

@@ -42,7 +42,7 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
         _list_wait_terms(evaluation, operation_faults),
         operation_faults[evaluation.noisy.pair_positions[repeated_pairs]],
     )
-    program = evaluation.pilot.timeline._asdict()
+    program = evaluation.pilot.timeline._asdict() | evaluation.pilot.faults._asdict()
     link_arrays = noise._asdict() | {TIMELINE_PREFIX + name: program[name] for name in program}
     write_model_file(model, link_arrays, directory)
 
@@ -52,7 +52,7 @@ def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:
     site_faults = operation_faults[evaluation.noisy.site_positions]
     sites, columns = np.nonzero(site_faults >= 0)
     groups = evaluation.waiting.groups[evaluation.waiting.sites["group"][sites]]
-    decays = evaluation.pilot.timeline.decay_classes[groups["decay_class"]]
+    decays = evaluation.pilot.faults.decay_classes[groups["decay_class"]]
     flip_rates = decays["relaxation"] / 4
     terms = np.empty(len(sites), WAIT_TERM)
     terms["fault"], terms["start"], terms["stop"] = (

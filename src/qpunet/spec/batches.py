@@ -25,7 +25,7 @@ class QpuRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class LinkStatistics(msgspec.Struct, frozen=True):
-    """Sums and maxima over shots. Times are in ticks of the plan's `tick_s` seconds.
+    """Sums and maxima over shots. Summed times are in the plan's `sum_unit_s`, maxima in `tick_s`.
 
     Lists named `qpu_*` have one entry per QPU, and lists named `link_*` one per entry of the
     plan's `links`. The default value is the identity of `merge`.

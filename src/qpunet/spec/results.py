@@ -53,6 +53,11 @@ def _convert_to_seconds(ticks: int, tick_s: float) -> float:
     return ticks * round(tick_s * 1e12) / 10**12
 
 
+def _get_sum_unit_s(plan: Mapping[str, Any]) -> float:
+    """Return the unit of summed times. Plans of engines 1 and 2 summed ticks."""
+    return float(plan.get("sum_unit_s", plan.get("tick_s", 0.0)))
+
+
 def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[float | None]:
     """Return `length` quotients. Entries that `counts` lacks are zero."""
     if not denominator:
@@ -104,14 +109,14 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Do
     pair_figures = {
         "mean_pair_fidelity": 1 - statistics.infidelity / INFIDELITY_SCALE / (pair_count or 1),
         "min_pair_fidelity": 1 - statistics.max_infidelity / INFIDELITY_SCALE,
-        "mean_pair_age_s": statistics.pair_age * tick_s / (pair_count or 1),
+        "mean_pair_age_s": statistics.pair_age * _get_sum_unit_s(plan) / (pair_count or 1),
         "max_pair_age_s": _convert_to_seconds(statistics.max_pair_age, tick_s),
         "max_hold_time_s": _convert_to_seconds(statistics.max_hold_time, tick_s),
     }
     return {
         "ebits_per_shot": ebit_count / shot_count if shot_count else plan.get("ebits_per_shot"),
         **{key: plan.get(key) for key in _PLAN_KEYS},
-        "mean_duration_s": _compute_ratio(statistics.duration * tick_s, shot_count),
+        "mean_duration_s": _compute_ratio(statistics.duration * _get_sum_unit_s(plan), shot_count),
         "attempts_per_shot": _compute_ratio(sum(statistics.link_attempt_count), shot_count),
         "expired_pairs_per_shot": _compute_ratio(sum(statistics.link_expired_count), shot_count),
         **(pair_figures if pair_count else dict.fromkeys(pair_figures)),
@@ -138,7 +143,7 @@ def _build_qpus(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Docume
     columns = zip(
         qpus,
         _divide_all(statistics.qpu_occupied_time, statistics.duration, len(qpus)),
-        _divide_all(statistics.qpu_stall_time, tally.shot_count / plan["tick_s"], len(qpus)),
+        _divide_all(statistics.qpu_stall_time, tally.shot_count / _get_sum_unit_s(plan), len(qpus)),
         _divide_all(tally.qpu_detection_events, tally.shot_count, len(qpus)),
         strict=True,
     )

@@ -9,6 +9,7 @@ from qpunet.engine.timeline_format import (
     PLAIN_REQUEST,
     SEGMENT_STEPS,
     Timeline,
+    count_segments,
 )
 from qpunet.kernels.jit import kernel
 from qpunet.kernels.sorting import sort_by_key
@@ -34,12 +35,15 @@ def _assign_registers(
     return registers
 
 
-def reuse_registers(timeline: Timeline) -> Timeline:
-    """Return `timeline` with each clock's register reused after the last segment that reads it."""
+def reuse_registers(timeline: Timeline, sites: Array) -> Timeline:
+    """Return `timeline` with each clock's register reused after the last segment that reads it.
+
+    The addresses in the `IDLE_SITE` rows `sites` are updated. They do not affect the result.
+    """
     timeline = Timeline(*(array.copy() for array in timeline))
     steps, requests, parameters = timeline.steps, timeline.requests, timeline.parameters[0]
     indices = np.arange(len(steps), dtype=np.int32) // SEGMENT_STEPS
-    segment_count, sites = len(timeline.segments), timeline.idle_sites
+    segment_count = count_segments(timeline)
     request_segments = indices[steps["kind"] >= PLAIN_REQUEST]
     writes = [(steps["address"], indices), (requests["ready_address"], request_segments)]
     reads = [

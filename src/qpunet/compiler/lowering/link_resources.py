@@ -6,17 +6,20 @@ from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
+from qpunet.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
-from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT, MAX_TICKS
+from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
 from qpunet.kernels.jit import kernel
 
 
 @kernel
-def _find_max_age(rates: tuple[float, float], eigenvalues: Array, min_fidelity: float) -> int:
+def _find_max_age(
+    rates: tuple[float, float], eigenvalues: Array, min_fidelity: float, cutoff: int
+) -> int:
     """Return the most ticks that a pair keeps `min_fidelity`, with a margin for float32."""
     x, z, y = eigenvalues[0], eigenvalues[1], eigenvalues[2]
     max_loss = max((1 - min_fidelity) * (1 - 1e-6) - 1e-7 - (3 - x - z - y) / 4, 0.0)
-    usable_age, unusable_age = 0, MAX_TICKS + 1
+    usable_age, unusable_age = 0, cutoff + 1
     while unusable_age - usable_age > 1:
         age = (usable_age + unusable_age) // 2
         loss = compute_decay(2.0 * age * rates[1]) * max(x + y, 0.0)
@@ -27,33 +30,56 @@ def _find_max_age(rates: tuple[float, float], eigenvalues: Array, min_fidelity: 
     return usable_age
 
 
-def build_hops(routes: Routes, hardware: Hardware, tick_s: float) -> tuple[Array, Array]:
-    """Return the `HOP` rows, and the first row of each request."""
+def _compute_eigenvalues(hardware: Hardware) -> Array:
+    """Return a fresh pair's eigenvalues for each row of the link table."""
+    errors = hardware.link_table["pair_errors"]
+    return np.asarray(1 - 2 * (errors.sum(axis=1, keepdims=True) - errors))
+
+
+def build_pairs(routes: Routes, hardware: Hardware) -> Array:
+    """Return the `PAIR` rows. The repeated requests have the sites 0, 1, 2 and so on."""
+    factors = _compute_eigenvalues(hardware)[routes.hop_classes]
+    factors[routes.hop_rounds > 0] = 1
+    # A swap at the start of a hop has `protocol_error` on its CX and on each of its two results.
+    errors = hardware.qpu_table["protocol_error"][routes.qpus[routes.hop_entries]]
+    errors[routes.hop_entries == routes.offsets[routes.hop_requests]] = 0
+    factors *= ((1 - 16 / 15 * errors) * (1 - 2 * errors))[:, None]
+    factors[:, 2] *= 1 - 2 * errors
+    pairs = np.zeros(len(routes.is_direct), PAIR)
+    first_hops = routes.offsets[:-1] - np.arange(len(pairs))
+    pairs["eigenvalues"] = np.multiply.reduceat(factors, first_hops)
+    pairs["site_kind"] = np.where(routes.is_direct, NO_SITE, PACKED_SITE)
+    pairs["site"][~routes.is_direct] = np.arange(np.count_nonzero(~routes.is_direct))
+    return pairs
+
+
+def build_hops(
+    routes: Routes, hardware: Hardware, tick_s: float, max_ticks: int, *, prefetch: bool
+) -> tuple[Array, Array]:
+    """Return the `HOP` rows without `route_eigenvalues`, and the first row of each request."""
     table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
-    errors = table["pair_errors"]
-    eigenvalues = 1 - 2 * (errors.sum(axis=1, keepdims=True) - errors)
+    eigenvalues = _compute_eigenvalues(hardware)
     rates = (tick_s / link.memory_t1, tick_s / link.memory_t2)
-    cutoff = int(min(link.cutoff / tick_s * (1 + 1e-12), MAX_TICKS))
+    cutoff = int(min(link.cutoff / tick_s * (1 + 1e-14), max_ticks))
     max_ages = np.array(
-        [_find_max_age(rates, row, hardware.min_pair_fidelity) for row in eigenvalues]
+        [_find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in eigenvalues]
     )
     repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
     classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
     hops = np.zeros(len(classes), HOP)
     hops["link"] = np.append(np.arange(link_count), routes.hop_links[repeated])
     hops["cutoff"] = cutoff
-    hops["cutoff"][:link_count] = np.minimum(max_ages, cutoff)[classes[:link_count]]
+    # Without `prefetch`, a direct pair is consumed when it is heralded.
+    hops["cutoff"][:link_count] = max_ages[classes[:link_count]] * prefetch
     hops["attempt_scale"] = compute_geometric_scales(table["success_probability"])[classes]
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
-    hops["eigenvalues"] = eigenvalues[classes]
-    route_hops = hops[link_count:]
-    if link.max_parallel_attempts == 1:  # A repeater then alternates between its two hops.
-        route_hops["attempt_ticks"][routes.hop_counts[routes.hop_requests[repeated]] > 1] *= 2
+    hops["attempt_time"] = np.rint(hops["attempt_ticks"])
+    route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
-    route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends]
+    route_hops["eigenvalues"] = np.where(is_purified, eigenvalues[classes[link_count:]], 0)
+    route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified
     route_hops["purification_rounds"] = routes.hop_rounds[repeated]
     route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]
-    hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     row_counts = np.where(routes.is_direct, 0, routes.hop_counts)
     first_links = routes.hop_links[routes.offsets[:-1] - np.arange(len(row_counts))]
     route_starts = link_count + np.cumsum(row_counts) - row_counts

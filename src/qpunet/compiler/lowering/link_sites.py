@@ -3,12 +3,14 @@
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
 from qpunet.arrays import Array
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.lowering.link_registers import reuse_registers
 from qpunet.compiler.pilot import Pilot
-from qpunet.engine.timeline_format import IDLE_SITE, LANE_COUNT, PAIR_CLASS, SEGMENT_STEPS, Timeline
+from qpunet.engine.fault_format import IDLE_SITE, PACKED_SITE, PAIR_CLASS, SPARSE_SITE, LinkFaults
+from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline
 from qpunet.kernels.jit import kernel
 from qpunet.kernels.sorting import sort_by_key
 
@@ -36,8 +38,8 @@ class LinkSites(NamedTuple):
 @kernel
 def _find_input_offsets(timeline: Timeline, sites: Array, site_offsets: Array) -> Array:
     """Return the offset with which each site's step reads the site's start."""
-    register_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int32)
-    offsets, input_start = np.empty(len(sites), np.int32), 0
+    register_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int64)
+    offsets, input_start = np.empty(len(sites), np.int64), 0
     for index, step in enumerate(timeline.steps):
         for source in timeline.inputs[input_start : step.input_stop]:
             register_offsets[source.address // LANE_COUNT] = source.offset
@@ -50,9 +52,9 @@ def _find_input_offsets(timeline: Timeline, sites: Array, site_offsets: Array) -
 def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
     """Return the `SEGMENT` rows for `sites`, which ascend by step, and fill in `repeat_count`."""
     timeline, indices = pilot.timeline, site_steps // SEGMENT_STEPS
-    segments, count = timeline.segments.copy(), len(timeline.segments)
+    segments, count = pilot.faults.segments.copy(), len(pilot.faults.segments)
     site_offsets = np.searchsorted(site_steps, np.arange(len(timeline.steps) + 1))
-    rates = timeline.decay_classes["error_rate"].astype(float)[sites["decay_class"]]
+    rates = pilot.faults.decay_classes["error_rate"].astype(float)[sites["decay_class"]]
     margins, highest, lowest = (
         np.zeros(count),
         np.zeros(count),
@@ -70,6 +72,7 @@ def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
     sites["repeat_count"] = np.where(is_packed[indices], 1, np.ceil(rates / row_rates[indices]))
     row_counts = np.bincount(indices, sites["repeat_count"], count)
     segments["site_stop"], segments["is_packed"] = np.cumsum(row_counts), is_packed
+    segments["site_start"] = segments["site_stop"] - row_counts
     segments["margin"], segments["error_rate"] = margins, row_rates * row_counts
     return segments
 
@@ -93,9 +96,12 @@ def _number_sites(
 
 
 def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSites]:
-    """Return the arrays of `link.bin`, and the sites for the QPU programs."""
+    """Return the arrays of `link.bin`, and the sites for the QPU programs.
+
+    `timeline_key_mask` is 0, because its value depends on the QPU programs.
+    """
     pilot, waiting, noisy = evaluation.pilot, evaluation.waiting, evaluation.noisy
-    timeline, requests = pilot.timeline, pilot.timeline.requests.copy()
+    timeline, pairs = pilot.timeline, pilot.faults.pairs.copy()
     stops = waiting.groups["stop"][waiting.sites["group"]]
     order, offsets = sort_by_key(stops, len(timeline.steps) + 1)
     rows = order[offsets[1] :]
@@ -111,7 +117,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     segments = _build_segments(pilot, sites, groups["stop"] - 1)
     pair_ticks = evaluation.routes.pair_times[aged_requests] / pilot.tick_s
     has_packed_age = (
-        pair_ticks * timeline.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
+        pair_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
     )
     is_packed = np.append(
         segments["is_packed"][(groups["stop"] - 1) // SEGMENT_STEPS] > 0, has_packed_age
@@ -124,12 +130,12 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         np.append(noisy.site_positions[rows], pair_positions),
         np.append(is_packed, np.ones(len(pair_positions), bool)),
     )
-    sites["site"], aged, requests["site"][is_repeated] = np.split(numbers, [len(sites), len(rows)])
-    requests["site"][aged_requests] = np.where(has_packed_age, aged, -2 - aged)
+    sites["site"], aged, pairs["site"][is_repeated] = np.split(numbers, [len(sites), len(rows)])
+    pairs["site"][aged_requests] = aged
+    pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
     sites = sites.repeat(sites["repeat_count"])
-    timeline = reuse_registers(
-        timeline._replace(segments=segments, requests=requests, idle_sites=sites)
-    )
+    timeline = reuse_registers(timeline, sites)
+    faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
 
     # Integers keep the program's digest independent of the order of summation.
     event_count = (
@@ -138,6 +144,8 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         .sum()
         / 1e9
     )
-    arrays = timeline._asdict() | pilot.constants._asdict()
+    arrays = timeline._asdict() | faults._asdict() | pilot.constants._asdict()
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
+    arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
+    arrays["timeline_key_mask"] = np.zeros((), np.int64)
     return arrays | {"expected_event_count": np.array(event_count)}, link_sites

@@ -7,20 +7,37 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.lowering.link_resources import allocate_pools, build_claims, build_hops
+from qpunet.compiler.lowering.link_resources import (
+    allocate_pools,
+    build_claims,
+    build_hops,
+    build_pairs,
+)
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import TIME, Schedule
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats
-from qpunet.engine.links import Constants
-from qpunet.engine.timeline_format import LANE_COUNT, MAX_TICKS, PLAIN_DEPTH, PLAIN_SIZE, Timeline
+from qpunet.engine.fault_format import IDLE_SITE, PAIR_CLASS, SEGMENT, LinkFaults
+from qpunet.engine.link_statistics import Constants
+from qpunet.engine.timeline_format import (
+    LANE_COUNT,
+    MAX_INT32_TICKS,
+    PLAIN_DEPTH,
+    PLAIN_SIZE,
+    Timeline,
+)
+from qpunet.errors import RefusalError
 from qpunet.kernels.jit import kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
 
 _MAX_EXPONENTIAL = 23
 """No exponential sample of `engine.streams` is larger."""
+_MIN_TICKS_PER_DURATION = 500
+"""Rounding to such ticks changes no duration by more than 0.1% of the shortest one."""
+_MAX_TICKS_PER_SUM_UNIT = 10**8
+"""Keeps the sum of a lane group's int64 clocks within 63 bits."""
 
 
 @dataclass(frozen=True)
@@ -95,20 +112,56 @@ def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus
     return np.asarray(times[finish_times["clock"]] + finish_times["offset"])
 
 
-def choose_tick(problem: TimingProblem) -> int:
-    """Return the schedule's resolution, or the next power of ten at which no clock overflows.
+def choose_sum_unit(problem: TimingProblem) -> int:
+    """Return the picoseconds in which statistics add up times: a shot has at most 2^30 of them.
 
+    It is the schedule's resolution or a higher power of ten.
     The bound is strict without swapping and purification. With them, the pilot checks it.
     """
     slowest = np.zeros(len(problem.routes.pair_times))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
-    bound, tick = (
-        float(_compute_finish_times(problem, slowest, True).max()),
-        problem.schedule.resolution,
+    bound = float(_compute_finish_times(problem, slowest, True).max())
+    unit = problem.schedule.resolution
+    while bound > unit * MAX_INT32_TICKS:
+        unit *= 10
+    return unit
+
+
+def choose_tick(problem: TimingProblem, sum_unit: int) -> int:
+    """Return the largest power of ten of picoseconds, up to `sum_unit`, that is precise enough.
+
+    It divides every duration of the timeline, or is small against the shortest. If it is below
+    `sum_unit`, the clocks are int64.
+
+    Raises:
+        RefusalError: int64 clocks with such a tick could overflow.
+    """
+    hardware, routes = problem.hardware, problem.routes
+    if len(routes.links) == 0:  # Every wait is then a constant, which no clock measures.
+        return sum_unit
+    link_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
+    exact_times = (
+        problem.schedule.inputs["offset"],
+        problem.hold_times,
+        [get_protocol_time(hardware)],
     )
-    while bound > tick * MAX_TICKS:
+    durations = np.append(link_times, hardware.link.cutoff) * PICOSECONDS
+    durations = np.concatenate([np.rint(durations), *exact_times])
+    durations = durations[(durations > 0) & (durations < np.inf)]
+    tick, shortest = problem.schedule.resolution, durations.min(initial=np.inf)
+    while tick < sum_unit and (
+        10 * tick * _MIN_TICKS_PER_DURATION <= shortest or not (durations % (10.0 * tick)).any()
+    ):
         tick *= 10
+    if sum_unit > tick * _MAX_TICKS_PER_SUM_UNIT:
+        limit_s = tick * _MAX_TICKS_PER_SUM_UNIT * MAX_INT32_TICKS / PICOSECONDS
+        raise RefusalError(
+            f"a duration of {shortest / PICOSECONDS:g} s needs a clock tick of "
+            f"{tick / PICOSECONDS:g} s, which limits a shot to {limit_s:.3g} s, but a shot can "
+            f"take longer, with pairs of up to {routes.pair_times.max():.3g} s on average; raise "
+            "link.success_probability, or round the shortest operation and attempt times"
+        )
     return tick
 
 
@@ -193,17 +246,29 @@ def _build_constants(problem: TimingProblem, hold_times: Array, tick: int) -> Co
     return Constants(*(np.asarray(array, np.int64) for array in arrays))
 
 
-def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constants]:
-    """Return a link program without sites, in which clock i has register i after the zero register.
+def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProblem) -> None:
+    """Copy to `timeline` the errors of repeated pairs, as far as they affect its times."""
+    is_repeated, parameters = ~problem.routes.is_direct, timeline.parameters[0]
+    if is_repeated.any() and problem.hardware.min_pair_fidelity:
+        parameters["min_pair_fidelity"] = problem.hardware.min_pair_fidelity
+        first_hops = timeline.requests["hop_start"][is_repeated]
+        timeline.hops["route_eigenvalues"][first_hops] = faults.pairs["eigenvalues"][is_repeated]
+    if parameters["min_pair_fidelity"] or problem.routes.hop_rounds.any():
+        for name in ("relaxation", "dephasing"):
+            parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
-    The repeated requests have the sites 0, 1, 2 and so on.
-    """
+
+def lower_timeline(
+    problem: TimingProblem, tick: int, sum_unit: int
+) -> tuple[Timeline, LinkFaults, Constants]:
+    """Return a link program without waiting sites, in which every clock has its own register."""
+    max_ticks = sum_unit // tick * MAX_INT32_TICKS
     schedule, routes, hardware = problem.schedule, problem.routes, problem.hardware
     has_pool = problem.pools.is_reused if problem.prefetch else problem.pools.is_contended
     pools, zero_address = allocate_pools(problem.pools.sizes * has_pool, hardware.link.borrow_depth)
 
     def lower_times(times: Array) -> Array:
-        inputs = np.zeros(len(times), formats.INPUT)
+        inputs = np.zeros(len(times), formats.INPUT if tick == sum_unit else formats.WIDE_INPUT)
         inputs["address"] = zero_address + times["clock"] * LANE_COUNT
         inputs["offset"] = to_ticks(times["offset"], tick)
         return inputs
@@ -220,16 +285,17 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constan
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
 
-    protocol_time = min(int(to_ticks(get_protocol_time(hardware), tick)), MAX_TICKS)
+    protocol_time = min(int(to_ticks(get_protocol_time(hardware), tick)), max_ticks)
     hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
     claims, claim_requests = build_claims(routes, pools, hold_times, protocol_time)
     claim_order = np.argsort(np.append(request_steps[claim_requests], release_steps), kind="stable")
 
     requests = np.zeros(len(request_steps), formats.REQUEST)
-    hops, requests["hop_start"] = build_hops(routes, hardware, tick / PICOSECONDS)
+    hops, requests["hop_start"] = build_hops(
+        routes, hardware, tick / PICOSECONDS, max_ticks, prefetch=problem.prefetch
+    )
     requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
     requests["claim_count"] = np.bincount(claim_requests, minlength=len(requests))
-    requests["site"] = np.where(routes.is_direct, -1, np.cumsum(~routes.is_direct) - 1)
     requests["ready_address"] = requests["trigger_address"] = formats.READY
     requests["herald_address"] = formats.HERALD
     if problem.prefetch:
@@ -261,18 +327,30 @@ def lower_timeline(problem: TimingProblem, tick: int) -> tuple[Timeline, Constan
         2 * max_offset + int(to_ticks(longest_s * _MAX_EXPONENTIAL * PICOSECONDS, tick)) + 1
     )
     register_file_size = zero_address + clock_count * LANE_COUNT
-    sizes = (zero_address, register_file_size, len(routes.links), max_offset, max_advance)
+    sizes = (
+        zero_address,
+        register_file_size,
+        len(routes.links),
+        max_offset,
+        max_advance,
+        max_ticks,
+    )
+    has_serial_hops = hardware.link.max_parallel_attempts == 1 and (routes.hop_counts > 1).any()
     timeline = Timeline(
-        np.array([(hardware.min_pair_fidelity, protocol_time, *sizes)], formats.PARAMETERS),
+        np.array([(protocol_time, *sizes, has_serial_hops, 0, 0, 0)], formats.PARAMETERS),
         steps,
-        np.zeros(-(-len(steps) // formats.SEGMENT_STEPS), formats.SEGMENT),
         inputs,
         requests,
         np.append(claims, pools[0, release_qpus])[claim_order],
         hops,
-        np.zeros(0, formats.IDLE_SITE),
-        _build_decay_classes(hardware, tick / PICOSECONDS),
         release_qpus,
         lower_times(problem.finish_times),
     )
-    return timeline, _build_constants(problem, hold_times, tick)
+    faults = LinkFaults(
+        np.zeros(formats.count_segments(timeline), SEGMENT),
+        np.zeros(0, IDLE_SITE),
+        _build_decay_classes(hardware, tick / PICOSECONDS),
+        build_pairs(routes, hardware),
+    )
+    _add_pair_errors(timeline, faults, problem)
+    return timeline, faults, _build_constants(problem, hold_times, tick)

@@ -1,0 +1,38 @@
+"""Lowers a plan to the files that determine its shots, and hashes them for the random streams."""
+
+from typing import NamedTuple
+
+import xxhash
+
+from qpunet.arrays import pack_arrays
+from qpunet.compiler.evaluation import Evaluation
+from qpunet.compiler.lowering.frame_lowering import lower_frames
+from qpunet.compiler.lowering.link_sites import lower_link_program
+from qpunet.compiler.pilot import Pilot
+from qpunet.compiler.program_files import hash_sampling_files
+
+
+class SamplingFiles(NamedTuple):
+    """The contents of `link.bin` and each `qpu-<index>.bin`, and their part of the stream key."""
+
+    contents: list[bytes]
+    key: int
+
+
+def hash_to_key(data: bytes) -> int:
+    """Return a 63-bit part of a stream key; see `engine.streams.derive_batch_key`."""
+    return xxhash.xxh3_64_intdigest(data) >> 1
+
+
+def hash_timeline(pilot: Pilot) -> bytes:
+    """Return the digest of everything in a plan that determines the times of its shots."""
+    return xxhash.xxh3_128_digest(b"%d " % pilot.tick + pack_arrays(pilot.timeline._asdict()))
+
+
+def lower_sampling_files(evaluation: Evaluation) -> SamplingFiles:
+    """Return the link program and the QPU programs."""
+    link_arrays, link_sites = lower_link_program(evaluation)
+    qpu_files = list(map(pack_arrays, lower_frames(evaluation.distributed, link_sites)))
+    key = hash_to_key(hash_sampling_files([pack_arrays(link_arrays), *qpu_files]))
+    link_arrays["timeline_key_mask"][...] = key ^ hash_to_key(hash_timeline(evaluation.pilot))
+    return SamplingFiles([pack_arrays(link_arrays), *qpu_files], key)
