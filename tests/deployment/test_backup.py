@@ -7,7 +7,7 @@ import pytest
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.errors import InvalidInputError, UnavailableError
-from qpunet.ledger.blobs import compute_digest
+from qpunet.network.compression import compute_digest
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

@@ -3,9 +3,9 @@
 import pytest
 import stim
 
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
 from qpunet.pipeline.compilation import compile_configuration
+from qpunet.spec.engine_version import ENGINE_VERSION
 from tests.support.cluster import create_sweep, get_outcomes
 from tests.support.estimates import create_estimator, finish_estimate
 

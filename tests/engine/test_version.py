@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.pipeline.compilation import compile_configuration
+from qpunet.spec.engine_version import ENGINE_VERSION
 from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"

@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, EndConfiguration, RequestEstimates
+from qpunet.network.compression import compute_digest
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.spec.estimates import EstimateInputs, RunResult, decide_estimate
 from tests.support.ledger_entries import create_batch

@@ -5,7 +5,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import (
     AddUser,
     CancelSweep,
@@ -15,6 +14,7 @@ from qpunet.ledger.entries import (
     RevokeUser,
 )
 from qpunet.ledger.model import ConfigurationKey, hash_token
+from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import Tally, combine_digests
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 

@@ -5,7 +5,7 @@ import pytest
 from qpunet.deployment.administration import change_member
 from qpunet.deployment.hosts import create_joining_host, create_local_hosts
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.ledger.blobs import compute_digest
+from qpunet.network.compression import compute_digest
 from qpunet.network.identity import read_known_membership
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until

@@ -7,8 +7,8 @@ import signal
 import pytest
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.network.compression import compute_digest
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch

@@ -13,9 +13,9 @@ import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import SetMembers
 from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.network.compression import compute_digest
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.etcd.client import EtcdClient
 from qpunet.replication.host import MAX_ENTRY_BYTES

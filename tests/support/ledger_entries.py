@@ -2,9 +2,9 @@
 
 import random
 
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import CommitBatch, CommitPlan, SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 
 BATCH_SIZE = 100

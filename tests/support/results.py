@@ -1,9 +1,9 @@
 """Results documents with chosen counts, for tests that need no cluster."""
 
 from qpunet import Results
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.configuration import hash_circuit_text
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
 
 SURFACE_CODE = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}

@@ -25,9 +25,9 @@ from qpunet.client.connection import (
 )
 from qpunet.deployment.client_file import ClientSettings, read_client_file
 from qpunet.durable_files import write_durably
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 
 if TYPE_CHECKING:

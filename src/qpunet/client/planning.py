@@ -10,12 +10,12 @@ from qpunet.analysis.results import Results
 from qpunet.circuit.model import Circuit
 from qpunet.client.subprocesses import run_in_subprocesses
 from qpunet.decoding.models import get_decoder_name
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.error_model.distance import compute_graphlike_distance
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import build_configuration_result, build_sweep_results
 from qpunet.spec.submission import Submission
 

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 import cachetools
 
 from qpunet.arrays import Array
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.nodes import messages
 from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
@@ -25,6 +24,7 @@ from qpunet.nodes.task import FairQueue, LoadedPrograms, Task
 from qpunet.nodes.task_marker import TaskMarker
 from qpunet.nodes.transport import TlsEndpoint, Transport
 from qpunet.processes.linux import release_free_memory
+from qpunet.spec.engine_version import ENGINE_VERSION
 
 _FLUSH_INTERVAL_NS = 1_000_000
 """Short steps run back to back for this long, so that their frames share system calls."""

@@ -40,13 +40,13 @@ from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
 from qpunet.decoding.decoders import check_installed
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
 from qpunet.decoding.readout import build_readout
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import RefusalError
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
 from qpunet.planner.selection import Planner, SelectedPlan
 from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
+from qpunet.spec.engine_version import ENGINE_VERSION
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.ledger.model import ConfigurationKey
@@ -34,6 +33,7 @@ from qpunet.replication.protocol.machine import PEER_METHODS, StateMachine
 from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S
 from qpunet.replication.replica_copy import save_replica
 from qpunet.replication.storage import DiskMonitor, StorageSettings
+from qpunet.spec.engine_version import ENGINE_VERSION
 
 Subscriber = Callable[[set[ConfigurationKey] | None], object]
 

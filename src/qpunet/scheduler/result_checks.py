@@ -4,13 +4,13 @@ import math
 
 import msgspec
 
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.sampling import require_complete_batch
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.traits import predict_shot_seconds
 from qpunet.spec.configuration import MAX_BATCH_SIZE
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
 

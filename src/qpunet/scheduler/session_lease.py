@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import UnavailableError
 from qpunet.leases import reports
 from qpunet.leases.orders import CancelLease, PlanLease, PrepareLease, Programs, RunLease, Source
@@ -33,6 +32,7 @@ from qpunet.scheduler.result_checks import check_batch, check_plan, check_run
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
 if TYPE_CHECKING:

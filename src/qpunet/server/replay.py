@@ -1,12 +1,12 @@
 """Rebuilds a committed plan's shots and plan file, for the HTTP API."""
 
 from qpunet.deployment.agent import Agent
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.lease_builder import build_programs
 from qpunet.spec.aliases import SampleKind
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
 from qpunet.worker.subprocesses import CpuAccount, UnsupportedTaskError
