@@ -19,6 +19,7 @@ from qpunet.cli import (
     file_commands,
     result_commands,
     run_command,
+    solve_command,
     sweep_commands,
     user,
     worker_commands,
@@ -47,6 +48,7 @@ app.command("rerun")(sweep_commands.rerun_sweep)
 app.command("samples")(sweep_commands.download_samples)
 app.command("report")(result_commands.write_report)
 app.command("estimate")(estimate_command.estimate_sweep)
+app.command("solve")(solve_command.solve_sweep)
 app.command("merge")(result_commands.merge_results)
 app.command("fit")(result_commands.fit_results)
 app.command("dashboard")(sweep_commands.show_dashboard_url)

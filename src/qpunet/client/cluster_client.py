@@ -31,6 +31,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 
 if TYPE_CHECKING:
+    from qpunet.analysis.solutions import Solutions
     from qpunet.client.samples import SampleBatch
     from qpunet.client.sweep import Sweep
 
@@ -196,6 +197,29 @@ class Client:
         """
         path = f"{_get_sweep_path(sweep_id)}/estimate"
         return dict(self.request("POST", path, json={"precision": precision}).json())
+
+    def solve(
+        self,
+        sweep: Sweep,
+        *,
+        vary: tuple[str, float | str, float | str],
+        target: float,
+        precision: float = 1.3,
+        show_progress: bool = False,
+    ) -> Solutions:
+        """Find, for each configuration, the value of one key at which the rate meets `target`.
+
+        Where `sweep` has both bases, the rate is X plus Z. A repeated call resumes.
+
+        Args:
+            vary: the dotted key and the ends of its range, such as `("qpu.t2", "1 s", "100 s")`.
+            target: the logical error rate per round.
+            precision: of the estimates near the target, as for `estimate`.
+        """
+        from qpunet.client.solving import Solver
+
+        solver = Solver(sweep, vary[0], vary[1:], target, precision)
+        return solver.solve(self, show_progress=show_progress)
 
     def list_batches(self, sweep_id: str, index: int) -> list[Document]:
         """Return `batch`, `shot_count` and `digest` of a configuration's committed batches."""

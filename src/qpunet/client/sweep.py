@@ -1,7 +1,9 @@
 """A validated sweep, from a file or from Python values."""
 
+import copy
+import functools
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
@@ -87,7 +89,20 @@ class Sweep:
         return sweep
 
     def _expand_tables(self, tables: Mapping[str, Any], path: Path | None) -> None:
-        self.submission = expand_sweep(tables, path, load_circuit, _count_qubits, check_circuits)
+        self._expand_variants = functools.partial(
+            expand_sweep, tables, path, load_circuit, _count_qubits, check_circuits
+        )
+        self.submission = self._expand_variants()
+
+    def vary_key(self, key: str, values: Iterable[tuple[int | None, object]]) -> Self:
+        """Return the sweep of some configurations with other values of the dotted `key`.
+
+        Args:
+            values: pairs of a configuration's index, or None for all, and a value.
+        """
+        sweep = copy.copy(self)
+        sweep.submission = self._expand_variants([(index, {key: value}) for index, value in values])
+        return sweep
 
     @property
     def name(self) -> str:

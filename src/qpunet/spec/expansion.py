@@ -4,7 +4,7 @@ import functools
 import itertools
 import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -72,6 +72,8 @@ class CircuitOptions(FrozenModel):
 
 CircuitLoader = Callable[[object, CircuitOptions], bytes]
 """Returns the Stim text of a `Path` or a circuit object."""
+Variants = Sequence[tuple[int | None, Settings]]
+"""Each is the index of a configuration, or None for all, and the settings to change in it."""
 
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
 
@@ -281,7 +283,7 @@ class _FileTable(FrozenModel):
 
 
 def _expand_tables(
-    tables: Mapping[str, Any], default_name: str, builder: _ConfigurationBuilder
+    tables: Mapping[str, Any], default_name: str, builder: _ConfigurationBuilder, variants: Variants
 ) -> Submission:
     values = merge_uniquely((normalize_key(key), value) for key, value in tables.items())
     name = values.pop("name", default_name)
@@ -292,11 +294,17 @@ def _expand_tables(
         )
     axes = _read_axes(values.pop("sweep", {}))
     base = flatten_settings(values)
-    configurations = [
-        builder.build_configuration(_override_settings(base, points))
-        for points in itertools.product(*axes)
-    ]
-    if has_reference:
+    settings = [_override_settings(base, points) for points in itertools.product(*axes)]
+    if variants:
+        axes.append([changes for _, changes in variants])
+        settings = [
+            original | changes
+            for index, changes in variants
+            for original in (settings if index is None else [settings[index]])
+        ]
+        _check_configuration_count(len(settings))
+    configurations = [*map(builder.build_configuration, settings)]
+    if has_reference and not variants:
         configurations += list(dict.fromkeys(map(_build_uncut_reference, configurations)))
         _check_configuration_count(len(configurations))
     return Submission(
@@ -314,6 +322,7 @@ def expand_sweep(
     load_circuit: CircuitLoader,
     count_qubits: QubitCounter,
     check_circuits: Callable[[Submission], None],
+    variants: Variants = (),
 ) -> Submission:
     """Return the submission that a sweep file's `tables` describe.
 
@@ -321,11 +330,12 @@ def expand_sweep(
         path: the sweep file. It gives the default name, starts error messages and anchors
             relative paths. With None, paths are relative to the working directory.
         check_circuits: makes the checks that need a parsed circuit.
+        variants: if there are any, they replace the configurations.
     """
     builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit, count_qubits)
     prefix = f"{path}: " if path else ""
     try:
-        submission = _expand_tables(tables, path.stem if path else "sweep", builder)
+        submission = _expand_tables(tables, path.stem if path else "sweep", builder, variants)
         check_circuits(submission)
         return submission
     except ValidationError as error:

@@ -1,0 +1,198 @@
+"""Chooses where to measure next, to find the value of one key at which a rate meets a target.
+
+The answer rests on no fitted curve, because the rate jumps where the plan changes. Its interval
+runs from a value measured to miss the target to a value measured to meet it, and holds every
+measurement that contradicts that order or is too close to the target to tell.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from scipy.interpolate import PchipInterpolator
+
+from qpunet.analysis.keys import convert_to_strength
+from qpunet.analysis.rows import Point
+
+_AIM_MARGIN = 2.0
+"""A probe aims this many half-widths of its interval from the target, to be conclusive."""
+_ACCEPTED_MARGIN = 3.5
+"""An end of the answer is final once it is within this many half-widths of the target."""
+_COARSE_LOG_RATIO = math.log(10)
+"""While no rate is this near the target, probes only locate it, and need little precision."""
+COARSE_PRECISION = 3.0
+_RESOLUTION = 1 / 256
+"""The shortest step, as a fraction of the range."""
+
+
+class Measurement(NamedTuple):
+    """`rate` is None if the configuration is refused at `value`, which misses any target."""
+
+    value: float
+    rate: Point | None
+    requested_precision: float
+
+
+class Answer(NamedTuple):
+    """The value at the target, and the measured values around it.
+
+    Attributes:
+        insufficient: the end of the interval that misses the target, or None if no value does.
+        sufficient: the end that meets the target, or None if no value does.
+    """
+
+    value: float | None
+    interval: tuple[float, float] | None
+    insufficient: float | None
+    sufficient: float | None
+
+
+@dataclass(frozen=True)
+class Requirement:
+    """The question. `low` and `high` are integers if the key takes integers."""
+
+    key: str
+    low: float
+    high: float
+    target: float
+    precision: float
+
+    @property
+    def is_integer(self) -> bool:
+        return isinstance(self.low, int)
+
+    @property
+    def _strengths(self) -> tuple[float, float, float]:
+        """The strengths of both ends plus an offset, which makes an end at zero positive."""
+        first, last = (convert_to_strength(self.key, value) for value in (self.low, self.high))
+        offset = 0.0 if min(first, last) > 0 else max(first, last) * _RESOLUTION**2
+        return first + offset, last + offset, offset
+
+    def convert_to_position(self, value: float) -> float:
+        """Map the range to 0..1, on the logarithmic scale where a rate is about a straight line."""
+        first, last, offset = self._strengths
+        return math.log((convert_to_strength(self.key, value) + offset) / first, last / first)
+
+    def convert_to_value(self, position: float) -> float:
+        """Return the value near `position` that has the fewest digits."""
+        first, last, offset = self._strengths
+        exact = convert_to_strength(self.key, first * math.pow(last / first, position) - offset)
+        if self.is_integer:
+            return round(exact)
+        for digit_count in range(1, 16):
+            value = min(max(float(f"{exact:.{digit_count}g}"), self.low), self.high)
+            if abs(self.convert_to_position(value) - position) < _RESOLUTION / 16:
+                break
+        return value
+
+    def is_missed(self, measurement: Measurement) -> bool:
+        return measurement.rate is None or measurement.rate.low > self.target
+
+    def is_met(self, measurement: Measurement) -> bool:
+        return measurement.rate is not None and measurement.rate.high < self.target
+
+
+class RequirementSearch:
+    """What follows from the `measurements` so far, which include both ends of the range."""
+
+    def __init__(self, requirement: Requirement, measurements: Sequence[Measurement]) -> None:
+        self._requirement = requirement
+        latest = {measurement.value: measurement for measurement in measurements}
+        ordered = [latest[value] for value in sorted(latest)]
+        if self._get_excess(ordered[0]) < self._get_excess(ordered[-1]):
+            ordered.reverse()
+        while any(map(requirement.is_met, ordered)) and not requirement.is_met(ordered[-1]):
+            ordered.pop()  # The key has an optimum, and only one of its sides is searched.
+        self._ordered = ordered
+        """From the worse end of the range to the better one."""
+        self._positions = [requirement.convert_to_position(m.value) for m in ordered]
+        self._excesses = [*map(self._get_excess, ordered)]
+        self._last_missed = [*map(requirement.is_missed, ordered), False].index(False) - 1
+        met_count = [*map(requirement.is_met, reversed(ordered)), False].index(False)
+        self._first_met = len(ordered) - met_count
+
+    def _get_excess(self, measurement: Measurement) -> float:
+        """Return the logarithm of the rate over the target. An upper bound is never above it."""
+        if (rate := measurement.rate) is None:
+            return -math.log(self._requirement.target)
+        excess = math.log(max(rate.plotted_value, math.ulp(0)) / self._requirement.target)
+        return excess if rate.value else min(excess, 0.0)
+
+    @property
+    def _is_coarse(self) -> bool:
+        return min(map(abs, self._excesses)) > _COARSE_LOG_RATIO
+
+    @property
+    def precision(self) -> float:
+        """The precision that the estimates of `list_probes` need."""
+        return max(self._requirement.precision, COARSE_PRECISION * self._is_coarse)
+
+    def _predict_half_width(self) -> float:
+        """Return the logarithmic half-width of an interval near the target."""
+        rate = self._ordered[int(np.argmin(np.abs(self._excesses)))].rate
+        return min(
+            math.log(self._requirement.precision), math.log(rate.width[0]) / 2 if rate else 1
+        )
+
+    def _interpolate_position(self, index: int, excess: float, margin: float) -> float:
+        """Return where the curve has `excess`, between measurement `index` and the next one.
+
+        Args:
+            margin: the least distance from either, as a fraction of the gap.
+        """
+        curve = PchipInterpolator(
+            *zip(*sorted(zip(self._positions, self._excesses, strict=True)), strict=True)
+        )
+        start, stop = self._positions[index : index + 2]
+        positions = start + (stop - start) * np.linspace(margin, 1 - margin, 1001)
+        return float(positions[np.argmin(np.abs(curve(positions) - excess))])
+
+    def _probe_gap(self, index: int, excess: float) -> list[float]:
+        """Return the value to measure between measurement `index` and the next, if one fits."""
+        requirement, pair = self._requirement, self._ordered[index : index + 2]
+        has_rates = all(m.rate and m.rate.value for m in pair)
+        position = self._interpolate_position(index, excess, 1 / 16 if has_rates else 1 / 2)
+        value, (low, high) = requirement.convert_to_value(position), sorted(m.value for m in pair)
+        if requirement.is_integer:
+            return [min(max(value, low + 1), high - 1)] if high - low > 1 else []
+        is_wide = abs(self._positions[index + 1] - self._positions[index]) > _RESOLUTION
+        return [value] if is_wide and low < value < high else []
+
+    def list_probes(self) -> list[float]:
+        """Return the values to measure next. There are none once the answer is final."""
+        requirement, count = self._requirement, len(self._ordered)
+        if self._last_missed == count - 1:  # Both ends miss, but an optimum may lie between them.
+            values = {requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
+            return sorted(values - {measurement.value for measurement in self._ordered})
+        if self._first_met == 0:
+            return []
+        half_width = 0 if requirement.is_integer or self._is_coarse else self._predict_half_width()
+        undecided = self._ordered[self._last_missed + 1 : self._first_met]
+        probes = [m.value for m in undecided if m.requested_precision > self.precision]
+        for end, gap, sign in (
+            (self._last_missed, self._last_missed, 1),
+            (self._first_met, self._first_met - 1, -1),
+        ):
+            if 0 <= end < count and abs(self._excesses[end]) > _ACCEPTED_MARGIN * half_width:
+                probes += self._probe_gap(gap, sign * _AIM_MARGIN * half_width)
+        return sorted(set(probes))
+
+    def find_answer(self) -> Answer:
+        """For an integer key, the value is the first that meets the target."""
+        values, count = [measurement.value for measurement in self._ordered], len(self._ordered)
+        insufficient = values[self._last_missed] if self._last_missed >= 0 else None
+        sufficient = values[self._first_met] if self._first_met < count else None
+        start, stop = max(self._last_missed, 0), min(self._first_met, count - 1)
+        last_rate = self._ordered[stop].rate
+        if start == stop or (sufficient is None and not (last_rate and last_rate.value)):
+            return Answer(None, None, insufficient, sufficient)
+        above = [index for index in range(start, stop) if self._excesses[index] > 0]
+        if self._requirement.is_integer:
+            start, value = self._last_missed + 1, values[max(above, default=start - 1) + 1]
+        else:
+            position = self._interpolate_position(max(above, default=start), 0, 0)
+            value = self._requirement.convert_to_value(position)
+        low, high = sorted((values[start], values[stop]))
+        return Answer(min(max(value, low), high), (low, high), insufficient, sufficient)

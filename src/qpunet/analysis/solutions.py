@@ -1,0 +1,71 @@
+"""The answers of `solve`, as a document, a table and a report."""
+
+import json
+import os
+from pathlib import Path
+from typing import Any
+
+from rich.console import Group
+from rich.text import Text
+
+from qpunet.analysis.formatting import describe_parameters, format_parameter, make_printable
+from qpunet.analysis.output_files import write_output_file
+from qpunet.analysis.report import build_page
+from qpunet.analysis.tables import build_table, render_html, render_text
+
+
+class Solutions(dict[str, Any]):
+    """The document of `solutions.json`. `["solutions"]` has an entry for each configuration."""
+
+    def __str__(self) -> str:
+        return render_text(self.__rich__())
+
+    def _repr_html_(self) -> str:
+        return render_html(self.__rich__())
+
+    def _format_title(self) -> str:
+        return f"{self['key']} at which the error rate per round is {self['target']:g}"
+
+    def _format_rows(self) -> list[dict[str, str]]:
+        def format_values(*values: float | None) -> str:
+            return " to ".join(format_parameter(self["key"], value) for value in values)
+
+        keys = list(dict.fromkeys(["circuit", *self["swept_keys"]]))
+        rows = []
+        for solution in self["solutions"]:
+            changes = (f"the plan changes {change}" for change in solution["plan_changes"])
+            rows.append(
+                {
+                    "index": "+".join(map(str, solution["indices"])),
+                    "configuration": describe_parameters(solution["parameters"], keys),
+                    "value": format_values(solution["value"]),
+                    "95% interval": format_values(*solution["confidence_interval"] or [None]),
+                    "suffices": format_values(solution["sufficient_value"]),
+                    "note": make_printable("; ".join(filter(None, [solution["reason"], *changes]))),
+                }
+            )
+        return rows
+
+    def __rich__(self) -> Group:
+        rows = self._format_rows()
+        notes = [Text(f"{row['index']}: {note}") for row in rows if (note := row.pop("note"))]
+        table = build_table(list(rows[0]), (list(row.values()) for row in rows))
+        return Group(Text(self._format_title()), table, *notes)
+
+    def to_html(self) -> str:
+        """Return the text of `report.html`, which needs no other file and no network."""
+        labels = [
+            {key: describe_parameters(solution["parameters"], [key]) for key in self["swept_keys"]}
+            for solution in self["solutions"]
+        ]
+        overview = self | {
+            "title": self._format_title(),
+            "rows": self._format_rows(),
+            "labels": labels,
+        }
+        return build_page(self["name"], overview, {}, "solution_report.js")
+
+    def write_files(self, output_directory: str | os.PathLike[str]) -> None:
+        """Write `solutions.json` and `report.html`."""
+        write_output_file(Path(output_directory, "solutions.json"), json.dumps(self) + "\n")
+        write_output_file(Path(output_directory, "report.html"), self.to_html())

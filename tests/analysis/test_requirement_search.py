@@ -1,0 +1,71 @@
+import math
+import random
+
+import pytest
+
+from qpunet.analysis.requirement_search import Measurement, Requirement, RequirementSearch
+from qpunet.analysis.rows import Point
+
+
+def run_search(requirement, compute_rate, rng):
+    """Return the answer and its cost, where each rate is known to the requested precision."""
+
+    def measure_rate(value, precision):
+        if (rate := compute_rate(value)) is None:
+            return Measurement(value, None, precision)
+        if rate < 1e-15:
+            return Measurement(value, Point(0, 0, 1e-15), precision)
+        rate *= math.exp(rng.gauss(0, math.log(precision) / 1.96))
+        return Measurement(value, Point(rate, rate / precision, rate * precision), precision)
+
+    measurements = [measure_rate(end, 3) for end in (requirement.low, requirement.high)]
+    while probes := (search := RequirementSearch(requirement, measurements)).list_probes():
+        measurements += [measure_rate(value, search.precision) for value in probes]
+        assert len(measurements) < 40
+    return search.find_answer(), len(measurements)
+
+
+def test_intervals_cover_and_are_tight_on_curves_with_a_floor():
+    rng, covered_count, probe_count = random.Random(5), 0, 0
+    for _ in range(300):
+        exponent, floor, expected = rng.uniform(2, 12), rng.uniform(0, 0.02), rng.uniform(0.9, 0.99)
+
+        def compute_rate(fidelity, exponent=exponent, floor=floor, expected=expected):
+            return min(0.5, 1e-9 * ((1 - fidelity + floor) / (1 - expected + floor)) ** exponent)
+
+        requirement = Requirement("link.fidelity", 0.8, rng.choice([0.999, 1.0]), 1e-9, 1.3)
+        answer, count = run_search(requirement, compute_rate, rng)
+        low, high = answer.interval
+        assert compute_rate(low) / compute_rate(high) < 12
+        covered_count += low <= expected <= high
+        probe_count += count
+    assert covered_count >= 285
+    assert probe_count < 300 * 9
+
+
+def test_jump_across_the_target_is_located():
+    requirement = Requirement("qpu.t2", 1.0, 100.0, 1e-6, 1.3)
+    answer, _ = run_search(
+        requirement, lambda t2: (1e-4 if t2 < 7 else 1e-6) / t2, random.Random(0)
+    )
+    assert 6.8 < answer.insufficient < 7 <= answer.sufficient < 7.2
+
+
+@pytest.mark.parametrize(("target", "expected"), [(1e-1, 3), (3e-5, 5), (3e-12, 12)])
+def test_integer_key_gives_the_first_value_that_suffices(target, expected):
+    requirement = Requirement("network.comm_qubits", 1, 14, target, 1.3)
+    answer, _ = run_search(requirement, lambda n: 0.1**n if n > 2 else None, random.Random(0))
+    assert (answer.value, answer.interval) == (expected, (expected, expected))
+
+
+def test_optimum_between_two_failing_ends_is_found():
+    requirement = Requirement("link.cutoff", 1e-4, 1.0, 1e-6, 1.3)
+    answer, _ = run_search(requirement, lambda t: 1e-9 / t + 1e-5 * t, random.Random(0))
+    assert any(answer.interval[0] < root < answer.interval[1] for root in (1.01e-3, 0.099))
+
+
+@pytest.mark.parametrize(("scale", "sufficient"), [(1e-3, None), (1e-9, 1.0)])
+def test_range_on_one_side_of_the_target_has_no_value(scale, sufficient):
+    requirement = Requirement("qpu.t2", 1.0, 100.0, 1e-6, 1.3)
+    answer, _ = run_search(requirement, lambda t2: scale / t2, random.Random(0))
+    assert (answer.value, answer.sufficient) == (None, sufficient)

@@ -1,0 +1,70 @@
+import json
+
+import pytest
+
+from benchmarks.analysis.solve import build_known_case
+from qpunet import Client
+from tests.support.browser import open_page, read_traces
+from tests.support.commands import read_json_output, run_qpunet
+
+SWEEP = """
+circuit = { distance = 3, noise = 0.0002 }
+shots = 20_000
+network = { qpu_count = 2, data_qubits = 10 }
+
+[sweep]
+"circuit.generator" = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
+"qpu.t2" = ["100 ms", "20 s", "100 s"]
+"link.fidelity" = [0.9, 0.95]
+"""
+
+
+@pytest.mark.xdist_group("shared_cluster")
+@pytest.mark.parametrize(
+    ("key", "size", "expected"), [("link.fidelity", 3, 0.93), ("circuit.noise", 9, 0.003)]
+)
+def test_interval_holds_the_closed_form(shared_cluster, key, size, expected):
+    sweep, question = build_known_case(key, size, expected, seed=0)
+    with Client(shared_cluster.directory.client_file) as client:
+        (solution,) = client.solve(sweep, **question)["solutions"]
+    low, high = solution["confidence_interval"]
+    assert low < expected < high
+    assert high - low < 0.5 * min(expected, 1 - expected)
+    assert any(point["is_estimated"] for point in solution["points"])
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
+    (tmp_path / "study.toml").write_text(SWEEP)
+    command = ["solve", tmp_path / "study.toml", "--vary", "link.fidelity=0.7:0.999"]
+    command += ["--target", "0.01", "--output", tmp_path]
+    document = read_json_output(*command, config=shared_cluster.directory.client_file)
+    unreachable, short_t2, long_t2 = document["solutions"]
+    assert unreachable["value"] is None
+    assert "cannot reach" in unreachable["reason"]
+    assert short_t2["parameters"]["circuit"].endswith("x+z")
+    assert 0.7 < long_t2["value"] < short_t2["value"] < 0.999
+    # Equal sweep IDs show that nothing was submitted again.
+    assert read_json_output(*command, config=shared_cluster.directory.client_file) == document
+    assert json.loads((tmp_path / "solutions.json").read_text()) == document
+    with open_page("file:") as page:
+        page.goto((tmp_path / "report.html").as_uri())
+        (boundary,) = read_traces(page, "boundary").values()
+    assert boundary == ([0.1, 20, 100], [None, short_t2["value"], long_t2["value"]])
+
+
+@pytest.mark.parametrize(
+    ("vary", "message"),
+    [
+        ("link.fidelity", "KEY=LOW:HIGH"),
+        ("link.fidelty=0.9:1", "link.fidelity"),
+        ("link.fidelity=0.9:2", "link.fidelity = '2'"),
+        ("qpu.t2=1 s:inf", "finite numbers"),
+        ("plan.remote_gate=gate:state", "finite numbers"),
+    ],
+)
+def test_invalid_range_is_named_before_a_cluster_starts(tmp_path, vary, message):
+    (tmp_path / "study.toml").write_text(SWEEP)
+    options = ["--vary", vary, "--target", "1e-3", "--output", tmp_path / "output"]
+    assert message in run_qpunet("solve", tmp_path / "study.toml", *options, expected_code=2).stderr
+    assert not (tmp_path / "output").exists()
