@@ -38,6 +38,10 @@ def test_option_can_be_swept():
             'osd_order = 40 exceeds 15, which requires osd_method = "osd_cs"',
         ),
         ("relay-bp", {"gamma_dist_interval": [0.5, 0.1]}, "low < high"),
+        ("bposd", {"max_iter": -1}, "decoder_options.max_iter = -1"),
+        ("bp-ensemble", {"ms_scaling_factor": 0}, "ms_scaling_factor = 0.0: .* above 0"),
+        ("bp-ensemble", {"gamma_dist_interval": [0, 1]}, "above -1 and below 1"),
+        ("bp-ensemble", {"pre_iter": 0}, "pre_iter = 0: .* above 0"),
         ("tesseract", {"detectors": "some"}, "expected one of auto, all, connected"),
     ],
 )

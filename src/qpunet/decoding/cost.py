@@ -63,6 +63,8 @@ def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
     shot_s *= count_entries(model) ** entry_exponent * max(defect_count, 1) ** defect_exponent
     shot_s *= min(defect_count, 1)  # A shot without a defect is not decoded.
     options, defaults = get_options(model), DEFAULT_OPTIONS[name]
+    if options.get("max_iter") == 0:  # ldpc then takes the number of columns.
+        options["max_iter"] = len(model["column_probabilities"])
     for key in _WORK_OPTIONS:
         if isinstance(defaults.get(key), int):
             shot_s *= math.sqrt(max(options[key] / defaults[key], 1))

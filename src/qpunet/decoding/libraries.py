@@ -83,7 +83,13 @@ def _wrap_shot_decoder(model: ArrayBundle, find_faults: Callable[[Array], Any]) 
 def _load_ldpc(decoder_class: Any, model: ArrayBundle, options: dict[str, Any]) -> Predict:
     probabilities = model["column_probabilities"].tolist()
     decoder = decoder_class(_build_matrix(model), error_channel=probabilities, **options)
-    return _wrap_shot_decoder(model, lambda syndrome: decoder.decode(syndrome) != 0)
+
+    def find_faults(syndrome: Array) -> Any:
+        if options["schedule"] == "serial_relative":  # Its order would carry over between shots.
+            decoder.serial_schedule_order = list(range(len(probabilities)))
+        return decoder.decode(syndrome) != 0
+
+    return _wrap_shot_decoder(model, find_faults)
 
 
 def _limit_order(model: ArrayBundle, order: int) -> int:

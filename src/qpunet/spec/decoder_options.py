@@ -2,9 +2,15 @@
 
 from typing import Annotated, Any, Literal, get_args
 
-from pydantic import AfterValidator, Field, SerializerFunctionWrapHandler, model_serializer
+from pydantic import (
+    AfterValidator,
+    BeforeValidator,
+    Field,
+    SerializerFunctionWrapHandler,
+    model_serializer,
+)
 
-from qpunet.spec.validation import NOT_BOOLEAN, FrozenModel, build_choice_validator
+from qpunet.spec.validation import NOT_BOOLEAN, FrozenModel, match_choice
 
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""
@@ -23,6 +29,7 @@ _RELAY_DEFAULTS = {
     "stop_nconv": 5,
 }
 _MAX_EXHAUSTIVE_ORDER = 15
+_UNLIMITED_BEAM = 65_535
 DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
     "auto": {},
     "matching": {},
@@ -55,6 +62,18 @@ DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
 
 DECODER_NAMES = tuple(DEFAULT_OPTIONS)
 
+_ALIASES = {
+    "ms": "minimum_sum",
+    "min_sum": "minimum_sum",
+    "ps": "product_sum",
+    "prod_sum": "product_sum",
+    "osd0": "osd_0",
+    "exhaustive": "osd_e",
+    "cs": "osd_cs",
+    "combination_sweep": "osd_cs",
+}
+"""Other spellings that ldpc accepts."""
+
 
 def _check_interval(interval: tuple[float, float]) -> tuple[float, float]:
     if interval[0] >= interval[1]:
@@ -63,15 +82,32 @@ def _check_interval(interval: tuple[float, float]) -> tuple[float, float]:
 
 
 def _match_literal(literal: Any) -> Any:
-    return build_choice_validator(get_args(literal))
+    def match_value(value: object) -> str:
+        spelling = str(value).strip().lower().replace(" ", "_").replace("-", "_")
+        return match_choice(_ALIASES.get(spelling, spelling), get_args(literal))
+
+    return BeforeValidator(match_value)
+
+
+def _find_ensemble_bounds(key: str, value: Any) -> str | None:
+    """Return the range that the fixed-point kernels need, if `value` is outside it."""
+    if key == "ms_scaling_factor" and not 0 < value <= 1:
+        return "above 0 and at most 1"
+    if key.startswith("gamma") and max(map(abs, value if key != "gamma0" else [value])) >= 1:
+        return "above -1 and below 1"
+    return "above 0" if key in ("pre_iter", "set_max_iter", "stop_nconv") and not value else None
+
+
+def _drop_auto(value: object) -> object:
+    return None if str(value).strip().lower() == "auto" else value
 
 
 _Detectors = Literal["auto", "all", "connected"]
 _BpMethod = Literal["minimum_sum", "product_sum"]
-_Schedule = Literal["serial", "parallel"]
+_Schedule = Literal["serial", "parallel", "serial_relative"]
 _OsdMethod = Literal["auto", "osd_0", "osd_e", "osd_cs"]
-_Count = Annotated[int, Field(ge=1, le=100_000), NOT_BOOLEAN]
-_MemoryStrength = Annotated[float, Field(gt=-1, lt=1), NOT_BOOLEAN]
+_Count = Annotated[int, Field(ge=0, le=1_000_000), NOT_BOOLEAN]
+_MemoryStrength = Annotated[float, Field(ge=-10, le=10), NOT_BOOLEAN]
 _Flag = Annotated[bool, Field(strict=True)]
 
 
@@ -80,11 +116,11 @@ class DecoderOptions(FrozenModel):
 
     detectors: Annotated[_Detectors, _match_literal(_Detectors)] | None = None
     bp_method: Annotated[_BpMethod, _match_literal(_BpMethod)] | None = None
-    ms_scaling_factor: Annotated[float, Field(gt=0, le=1), NOT_BOOLEAN] | None = None
+    ms_scaling_factor: Annotated[float, Field(ge=0, le=10), NOT_BOOLEAN] | None = None
     schedule: Annotated[_Schedule, _match_literal(_Schedule)] | None = None
     max_iter: _Count | None = None
     osd_method: Annotated[_OsdMethod, _match_literal(_OsdMethod)] | None = None
-    osd_order: Annotated[int, Field(ge=0, le=100), NOT_BOOLEAN] | None = None
+    osd_order: Annotated[int, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
     lsd_order: Annotated[int, Field(ge=0, le=_MAX_EXHAUSTIVE_ORDER), NOT_BOOLEAN] | None = None
     gamma0: _MemoryStrength | None = None
     gamma_dist_interval: (
@@ -93,8 +129,8 @@ class DecoderOptions(FrozenModel):
     pre_iter: _Count | None = None
     num_sets: Annotated[int, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
     set_max_iter: _Count | None = None
-    stop_nconv: _Count | None = None
-    det_beam: Annotated[int, Field(ge=0, le=1000), NOT_BOOLEAN] | None = None
+    stop_nconv: Annotated[_Count | None, BeforeValidator(_drop_auto)] = None
+    det_beam: Annotated[int, Field(ge=0, le=_UNLIMITED_BEAM), NOT_BOOLEAN] | None = None
     beam_climbing: _Flag | None = None
     no_revisit_dets: _Flag | None = None
     pqlimit: Annotated[int, Field(ge=1, le=10_000_000), NOT_BOOLEAN] | None = None
@@ -113,6 +149,10 @@ class DecoderOptions(FrozenModel):
                 raise ValueError(
                     f'decoder_options.{key} = {value!r} is no option of decoder "{decoder_name}", '
                     f"which takes {', '.join(known_keys) or 'none'}"
+                )
+            if decoder_name == "bp-ensemble" and (bounds := _find_ensemble_bounds(key, value)):
+                raise ValueError(
+                    f'decoder_options.{key} = {value!r}: "bp-ensemble" expects a value {bounds}'
                 )
         if (self.osd_order or 0) > _MAX_EXHAUSTIVE_ORDER and self.osd_method != "osd_cs":
             raise ValueError(
