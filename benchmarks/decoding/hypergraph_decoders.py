@@ -62,12 +62,16 @@ _MAX_STEP_S = 0.5
 
 def compile_case(name: str) -> CompiledConfiguration:
     generate, qpu_count, fidelity = CASES[name]
-    text = generate()
+    return compile_cut(generate(), qpu_count, fidelity, "60 s")
+
+
+def compile_cut(text: str, qpu_count: int, fidelity: float, t2: str) -> CompiledConfiguration:
+    data_qubits = max(50, -(-stim.Circuit(text).num_qubits // qpu_count))
     values = {
-        "circuit": {"digest": hash_circuit_text(text), "name": name},
-        "network": {"qpu_count": qpu_count},
+        "circuit": {"digest": hash_circuit_text(text), "name": "case"},
+        "network": {"qpu_count": qpu_count, "data_qubits": data_qubits},
         "link": {"fidelity": fidelity},
-        "qpu": {"t2": "60 s"},
+        "qpu": {"t2": t2},
         "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
     }
     return compile_configuration(Configuration.model_validate(values), text)
@@ -112,6 +116,17 @@ def analyze_export(text: str, detectors: Array) -> stim.DetectorErrorModel:
     return stim.Circuit("\n".join(lines)).detector_error_model(approximate_disjoint_errors=True)
 
 
+def build_fault_matrix(model: stim.DetectorErrorModel):
+    """Return a CSR matrix with each fault's detectors and observables, and its probability."""
+    faults = [fault for fault in model.flattened() if fault.type == "error"]
+    detector_count = model.num_detectors
+    matrix = scipy.sparse.lil_matrix((len(faults), detector_count + model.num_observables))
+    for row, fault in enumerate(faults):
+        for target in fault.targets_copy():
+            matrix[row, target.val + detector_count * target.is_logical_observable_id()] = 1
+    return matrix.tocsr().astype(np.uint8), [fault.args_copy()[0] for fault in faults]
+
+
 def load_library(name: str, model: stim.DetectorErrorModel) -> Decode:
     """Call a library as its own documentation does, with qpunet's default options."""
     options = {key: value for key, value in DEFAULT_OPTIONS[name].items() if key != "detectors"}
@@ -126,12 +141,8 @@ def load_library(name: str, model: stim.DetectorErrorModel) -> Decode:
         orders = utils.build_det_orders(model, options.pop("num_det_orders"))
         decoder = tesseract.TesseractConfig(model, det_orders=orders, **options).compile_decoder()
         return lambda events: decoder.decode_batch(events != 0)
-    faults = [fault for fault in model.flattened() if fault.type == "error"]
-    matrix = scipy.sparse.lil_matrix((model.num_detectors + model.num_observables, len(faults)))
-    for column, fault in enumerate(faults):
-        for target in fault.targets_copy():
-            matrix[target.val + model.num_detectors * target.is_logical_observable_id(), column] = 1
-    matrix, priors = matrix.tocsr().astype(np.uint8), [fault.args_copy()[0] for fault in faults]
+    faults, priors = build_fault_matrix(model)
+    matrix = faults.T.tocsr()
     checks, observables = matrix[: model.num_detectors], matrix[model.num_detectors :]
     if name == "relay-bp":
         import relay_bp

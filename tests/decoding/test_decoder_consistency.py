@@ -1,10 +1,16 @@
 """What every decoder must do. A new decoder only needs its name in `decoder_name`."""
 
+import functools
+import itertools
+import re
+
 import numpy as np
 import pymatching
 import pytest
 import stim
 
+from benchmarks.decoding.error_floor import Problem
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
 from qpunet.spec.batches import Tally
@@ -20,6 +26,9 @@ from tests.support.decoding import (
 
 GENERAL_NAMES = [name for name in DECODER_NAMES if name not in ("none", "chromobius")]
 PLUGIN_NAMES = ["plugin:sinter-pymatching", "plugin:files"]
+LOW_NOISE = 2e-4
+
+create_problem = functools.cache(functools.partial(Problem, noise=LOW_NOISE))
 
 
 @pytest.fixture(params=GENERAL_NAMES + PLUGIN_NAMES)
@@ -40,6 +49,67 @@ def test_is_as_accurate_as_pymatching_on_a_surface_code(decoder_name):
     expected_errors = (predictions != shots.observables).sum()
     assert shots.observables.sum() > 3 * expected_errors > 200
     assert 0.6 < tally_shots(text, decoder_name, shots).errors / expected_errors < 1.15
+
+
+def list_mispredictions(problem, decoder_name, fault_count, shot_count=0):
+    _, decode = problem.load_decoder(decoder_name)
+    return problem.list_mispredictions(decode, problem.sample_chains(fault_count, shot_count))
+
+
+def test_corrects_single_faults_of_a_cut_surface_code(decoder_name):
+    problem = create_problem("y-noise", 5, 3)
+    faults = problem.sample_chains(1, 0)[::15]
+    assert faults[:, -1].any()
+    assert not problem.list_mispredictions(problem.load_decoder(decoder_name)[1], faults)
+
+
+@pytest.mark.parametrize("qpu_count", [1, 3])
+@pytest.mark.parametrize(
+    ("family", "distance"),
+    [("cnot", 5), ("color", 7), ("bicycle", 6), ("surgery", 7), ("honeycomb", 6), ("y-noise", 5)],
+)
+def test_auto_corrects_the_faults_and_pairs_that_tesseract_corrects(family, distance, qpu_count):
+    problem = create_problem(family, distance, qpu_count)
+    for fault_count in (1, 2):
+        shots = list_mispredictions(problem, "auto", fault_count, 20_000)
+        assert not any(problem.is_avoidable(*shot) for shot in shots[:200])
+
+
+@pytest.mark.parametrize(("family", "distance", "qpu_count"), [("cnot", 11, 3), ("color", 13, 1)])
+def test_auto_has_no_error_floor_from_four_nearby_faults(family, distance, qpu_count):
+    """These are too many for an exact search, and too few for a logical error."""
+    assert not list_mispredictions(create_problem(family, distance, qpu_count), "auto", 4, 10_000)
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("auto", {}),
+        ("bp-ensemble", {"detectors": "all"}),
+        ("bp-ensemble", {"pre_iter": 1, "num_sets": 0}),
+        ("bp-ensemble", {"pre_iter": 1, "num_sets": 1, "set_max_iter": 1}),
+        ("bplsd", {"detectors": "connected"}),
+    ],
+)
+@pytest.mark.parametrize(
+    ("generator", "distance", "noise"),
+    [("color_code:memory_z", 7, 0.003), ("bicycle_code:memory_z", 6, 0.05)],
+)
+def test_correction_explains_its_syndrome(name, options, generator, distance, noise):
+    """A correction that explains a detector also predicts an observable with the same records."""
+    text = str(stim.Circuit(generate_circuit_text(generator, distance, 3, noise)).flattened())
+    copied = create_model(text, "bplsd", detectors="connected")["node_detectors"].tolist()
+    first_copy, detectors = stim.Circuit(text).num_observables, itertools.count()
+
+    def copy_detector(match):
+        if (detector := next(detectors)) not in copied:
+            return match[0]
+        return f"{match[0]}\nOBSERVABLE_INCLUDE({first_copy + copied.index(detector)}) {match[1]}"
+
+    text = re.sub("DETECTOR.*? (rec.*)", copy_detector, text)
+    shots = sample_shots(text, 200)
+    assert shots.observables[:, first_copy:].sum() > 200
+    assert not any(tally_shots(text, name, shots, **options).observable_errors[first_copy:])
 
 
 @pytest.mark.parametrize("observable_count", [1, 9, 64, 65, 130])

@@ -4,6 +4,7 @@ import importlib.util
 import re
 
 import chromobius
+import ldpc
 import numpy as np
 import pytest
 import stim
@@ -14,7 +15,15 @@ from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.packed_rows import convert_to_words
 from qpunet.errors import RefusalError
-from tests.support.decoding import create_model, generate_memory, sample_shots, tally_shots
+from qpunet.kernels.set_table import SetTable
+from qpunet.spec.decoder_options import DEFAULT_OPTIONS
+from tests.support.decoding import (
+    create_model,
+    generate_memory,
+    generate_repetition_codes,
+    sample_shots,
+    tally_shots,
+)
 
 BICYCLE = codes.generate_code_memory(codes.build_bicycle_code(), 4, 0.005)
 COLOR = codes.generate_code_memory(codes.build_color_code(5), 2, 0.008)
@@ -53,7 +62,9 @@ def test_observables_of_both_bases_are_decoded_by_sector():
         f"OBSERVABLE_INCLUDE({index}) rec[-1]\n"
         for index, basis in enumerate("XZ")
     )
-    lines = re.sub("(DETECTOR|OBS).*\n", "", codes.generate_code_memory(code, 1, 0.006)).split("\n")
+    lines = re.sub(
+        "(DETECTOR|OBS|QUBIT_COORDS).*\n", "", codes.generate_code_memory(code, 1, 0.006)
+    ).split("\n")
     rounds = 2 * "\n".join([*lines[2:-2], detectors])
     text = f"{observables}MPP {products}\n{rounds}MPP {products}\n{detectors}{observables}"
     shots = sample_shots(text, 3000)
@@ -125,6 +136,41 @@ def test_options_reach_the_decoder(name, weak_options, strong_options):
     assert 1.2 * strong < weak
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"ms_scaling_factor": 0},
+        {"ms_scaling_factor": 1.5},
+        {"max_iter": 0},
+        {"schedule": "serial_relative"},
+        {"bp_method": "ps", "osd_method": "osd0", "osd_order": 0},
+    ],
+)
+def test_bposd_equals_a_new_ldpc_decoder_with_the_same_options(options):
+    text = generate_memory("color_code:memory_xyz", noise=0.03)
+    model, detectors = create_model(text, "bposd", **options), sample_shots(text, 300).detectors
+    columns = SetTable(model["column_offsets"], model["column_nodes"])
+    matrix, priors = columns.to_matrix(detectors.shape[1]).T, model["column_probabilities"].tolist()
+    options = DEFAULT_OPTIONS["bposd"] | {"osd_method": "osd_cs", "error_channel": priors} | options
+    del options["detectors"]
+    faults = [ldpc.BpOsdDecoder(matrix, **options).decode(row) for row in detectors.view(np.uint8)]
+    assert (predict_flips(model, detectors) == faults @ model["column_observables"] % 2).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("relay-bp", {"pre_iter": 0, "gamma0": 1, "gamma_dist_interval": (-0.25, 1)}),
+        ("tesseract", {"det_beam": tesseract.INF_DET_BEAM}),
+        ("bp-ensemble", {"stop_nconv": "auto"}),
+    ],
+)
+def test_special_option_values_decode(name, options):
+    shots = sample_shots(CNOT, 300)
+    errors = tally_shots(CNOT, name, shots, detectors="connected", **options).errors
+    assert errors < shots.observables.any(axis=1).sum() / 3
+
+
 def test_bplsd_takes_an_order_above_the_size_of_its_clusters():
     text = codes.generate_code_memory(codes.build_color_code(3), 1, 0.02)
     shots = sample_shots(text, 1000)
@@ -159,3 +205,14 @@ def test_bposd_model_without_options_decodes_with_the_defaults():
     expected = predict_flips(model, detectors)
     del model["options"], model["defect_count"]
     assert (predict_flips(model, detectors) == expected).all()
+
+
+def test_bp_ensemble_corrects_the_rest_of_a_syndrome_that_no_error_explains():
+    """Every fault of a ring flips two of its detectors."""
+    ring = "\nX_ERROR(0.1) 3 4 5\nM 3 4 5\nOBSERVABLE_INCLUDE(1) rec[-1]\n" + "".join(
+        f"DETECTOR rec[-{index + 1}] rec[-{(index + 1) % 3 + 1}]\n" for index in range(3)
+    )
+    model = create_model(ring + generate_repetition_codes([0.1]), "bp-ensemble")
+    assert len(model["node_detectors"]) == 5
+    detectors = np.array([[1, 0, 0, 1, 0], [1, 0, 0, 0, 1]], np.bool_)
+    assert (predict_flips(model, detectors) & 1).tolist() == [[1], [0]]

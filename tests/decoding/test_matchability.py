@@ -7,7 +7,7 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.matchability import is_matchable
 from qpunet.decoding.models import get_decoder_name
 from qpunet.error_model.detector_model import build_error_model
-from tests.support.decoding import generate_memory, sample_shots, tally_shots
+from tests.support.decoding import create_model, generate_memory, sample_shots, tally_shots
 from tests.support.simulation import compile_text
 
 STYLES = [
@@ -77,3 +77,25 @@ def test_every_cut_of_a_code_gets_the_same_decoder(generator, expected, style, n
     sections = {"network": {"qpu_count": 3}, "plan": {"partition": "contiguous", **style}}
     compiled = compile_text(generate_circuit_text(generator, 3, 3, noise), sections)
     assert get_decoder_name(unpack_arrays(bytearray(compiled.build_decoder_model()))) == expected
+
+
+@pytest.mark.parametrize(
+    ("generator", "channel", "expected"),
+    [
+        ("surface_code:rotated_memory_z", "Y_ERROR(0.03)", "bp-ensemble"),
+        ("surface_code:rotated_memory_z", "PAULI_CHANNEL_1(0.003, 0.03, 0.003)", "bp-ensemble"),
+        ("surface_code:rotated_memory_z", "PAULI_CHANNEL_1(0.003, 0.003, 0.03)", "matching"),
+        ("surface_code:rotated_memory_z", "DEPOLARIZE1(0.03)", "matching"),
+        ("repetition_code:memory", "Y_ERROR(0.03)", "matching"),
+    ],
+)
+def test_auto_reads_both_bases_under_y_biased_noise(generator, channel, expected):
+    memory = stim.Circuit.generated(
+        generator, distance=5, rounds=5, before_round_data_depolarization=0.5
+    )
+    text = str(memory).replace("DEPOLARIZE1(0.5)", channel)
+    assert get_decoder_name(create_model(text, "auto")) == expected
+    if expected != "matching":
+        shots = sample_shots(text, 5000)
+        errors, matching_errors = (tally_shots(text, n, shots).errors for n in ("auto", "matching"))
+        assert 0 < 2 * errors < matching_errors

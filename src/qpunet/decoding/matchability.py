@@ -33,6 +33,9 @@ _SPLIT_FAILURE_TOLERANCE = 0.01
 _MAX_AMBIGUITY_RATIO = 2
 """How much more often than whole faults their parts may be ambiguous, as under pure Y noise."""
 
+_MAX_Y_SHARE = 0.4
+"""Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
+
 _MAX_SMALL_OPERATION_COUNT = 10_000
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
 
@@ -40,6 +43,27 @@ _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
 def is_small(circuit: Circuit) -> bool:
     """Return whether `is_matchable` tests `circuit` even if it has no hyperedge."""
     return len(circuit.operations) <= _MAX_SMALL_OPERATION_COUNT
+
+
+def is_y_biased(circuit: Circuit) -> bool:
+    """Return whether the noise is biased to Y errors, and they flip detectors of both bases.
+
+    A matcher then ignores half of each fault's syndrome, which lowers the distance.
+    """
+    operations = circuit.operations
+    kinds, arguments = (np.ascontiguousarray(operations[key]) for key in ("kind", "argument"))
+    rates, pair_rates = (
+        np.bincount(arguments[kinds == kind], minlength=len(channels)) @ channels
+        for kind, channels in ((model.NOISE1, circuit.channels1), (model.NOISE2, circuit.channels2))
+    )
+    rates += pair_rates.reshape(4, 4).sum(axis=0) + pair_rates.reshape(4, 4).sum(axis=1)
+    targets = operations[kinds == model.CORRELATED_TARGET]
+    rates += np.bincount(targets["code"], circuit.correlated_probabilities[targets["argument"]], 4)
+    # The tolerance keeps a share of exactly the limit from depending on rounding.
+    if rates[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * rates[1:].sum():
+        return False
+    circuit, _ = remove_redundant_detectors(clear_detectors(circuit, find_heralds(circuit)))
+    return build_error_model(circuit, should_decompose=False).has_hyperedges()
 
 
 def is_matchable(circuit: Circuit) -> bool:

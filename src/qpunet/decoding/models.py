@@ -24,13 +24,13 @@ from qpunet.decoding.correlations import build_correlated_model
 from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
 from qpunet.decoding.graph import WEIGHT_SCALE, build_matching_graph, remove_likely_faults
-from qpunet.decoding.hypergraphs import build_hypergraph_model
-from qpunet.decoding.matchability import is_matchable, is_small
+from qpunet.decoding.hypergraphs import MAX_ENTRY_COUNT, build_hypergraph_model
+from qpunet.decoding.matchability import is_matchable, is_small, is_y_biased
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.matching.tables import MIN_LEVEL_COUNT
 from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_model, is_decomposable
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
-from qpunet.error_model.detector_model import ErrorModel, propagate_deterministic
+from qpunet.error_model.detector_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.errors import InvalidInputError
 from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 
@@ -161,6 +161,10 @@ def _choose_decoder(analysis: _Analysis, input_circuit: Circuit | None) -> str:
         and not is_matchable(input_circuit)
     ):
         return "bp-ensemble"
+    if input_circuit is not None and is_y_biased(input_circuit):
+        whole = build_error_model(analysis.circuit, should_decompose=False)
+        is_within_limit = len(whole.faults.elements) <= MAX_ENTRY_COUNT
+        return "bp-ensemble" if is_within_limit else "pymatching-correlated"
     return "pymatching-correlated" if analysis.is_herald.any() else "matching"
 
 

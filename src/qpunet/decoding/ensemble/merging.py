@@ -7,6 +7,7 @@ taken from either result, so a large circuit needs no run that is right everywhe
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.decoding.ensemble.completion import Cluster, complete_solution
 from qpunet.decoding.ensemble.state import LANES, Lanes, Sector
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 from qpunet.kernels.simd import count_trailing_zeros
@@ -25,13 +26,19 @@ def toggle_faults(sector: Sector, lanes: Lanes, lane: int, solution: Array) -> N
 
 
 @int64_kernel
-def merge_lane(sector: Sector, lanes: Lanes, lane: int, solution: Array) -> None:
-    """Adopt in `solution` each cluster where a lane has fewer violations, or else less weight."""
-    (offsets, rows), clusters, difference = sector.columns, lanes.clusters, lanes.difference
+def merge_lane(sector: Sector, lanes: Lanes, lane: int, cluster: Cluster, solution: Array) -> None:
+    """Adopt in `solution` each cluster where a lane has fewer violations, or else less weight.
+
+    The lane's result is first completed, as far as the capacity of `cluster` allows.
+    """
+    (offsets, rows), forest, difference = sector.columns, lanes.forest, lanes.difference
     for index in range(len(solution)):
-        difference[index] = solution[index]
-    difference[sector.first_column >> 6] &= np.uint64(-1 << (sector.first_column & 63))
+        difference[index] = 0
     toggle_faults(sector, lanes, lane, difference)
+    complete_solution(sector, lanes, lane, cluster, difference)
+    for index in range(len(solution)):
+        difference[index] ^= solution[index]
+    difference[sector.first_column >> 6] &= np.uint64(-1 << (sector.first_column & 63))
     for phase in range(3):
         for index in range(sector.first_column >> 6, len(solution)):
             bits = difference[index]
@@ -41,40 +48,40 @@ def merge_lane(sector: Sector, lanes: Lanes, lane: int, solution: Array) -> None
                 bits ^= bit
                 column_rows = rows[offsets[column] : offsets[column + 1]]
                 if phase == 0:
-                    _create_clusters(clusters, column_rows, lanes.violations, lane)
+                    _create_clusters(forest, column_rows, lanes.violations, lane)
                 elif phase == 1:
                     weight = lanes.weights[column * LANES + lane]
                     _join_clusters(
-                        clusters, column_rows, -weight if solution[index] & bit else weight
+                        forest, column_rows, -weight if solution[index] & bit else weight
                     )
-                elif clusters[_find_root(clusters, column_rows[0])]["cost"] < 0:
+                elif forest[_find_root(forest, column_rows[0])]["cost"] < 0:
                     solution[index] ^= bit
                     for row in column_rows:
-                        clusters[row]["is_violated"] ^= 1
+                        forest[row]["is_violated"] ^= 1
 
 
 @inline_int64_kernel
-def _create_clusters(clusters: Array, rows: Array, violations: Array, lane: int) -> None:
+def _create_clusters(forest: Array, rows: Array, violations: Array, lane: int) -> None:
     for row in rows:
-        added_count = -violations[row * LANES + lane] - clusters[row]["is_violated"]
-        clusters[row]["parent"], clusters[row]["cost"] = row, added_count * _VIOLATION_COST
+        added_count = -violations[row * LANES + lane] - forest[row]["is_violated"]
+        forest[row]["parent"], forest[row]["cost"] = row, added_count * _VIOLATION_COST
 
 
 @inline_int64_kernel
-def _join_clusters(clusters: Array, rows: Array, cost: int) -> None:
-    root = _find_root(clusters, rows[0])
-    clusters[root]["cost"] += cost
+def _join_clusters(forest: Array, rows: Array, cost: int) -> None:
+    root = _find_root(forest, rows[0])
+    forest[root]["cost"] += cost
     for row in rows:
-        other = _find_root(clusters, row)
+        other = _find_root(forest, row)
         if other != root:
-            clusters[other]["parent"] = root
-            clusters[root]["cost"] += clusters[other]["cost"]
+            forest[other]["parent"] = root
+            forest[root]["cost"] += forest[other]["cost"]
 
 
 @inline_int64_kernel
-def _find_root(clusters: Array, row: int) -> int:
-    while clusters[row]["parent"] != row:
-        parent = clusters[row]["parent"]
-        clusters[row]["parent"] = clusters[parent]["parent"]
+def _find_root(forest: Array, row: int) -> int:
+    while forest[row]["parent"] != row:
+        parent = forest[row]["parent"]
+        forest[row]["parent"] = forest[parent]["parent"]
         row = parent
     return row

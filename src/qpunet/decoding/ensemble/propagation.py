@@ -35,13 +35,12 @@ _SEED_MULTIPLIER = 0x4F1B
 def load_shots(
     sector: Sector, lanes: Lanes, syndromes: Array, solutions: Array, start: int, end: int
 ) -> None:
-    """Start a run in each lane, on the shots from `start` to `end` and then on the last again."""
+    """Start a run in each lane, on the shots from `start` to `end` and then on the first."""
     weights = lanes.weights
     for column in range(len(sector.weights)):
         store(weights, column * LANES, broadcast_short(sector.weights[column]))
     offsets, columns = sector.implications
-    for lane in range(LANES):
-        shot = min(start + lane, end - 1)
+    for lane, shot in enumerate(range(start, end)):
         for row, node in enumerate(sector.nodes):
             word = np.int64(syndromes[shot, np.uint32(node >> 6)])
             lanes.signs[row * LANES + lane] = -(word >> (node & 63) & 1)
@@ -53,6 +52,11 @@ def load_shots(
                 for entry in range(offsets[source], offsets[source + 1]):
                     offset = columns[entry] * LANES + lane
                     weights[offset] = min(weights[offset], sector.implied_weights[entry])
+    is_spare = get_short_lane_indices(np.int16) >= end - start
+    for values in (lanes.signs, weights):
+        for offset in range(0, len(values), LANES):
+            first = broadcast_short(values[offset])
+            store(values, offset, select(is_spare, first, load_short(values, offset)))
     for offset in range(0, len(weights), LANES):
         store(lanes.marginals, offset, load_short(weights, offset))
 

@@ -17,6 +17,8 @@ from qpunet.kernels.set_table import SetTable
 _MIN_WEIGHT = WEIGHT_SCALE // 4
 """Min-sum passes no message through two columns of weight 0."""
 
+_MAX_SEARCH_ENTRY_COUNT = 1 << 22
+
 
 class _Projection(NamedTuple):
     """The distinct restrictions of a model's faults to a sector.
@@ -117,6 +119,8 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
         sector<i>_implication_offsets, sector<i>_implied_columns: a `SetTable` with a set for each
             column of each sector: the columns of this sector that it makes likelier.
         sector<i>_implied_weights: int16: their weights in that case.
+        fault_offsets, fault_nodes, fault_weights, fault_observables, max_fault_count: the whole
+            model for `search.SearchModel`, unless it is too large.
     """
     groups = [_add_unseen_detectors(model, group) for group in groups]
     is_detector = np.arange(len(groups[0])) < model.detector_count
@@ -135,4 +139,19 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
     for index in range(len(projections)):
         sector = _build_sector(projections, index, model.probabilities)
         arrays |= {f"sector{index}_{key}": array for key, array in sector.items()}
+    if 0 < len(model.faults.elements) <= _MAX_SEARCH_ENTRY_COUNT:
+        arrays |= _build_search_arrays(model, arrays["node_detectors"])
     return arrays
+
+
+def _build_search_arrays(model: ErrorModel, node_detectors: Array) -> dict[str, Array]:
+    model = model.select(np.argsort(-model.probabilities, stable=True))
+    detectors = model.list_detectors()
+    return {
+        "fault_offsets": detectors.offsets,
+        "fault_nodes": np.searchsorted(node_detectors, detectors.elements).astype(np.int32),
+        "fault_weights": _compute_weights(model.probabilities),
+        "fault_observables": model.pack_observables(),
+        # A failed search for three faults costs as much as decoding, so it must be rare.
+        "max_fault_count": np.array([3 if model.probabilities.sum() < 1 else 2]),
+    }

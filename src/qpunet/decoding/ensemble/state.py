@@ -21,7 +21,7 @@ _SOLUTION_WORK = 1 << 14
 _SOLUTION_COUNT_RANGE = (5, 32)
 """`stop_nconv = "auto"` divides the work by the entries, so small sectors get more."""
 
-_CLUSTER = np.dtype([("cost", "i8"), ("parent", "i4"), ("is_violated", "i4")])
+_FOREST_NODE = np.dtype([("cost", "i8"), ("parent", "i4"), ("is_violated", "i4")])
 
 
 class Sector(NamedTuple):
@@ -65,8 +65,8 @@ class Lanes(NamedTuple):
         marginals: by column: its prior plus its messages. Negative means that the fault occurred.
         violations: by row: -1 where the faults that occurred do not explain the detector.
         active_columns: int32: the columns with a negative marginal in some lane, then -1.
-        clusters: by row: its parent in a union-find forest, what adopting a root's cluster would
-            cost, and whether the best solution so far violates the row.
+        forest: by row: its union-find parent, what adopting a root's cluster would cost,
+            and whether the best solution so far violates the row.
         difference: scratch space of a solution's type.
     """
 
@@ -77,7 +77,7 @@ class Lanes(NamedTuple):
     marginals: Array
     violations: Array
     active_columns: Array
-    clusters: Array
+    forest: Array
     difference: Array
 
 
@@ -117,7 +117,7 @@ def allocate_lanes(sector: Sector) -> Lanes:
         [
             *(allocate_aligned(size * LANES, np.int16) for size in sizes),
             np.empty(column_count + 1, np.int32),
-            np.empty(row_count, _CLUSTER),
+            np.empty(row_count, _FOREST_NODE),
             np.empty(-(-sector.implications.set_count // 64), np.uint64),
         ]
     )
