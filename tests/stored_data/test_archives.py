@@ -12,21 +12,33 @@ import pytest
 
 from qpunet import Client
 from qpunet.deployment.backup import restore_backup
+from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
 from qpunet.network.identity import JOIN_FILE_NAME, list_identities
 from qpunet.network.tls import create_authority, issue_host_certificate
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
-from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep
+from tests.support.cluster import (
+    SMALL_SIZE,
+    RunningCluster,
+    create_sweep,
+    get_outcomes,
+    run_command,
+)
+
+ENGINE_VERSIONS = {"format-1": 1, "format-2": 1, "release-0.1": 1, "release-0.2": 2}
 
 
-@pytest.fixture(params=["format-1", "format-2"])
+@pytest.fixture(params=list(ENGINE_VERSIONS))
 def expected(request, tmp_path):
     """Extract an archive into `tmp_path`, and yield its `expected.json`."""
     with Path(__file__).with_name(f"{request.param}.tar.xz").open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # The stored hosts have fixed ports.
         with tarfile.open(fileobj=file) as archive:
             archive.extractall(tmp_path, filter="data")
-        yield json.loads((tmp_path / "expected.json").read_text())
+        stored = json.loads((tmp_path / "expected.json").read_text())
+        if "unfinished_id" in stored:
+            stored["half_run"] = stored | {"sweep_id": stored["unfinished_id"]}
+        yield stored | {"engine_version": ENGINE_VERSIONS[request.param]}
 
 
 def write_keys(data_directory, seeds):
@@ -55,39 +67,60 @@ def assert_includes(actual, stored, path="results"):
 
 
 def assert_complete(cluster, expected):
-    """Check what each host replies. The archives' shots are from engine version 1."""
+    """Check what each host replies."""
+    half_run, version = expected["half_run"], expected["engine_version"]
     for index, endpoint in enumerate(cluster.settings.endpoints):
         settings = replace(cluster.settings, endpoints=(endpoint,))
         with Client(settings) as client:
             for stored in expected["results"]:
                 assert_includes(client.get_results(stored["sweep_id"]), stored)
-            [stopped] = client.wait_for_results(expected["unfinished_id"]).configurations
-        assert stopped["state"] == "failed"
-        assert "planned by engine version 1" in stopped["reason"]
+            [stopped] = client.wait_for_results(half_run["sweep_id"]).configurations
+        assert (stopped["state"], stopped["engine_version"]) == ("failed", version)
+        assert f"qpunet rerun {half_run['sweep_id']}" in stopped["reason"]
         assert (
-            expected["committed_shots"] <= stopped["committed_shots"] < stopped["requested_shots"]
+            half_run["committed_shots"] <= stopped["committed_shots"] < stopped["requested_shots"]
         )
         with (
             Client(replace(settings, token=expected["user_token"])) as user,
-            pytest.raises(QpunetError, match="planned by engine version 1"),
+            pytest.raises(QpunetError, match=f"planned by engine version {version}"),
         ):
             hash_samples(user, expected["results"][0]["sweep_id"])
         revoked_session = cluster.open_session(index, expected["revoked_token"])
         assert revoked_session.get("/v1/sweeps").status_code == 401
 
 
+def assert_queue_survives(cluster, expected):
+    half_run, planned = expected["half_run"], expected["planned"]
+    for result in cluster.client.wait_for_results(planned["sweep_id"]).configurations:
+        assert (result["state"], result["engine_version"]) == ("completed", ENGINE_VERSION)
+        assert (result["estimate"] or result)["state"] == "completed"
+    session = cluster.open_session(token=expected["user_token"])
+    for sweep in (half_run, planned):
+        reply = session.post("/v1/sweeps", json=sweep["body"])
+        assert reply.json() == {"sweep_id": sweep["sweep_id"]}
+    process = run_command("rerun", half_run["sweep_id"], client_file=cluster.directory.client_file)
+    rerun = cluster.client.wait_for_results(json.loads(process.stdout)["sweep_id"])
+    reply = session.post("/v1/sweeps", json=half_run["body"] | {"idempotency_key": None})
+    fresh = cluster.client.wait_for_results(reply.json()["sweep_id"])
+    assert (rerun.state, get_outcomes(rerun)) == ("completed", get_outcomes(fresh))
+    assert rerun.configurations[0]["parameters"] == fresh.configurations[0]["parameters"]
+
+
 def test_stored_data_directory_resumes(tmp_path, expected):
     write_keys(tmp_path / "cluster", expected["seeds"])
     with RunningCluster(tmp_path / "cluster") as cluster:
         assert_complete(cluster, expected)
+        if "planned" in expected:
+            assert_queue_survives(cluster, expected)
         sweep_id = expected["results"][0]["sweep_id"]
         cluster.client.estimate(sweep_id, precision=1.01)
         result = cluster.client.wait_for_results(sweep_id).configurations[0]
-        assert "planned by engine version 1" in result["estimate"]["reason"]
+        assert f"qpunet rerun {sweep_id}" in result["estimate"]["reason"]
         assert cluster.client.run(create_sweep()).state == "completed"
     assert not list(tmp_path.rglob("corrupt-*"))
 
 
+@pytest.mark.parametrize("expected", ["format-1", "format-2", "release-0.2"], indirect=True)
 @pytest.mark.parametrize("source", ["backup", "cluster/host-2/ledger"])
 def test_stored_ledger_is_restored(tmp_path, expected, source):
     asyncio.run(restore_backup(tmp_path / source, tmp_path / "restored"))
