@@ -64,7 +64,8 @@ three pairs, for no known reason. 128 hosts were not measured.
   download failed at once. Starting a second catch-up for the new term would be unsafe: the first could still install
   an older log later. Cancelling the first is unsafe during an installation. So only the download is abandoned, when
   its source misses a probe or another host leads. Blobs had the same kind of stall, one timeout for each blob, so a
-  host that has failed to answer is now asked last.
+  host that has failed to answer is now asked last. With 5 hosts and the source paused as it began the snapshot, the
+  wiped host was ready after 3.2, 3.3 and 3.2 s. Release 0.2 was not ready after 30 s in any of three runs.
 - **The status asked for 3 of 3 hosts and suggested `restore` during a pause.** Unreachable hosts may still be admitted,
   so a majority may suffice. It now names `restore` only if hosts that answer with empty disks leave no majority.
 - **It advised removing running hosts.** The advice followed one missed call of 1 s. It now needs 30 s without an answer

@@ -19,6 +19,7 @@ from tests.support.cluster import (
     is_alive,
     wait_until,
 )
+from tests.support.node_barrier import NodeBarrier
 
 pytestmark = pytest.mark.xdist_group("agent_faults")
 
@@ -28,9 +29,11 @@ SEEDS = itertools.count()
 
 @pytest.fixture(scope="module")
 def barriers(tmp_path_factory):
-    barriers = Barriers(tmp_path_factory.mktemp("barriers"))
+    barriers = Barriers(directory := tmp_path_factory.mktemp("barriers"))
+    barriers.node = NodeBarrier(directory)
     with pytest.MonkeyPatch.context() as monkeypatch:
         barriers.install_site_module(monkeypatch)
+        barriers.node.extend_site_module()
         yield barriers
 
 
@@ -43,6 +46,7 @@ def cluster(tmp_path_factory, barriers):
 @pytest.fixture(autouse=True)
 def open_barriers(barriers):
     """The previous test may have left a barrier closed."""
+    barriers.node.open()
     barriers.compilation.open()
     barriers.last_batch.open()
 
@@ -61,14 +65,25 @@ def sweep_id(cluster, barriers):
     assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
 
 
-def test_killed_nodes_are_replaced(cluster, sweep_id):
+def test_killed_nodes_are_replaced(cluster, barriers):
+    cluster.start()
     nodes = [
         node for role in ("qpu", "link", "decoder") for node in cluster.list_processes(role=role)
     ]
+    barriers.node.close()
+    sweep_id = cluster.client.submit(
+        sweep := create_sweep(shots=3_000_000, batch_size=8192, seed=next(SEEDS))
+    )
+    assert set(wait_until(barriers.node.list_blocked_processes)) <= set(nodes)
     for node in nodes:
         node.kill()
     wait_until(lambda: not any(map(is_alive, nodes)))
     assert cluster.client.get_progress(sweep_id)["state"] == "running"
+    barriers.node.open()
+    results = cluster.client.wait_for_results(sweep_id)
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    [result] = results.configurations
+    assert result["costs"]["attempt_count"] > result["committed_batches"]
 
 
 def test_a_killed_leader_returns_with_an_empty_disk(cluster, sweep_id):
@@ -83,14 +98,15 @@ def test_a_killed_leader_returns_with_an_empty_disk(cluster, sweep_id):
 def test_the_leases_of_a_paused_host_move_to_the_others(cluster, barriers, sweep_id):
     agent, *_ = wait_until(barriers.last_batch.list_blocked_processes)  # It holds a lease.
     endpoints = list(cluster.settings.endpoints)
-    del endpoints[cluster.list_processes(role="agent").index(agent)]
+    index = cluster.list_processes(role="agent").index(agent)
+    del endpoints[index]
     agent.suspend()
     barriers.last_batch.open()
     try:
         with Client(ClientSettings(tuple(endpoints), cluster.settings.token)) as client:
+            host = client.get_cluster_status()["hosts"][index]
+            assert (host["state"], host["reason"]) == ("unreachable", "it does not answer")
             assert client.wait_for_results(sweep_id).state == "completed"
-            hosts = client.get_cluster_status()["hosts"]
-            assert [host["state"] for host in hosts].count("unreachable") == 1
     finally:
         agent.resume()
 
