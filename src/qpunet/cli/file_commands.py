@@ -17,6 +17,7 @@ from qpunet.cli.output import (
     print_results,
     print_rich,
 )
+from qpunet.cli.sweep_commands import IdempotencyKeyOption, print_sweep_id
 from qpunet.errors import InvalidInputError
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
@@ -93,17 +94,14 @@ def export_circuit(
 
 def submit_sweep(
     sweep_file: SweepFileArgument,
-    idempotency_key: Annotated[
-        str | None,
-        typer.Option(help="Submissions with one key are one sweep. Default: the sweep's content."),
-    ] = None,
+    idempotency_key: IdempotencyKeyOption = None,
     output_format: FormatOption = Format.JSON,
 ) -> None:
-    """Submit a sweep and print its ID once it is durable. Safe to retry."""
+    """Submit a sweep and print its ID once it is durable. The default key is its content."""
     sweep = qpunet.Sweep.from_file(sweep_file)
     with qpunet.Client() as client:
         if idempotency_key is None:
             sweep_id = client.submit_or_resume(sweep)
         else:
             sweep_id = client.submit(sweep, idempotency_key=idempotency_key)
-    print(json.dumps({"sweep_id": sweep_id}) if output_format == Format.JSON else sweep_id)
+    print_sweep_id(sweep_id, output_format)

@@ -26,6 +26,9 @@ from qpunet.cli.output import (
 from qpunet.errors import InvalidInputError, QpunetError
 
 SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
+IdempotencyKeyOption = Annotated[
+    str | None, typer.Option(help="Submissions with one key are one sweep.")
+]
 
 
 class SampleKind(enum.StrEnum):
@@ -100,18 +103,20 @@ def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format
         _print_summaries([summary])
 
 
+def print_sweep_id(sweep_id: str, output_format: Format) -> None:
+    """Print the ID of a new sweep on one line."""
+    print(json.dumps({"sweep_id": sweep_id}) if output_format == Format.JSON else sweep_id)
+
+
 def rerun_sweep(
     sweep_id: SweepIdArgument,
-    idempotency_key: Annotated[
-        str | None,
-        typer.Option(help="Submissions with one key are one sweep. Default: a new sweep."),
-    ] = None,
+    idempotency_key: IdempotencyKeyOption = None,
     output_format: FormatOption = Format.JSON,
 ) -> None:
     """Submit a stored sweep again on the current engine, and print the new sweep's ID."""
     with qpunet.Client() as client:
         new_id = client.rerun(sweep_id, idempotency_key=idempotency_key)
-    print(json.dumps({"sweep_id": new_id}) if output_format == Format.JSON else new_id)
+    print_sweep_id(new_id, output_format)
 
 
 def _select_batches(
