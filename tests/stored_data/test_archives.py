@@ -12,10 +12,10 @@ import pytest
 
 from qpunet import Client
 from qpunet.deployment.backup import restore_backup
-from qpunet.engine.version import ENGINE_VERSION
 from qpunet.errors import QpunetError
 from qpunet.network.identity import JOIN_FILE_NAME, list_identities
 from qpunet.network.tls import create_authority, issue_host_certificate
+from qpunet.spec.engine_version import ENGINE_VERSION
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import (
     SMALL_SIZE,
