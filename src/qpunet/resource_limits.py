@@ -9,6 +9,9 @@ CLIENT_FILE_FRACTION = 1 / 4
 HANDSHAKE_FILE_FRACTION = 1 / 8
 """The parts of the file limit for HTTP connections, and for unverified connections of hosts."""
 
+WORKER_FILE_FRACTION = 1 / 4
+"""The part for the connections of workers, which have two each."""
+
 _BASE_FILE_COUNT = 96
 """An agent's files apart from its sockets to nodes, hosts and clients."""
 

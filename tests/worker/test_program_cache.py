@@ -8,7 +8,8 @@ def publish(cache, name, content="program"):
     return directory
 
 
-def test_eviction_bounds_the_cache_and_spares_what_any_host_has_open(tmp_path):
+def test_eviction_bounds_the_cache_and_spares_what_any_host_has_open(tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.worker.program_cache._LOW_SPACE_BYTES", 0)
     first_host, second_host = ProgramCache(tmp_path), ProgramCache(tmp_path)
     with publish(first_host, "open"):
         for index in range(100):
@@ -27,3 +28,12 @@ def test_a_second_publication_leaves_both_directories_usable(tmp_path):
         assert (second.path / "link.bin").read_text() == "second"
         first.delete()
         assert cache.open_directory("name") is None
+
+
+def test_a_nearly_full_disk_keeps_few_unused_directories(tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.worker.program_cache._LOW_SPACE_BYTES", 1 << 62)
+    cache = ProgramCache(tmp_path)
+    for index in range(10):
+        publish(cache, f"closed-{index}").close()
+    cache.evict()
+    assert len(list(tmp_path.rglob("link.bin"))) == 2

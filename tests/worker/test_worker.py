@@ -1,11 +1,14 @@
 """Real workers of a cluster whose hosts do no computing."""
 
+import shutil
 import signal
 
 import psutil
 import pytest
+from playwright.sync_api import expect
 
 from qpunet.deployment.launcher import ClusterSize
+from tests.support.browser import open_page
 from tests.support.cluster import (
     ENDLESS_SHOTS,
     RunningCluster,
@@ -85,6 +88,9 @@ def test_workers_compile_sample_and_estimate(cluster, client, worker_file):
         assert "tesseract" in row["decoders"]
         text = run_qpunet("cluster", "status", config=cluster.directory.client_file).stdout
         assert "cores each" in text and row["name"] not in text
+        with open_page(cluster.settings.endpoints[0]) as page:
+            page.goto(f"{cluster.settings.endpoints[0]}/#token={cluster.settings.token}")
+            expect(page.locator("#workers")).to_contain_text("Workers: 2, cores: 2")
         metrics = "".join(cluster.open_session(index).get("/metrics").text for index in range(3))
         lines = [line for line in metrics.splitlines() if line.startswith("qpunet_workers{")]
         assert sum(float(line.split()[-1]) for line in lines) == 2
@@ -107,6 +113,23 @@ def test_no_process_or_file_outlives_a_stopped_or_killed_worker(cluster, client,
             wait_until(lambda: not client.get_cluster_status()["workers"])
             assert "Traceback" not in worker.read_log()
     assert list(worker.cache_directory.iterdir()) == []
+
+
+def test_a_worker_outlives_its_cache_and_a_pause_longer_than_its_session(
+    cluster, client, worker_file
+):
+    sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 16))
+    with RunningWorker(worker_file) as worker:
+        worker.wait_until_busy(client)
+        worker.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: not worker.find_row(client))
+        shutil.rmtree(worker.cache_directory)
+        for process in psutil.Process(worker.process.pid).children():
+            process.kill()
+        worker.process.send_signal(signal.SIGCONT)
+        wait_for_new_shots(cluster, sweep_id)
+        sweep = create_sweep(seed=12)
+        assert get_outcomes(client.run(sweep)) == compute_outcomes(sweep)
 
 
 def test_an_idle_worker_exits(client, worker_file):

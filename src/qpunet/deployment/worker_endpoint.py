@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import resource
 import secrets
 import time
 from collections import Counter
@@ -23,6 +24,7 @@ from qpunet.network.concurrency import TaskSet, run_first
 from qpunet.network.streams import MessageStream
 from qpunet.network.transfer import receive_file, split_chunks
 from qpunet.replication.host import LedgerHost
+from qpunet.resource_limits import WORKER_FILE_FRACTION, get_limit
 from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.session import Session
 from qpunet.worker import protocol
@@ -88,6 +90,7 @@ class WorkerEndpoint:
         self._known_batch: asyncio.Task[str] | None = None
         self._workers: dict[str, _Worker] = {}
         """By session secret."""
+        self._streams: set[MessageStream] = set()
         self._tasks = TaskSet()
 
     def list_workers(self) -> list[WorkerStatus]:
@@ -114,6 +117,8 @@ class WorkerEndpoint:
                 await asyncio.sleep(REPORT_INTERVAL_S)
                 if self._host.get_status().is_ready:
                     ready_at = time.monotonic()
+                if self._known_batch is None and self._host.state.accepts_workers(time.time()):
+                    self._start_known_batch()
                 for worker in self._workers.values():
                     if time.monotonic() > ready_at + _MAX_UNREADY_S:
                         worker.close()
@@ -139,14 +144,19 @@ class WorkerEndpoint:
     async def _serve_connection(
         self, stream: MessageStream, headers: Mapping[str, str], release: Callable[[], None]
     ) -> None:
-        with contextlib.closing(stream.writer), contextlib.suppress(OSError, UnavailableError):
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(OSError, UnavailableError):
+            cleanup.callback(release)
+            cleanup.callback(stream.writer.close)
             try:
                 credential = await self._admit_worker(headers)
             except (RefusalError, UnavailableError) as error:
                 self._send_error_reply(stream.writer, error)
+                stream.writer.close()
+                await stream.writer.wait_closed()
                 return
-            finally:
-                release()
+            release()
+            self._streams.add(stream)
+            cleanup.callback(self._streams.remove, stream)
             upgrade = f"Connection: Upgrade\r\nUpgrade: {protocol.UPGRADE_PROTOCOL}"
             _send_http_reply(stream.writer, HTTPStatus.SWITCHING_PROTOCOLS, upgrade)
             if isinstance(request := await stream.receive(_HANDSHAKE), protocol.OpenSession):
@@ -173,7 +183,11 @@ class WorkerEndpoint:
             raise RefusalError(
                 f"the worker lacks the cluster's version: it has {', '.join(differences)}"
             )
-        self._start_known_batch()  # It runs while the worker loads its kernels.
+        if len(self._streams) >= WORKER_FILE_FRACTION * get_limit(resource.RLIMIT_NOFILE):
+            raise UnavailableError(
+                f"host {status.name} has {len(self._workers)} workers, which is as many as its "
+                "limit on open files (`ulimit -Hn`) allows"
+            )
         return credential
 
     def _require_credential(self, token_hash: str) -> WorkerCredential:

@@ -27,14 +27,12 @@ from qpunet.server.views import SweepViews
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
-from qpunet.worker.subprocesses import SubprocessUnavailableError
 
 _MAX_CONCURRENT_REPLAYS = 4
 
 _STATUS_CODES: dict[type[Exception], int] = {
     StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
     UnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
-    SubprocessUnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
     InvalidInputError: status.HTTP_422_UNPROCESSABLE_CONTENT,
     ClientDisconnect: status.HTTP_400_BAD_REQUEST,
     QpunetError: status.HTTP_409_CONFLICT,

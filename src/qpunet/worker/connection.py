@@ -28,7 +28,7 @@ from qpunet.worker.worker_file import WorkerFile
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
 
-_CONNECT_TIMEOUT_S = 2.0
+_CONNECT_TIMEOUT_S = 3.0
 _MAX_CONNECT_TIMEOUT_S = 16.0
 """The timeout doubles with each round, so that a dead host costs little and a slow one works."""
 

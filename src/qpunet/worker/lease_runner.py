@@ -25,14 +25,13 @@ from qpunet.worker.subprocess_tasks import EstimateRun, EstimateTask
 from qpunet.worker.subprocesses import (
     CpuAccount,
     SubprocessPool,
-    SubprocessUnavailableError,
     TaskFailedError,
     UnsupportedTaskError,
 )
 
 _logger = logging.getLogger(__name__)
 
-_TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError, SubprocessUnavailableError)
+_TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError)
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,7 @@ from qpunet.gangs.node_pool import NodePool
 from qpunet.logs import configure_logging
 from qpunet.network.concurrency import run_first
 from qpunet.worker.connection import HostConnector
+from qpunet.worker.executor import Executor
 from qpunet.worker.known_batch import run_known_batch
 from qpunet.worker.protocol import OpenSession
 from qpunet.worker.runtime import ComputeRuntime
@@ -49,11 +50,13 @@ def run_worker(
     connector = HostConnector(read_worker_file(worker_file))
     configure_logging()
     name = f"{socket.gethostname()}:{os.getpid()}"
-    with create_work_directory(cache_directory) as directory:
+    os.umask(0o077)
+    # `cache_directory` may be emptied, or be on a file system without Unix sockets.
+    with create_work_directory(None) as sockets, create_work_directory(cache_directory) as cache:
         counts = NodeCounts.from_core_count(core_count)
-        options = NodeOptions(name, str(directory / "sockets"), counts, None, memory_limit_bytes)
+        options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
         runtime = ComputeRuntime(
-            options, NodePool(options), directory / "cache", machine=name, core_count=core_count
+            options, NodePool(options), cache, machine=name, core_count=core_count
         )
         uvloop.run(_serve_until_stopped(runtime, connector, idle_timeout_s))
 
@@ -67,11 +70,7 @@ async def _serve_until_stopped(
     processes = asyncio.create_task(runtime.serve())
     processes.add_done_callback(lambda _: stop_event.set())
     try:
-        await run_first(
-            stop_event.wait(),
-            _serve_sessions(runtime, connector),
-            _wait_until_idle(runtime, idle_timeout_s),
-        )
+        await run_first(stop_event.wait(), _serve_until_idle(runtime, connector, idle_timeout_s))
         if not processes.done():
             _logger.info("stopping")
             timer = threading.Timer(_STOP_TIMEOUT_S, os._exit, [0])
@@ -86,29 +85,46 @@ async def _serve_until_stopped(
                 raise errors.exceptions[0] from None
 
 
-async def _serve_sessions(runtime: ComputeRuntime, connector: HostConnector) -> NoReturn:
+async def _serve_until_idle(
+    runtime: ComputeRuntime, connector: HostConnector, idle_timeout_s: float
+) -> None:
     info = runtime.executor.info
     _logger.info(
         "loading kernels; the first start on a processor type compiles them",
         extra={"cores": info.core_count, "memory_limit_mib": info.memory_bytes >> 20},
     )
+    request = OpenSession(
+        info, await run_first(run_known_batch(runtime), _raise_if_refused(connector))
+    )
+    await run_first(
+        _serve_sessions(runtime.executor, connector, request),
+        _wait_until_idle(runtime.executor, idle_timeout_s),
+    )
+
+
+async def _raise_if_refused(connector: HostConnector) -> str:
+    """Report an expired file or another version before kernels are compiled. It never returns."""
     await connector.check_admission()
-    request = OpenSession(info, await run_known_batch(runtime))
+    return await asyncio.Future[str]()
+
+
+async def _serve_sessions(
+    executor: Executor, connector: HostConnector, request: OpenSession
+) -> NoReturn:
     while True:
         channel = await connector.open_session(request)
         earliest_retry_time = time.monotonic() + _MIN_SESSION_INTERVAL_S
         try:
-            await runtime.executor.serve_session(channel)
+            await executor.serve_session(channel)
         except UnavailableError as error:
             _logger.warning("lost the host: %s", error)
         await asyncio.sleep(earliest_retry_time - time.monotonic())
 
 
-async def _wait_until_idle(runtime: ComputeRuntime, timeout_s: float) -> None:
-    """Time without a host counts as idle, and time for loading kernels does not."""
-    await runtime.wait_until_ready()
+async def _wait_until_idle(executor: Executor, timeout_s: float) -> None:
+    """Time without a host counts as idle."""
     remaining_s = timeout_s
     while remaining_s > 0:
         await asyncio.sleep(remaining_s)
-        remaining_s = timeout_s - runtime.executor.get_idle_seconds()
+        remaining_s = timeout_s - executor.get_idle_seconds()
     _logger.info("no lease for %g s", timeout_s)

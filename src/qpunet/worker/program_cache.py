@@ -1,6 +1,6 @@
-"""The compiled programs and compiler stages that a machine's hosts share on disk.
+"""The compiled programs and compiler stages that a machine's hosts share, or that a worker has.
 
-Nothing here is synced, so the cache is deleted whenever the machine's cluster starts.
+Nothing here is synced, so every start of a cluster or a worker begins with an empty cache.
 """
 
 import contextlib
@@ -14,6 +14,8 @@ from typing import NamedTuple, Self
 from qpunet.spec.plans import Plan
 
 _RETAINED_DIRECTORY_COUNT = 16
+_LOW_SPACE_BYTES, _LOW_SPACE_DIRECTORY_COUNT = 4 << 30, 2
+"""A borrowed machine's temporary directory may be small, or in its memory."""
 
 
 class DirectoryNames(NamedTuple):
@@ -93,6 +95,10 @@ class ProgramCache:
         for path in self._program_directory.glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 entries.append((path.stat().st_mtime_ns, path))
-        for _, path in sorted(entries)[:-_RETAINED_DIRECTORY_COUNT]:
+        retained_count = _RETAINED_DIRECTORY_COUNT
+        with contextlib.suppress(OSError):
+            if shutil.disk_usage(self._program_directory).free < _LOW_SPACE_BYTES:
+                retained_count = _LOW_SPACE_DIRECTORY_COUNT
+        for _, path in sorted(entries)[:-retained_count]:
             with contextlib.suppress(OSError), ProgramDirectory(path, fcntl.LOCK_EX) as directory:
                 directory.delete()

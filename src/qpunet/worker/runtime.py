@@ -48,7 +48,6 @@ class ComputeRuntime:
             options.get_memory_limit(),
             list_optional_decoders(),
         )
-        cache_directory.mkdir(exist_ok=True)
         self.nodes = nodes
         self.cache = ProgramCache(cache_directory)
         self.subprocesses = SubprocessPool(

@@ -76,6 +76,7 @@ def run_task(task: Task) -> Result:
 
 def load_kernels(cache_directory: Path) -> None:
     """Compile tiny configurations, which loads the compiler's kernels and lazy imports."""
+    cache_directory.mkdir(parents=True, exist_ok=True)
     with (
         lock_kernel_compilation("compiler"),
         tempfile.TemporaryDirectory(dir=cache_directory) as path,

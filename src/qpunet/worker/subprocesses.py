@@ -16,7 +16,7 @@ from typing import IO, Any
 import msgspec
 import psutil
 
-from qpunet.errors import QpunetError, RefusalError
+from qpunet.errors import QpunetError, RefusalError, UnavailableError
 from qpunet.processes import supervisor
 from qpunet.processes.linux import create_memory_file
 from qpunet.processes.resources import get_available_memory_fraction
@@ -43,8 +43,8 @@ _MAX_KILL_COUNT = 10
 _MIN_AVAILABLE_MEMORY_FRACTION = 0.05
 
 
-class SubprocessUnavailableError(Exception):
-    """This host cannot run the task now. The task itself may be fine."""
+class SubprocessUnavailableError(UnavailableError):
+    """This machine cannot run the task now. The task itself may be fine."""
 
 
 class TaskFailedError(QpunetError):
@@ -157,7 +157,8 @@ class SubprocessPool:
 
         Raises:
             RefusalError: the task's input is invalid or cannot run as specified.
-            TaskFailedError: it raised, kept crashing or exceeded the memory limit.
+            TaskFailedError: it raised or kept crashing.
+            UnsupportedTaskError: it exceeded the memory limit.
             SubprocessUnavailableError: it may succeed later or on another host.
         """
         match await self._run_until_reply(task, result_type, account or CpuAccount()):

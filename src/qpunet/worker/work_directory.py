@@ -1,4 +1,4 @@
-"""A worker's private directory, for its cache and its nodes' sockets."""
+"""A worker's private directories, for its cache and its nodes' sockets."""
 
 import contextlib
 import fcntl
@@ -20,6 +20,7 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
 
     Any number of workers and machines may share `parent`. The default is the temporary directory.
     """
+    option_name = "--cache-dir" if parent else "TMPDIR"
     parent = (parent or Path(tempfile.gettempdir())).absolute()
     prefix = f"qpunet-worker-{os.getuid()}-{socket.gethostname()}."
     with contextlib.ExitStack() as cleanup:
@@ -32,7 +33,7 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
             os.rename(lock.name, path / _LOCK_FILE_NAME)
         except OSError as error:
             raise InvalidInputError(
-                f"cannot use the cache directory {parent}: {error.strerror}; set --cache-dir"
+                f"cannot use the directory {parent}: {error.strerror}; change {option_name}"
             ) from error
         for other_path in parent.glob(f"{prefix}*/{_LOCK_FILE_NAME}"):
             with contextlib.suppress(OSError), other_path.open("r+b") as other_lock:

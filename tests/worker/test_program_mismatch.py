@@ -1,0 +1,70 @@
+"""Two machines whose compilers lower a plan to different files."""
+
+import os
+import random
+from dataclasses import replace
+
+import pytest
+
+from faults.deployment import Machine
+from qpunet import Client, QpunetError
+from qpunet.deployment.client_file import read_client_file
+from qpunet.deployment.launcher import stop_local_cluster
+from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
+
+OPTIONS = ("--cores", "1", "--qpu-nodes", "2")
+OTHER_COMPILER = """
+import sys
+
+if "qpunet.server.subprocess_main" in sys.orig_argv:
+    from qpunet.pipeline import compilation
+
+    pack_arrays = compilation.pack_arrays
+    compilation.pack_arrays = lambda arrays: pack_arrays(arrays) + bytes(64)
+"""
+PORT = 7420
+
+
+@pytest.fixture
+def machines(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(OTHER_COMPILER)
+    python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    subnet = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
+    first = Machine(tmp_path / "first", OPTIONS, {}, f"{subnet}.1")
+    second = Machine(tmp_path / "second", OPTIONS, {"PYTHONPATH": python_path}, f"{subnet}.2")
+    try:
+        first.run_command("init", "--address", first.address, "--name", "first", *OPTIONS)
+        join_file = first.directory / "join.json"
+        second.run_command(
+            "join", join_file, "--address", second.address, "--name", "second", *OPTIONS
+        )
+        yield first, second
+    finally:
+        for machine in (first, second):
+            stop_local_cluster(machine.directory)
+
+
+def test_a_host_whose_programs_differ_leaves_batches_and_replays_to_another(machines):
+    first, second = machines
+    endpoints = tuple(f"https://{machine.address}:{PORT}" for machine in (second, first))
+    settings = replace(read_client_file(first.directory / "client.toml"), endpoints=endpoints)
+    with Client(settings) as client:
+
+        def get_configuration():
+            return client.get_progress(sweep_id)["configurations"][0]
+
+        second.run_command("drain")
+        sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 16))
+        [batch, *_] = wait_until(lambda: client.list_batches(sweep_id, 0))
+        second.run_command("drain", "--undo")
+        log_path = second.directory / "logs" / "second.log"
+        wait_until(lambda: "rebuilds the programs with digest" in log_path.read_text())
+        shot_count = get_configuration()["committed_shots"]
+        assert client.get_samples(sweep_id, 0, batch["batch"]).unpack_bits().any()
+        with (
+            Client(replace(settings, endpoints=endpoints[:1]), retry_timeout=1) as second_client,
+            pytest.raises(QpunetError, match="second cannot replay"),
+        ):
+            second_client.get_samples(sweep_id, 0, batch["batch"])
+        wait_until(lambda: get_configuration()["committed_shots"] > shot_count)
+        assert get_configuration()["state"] == "running"
