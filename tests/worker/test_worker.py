@@ -39,6 +39,16 @@ import importlib.metadata
 get_version = importlib.metadata.version
 importlib.metadata.version = lambda name: "9.9.9" if name == "qpunet" else get_version(name)
 """
+BLOCKED_IMPORT = """
+import sys, time
+
+def block_import(event, arguments):
+    if event == "import" and arguments[0] == "numba":
+        print("the import is blocked", flush=True)
+        time.sleep(180)
+
+sys.addaudithook(block_import)
+"""
 NO_TESSERACT = "import sys; sys.modules['tesseract_decoder'] = None"
 FAULTY_COMPILER = """
 import sys, time
@@ -130,6 +140,13 @@ def test_a_worker_outlives_its_cache_and_a_pause_longer_than_its_session(
         wait_for_new_shots(cluster, sweep_id)
         sweep = create_sweep(seed=12)
         assert get_outcomes(client.run(sweep)) == compute_outcomes(sweep)
+
+
+def test_a_worker_that_is_killed_during_its_imports_leaves_no_process(worker_file):
+    with RunningWorker(worker_file, site_module=BLOCKED_IMPORT) as worker:
+        wait_until(lambda: worker.read_log().count("the import is blocked") == 2)
+        processes = worker.list_process_tree()
+    wait_until(lambda: not any(map(is_alive, processes)))
 
 
 def test_an_idle_worker_exits(client, worker_file):

@@ -22,7 +22,6 @@ class NodeSupervisor:
     def __init__(self, options: NodeOptions) -> None:
         self.exit_codes: list[int] = []
         self._settings = ForkServerSettings(
-            os.getpid(),
             options.host,
             os.path.abspath(options.socket_directory),
             options.counts.to_dict(),
@@ -39,7 +38,7 @@ class NodeSupervisor:
 
     async def _run_server(self) -> None:
         settings = msgspec.json.encode(self._settings).decode()
-        command = supervisor.build_module_command("qpunet.nodes.fork_server", settings)
+        command = supervisor.build_fork_server_command("qpunet.nodes.fork_server", settings)
         environment = os.environ | NODE_ENVIRONMENT
         async with supervisor.run_subprocess(command, environment=environment) as server:
             self.exit_codes.append(await server.wait())

@@ -22,7 +22,6 @@ from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.processes.fork_server import fork_child, run_fork_server
-from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import ChildReaper, supervise_process
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
@@ -114,13 +113,8 @@ def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
 
 def main() -> None:
     settings = msgspec.json.decode(sys.argv[1], type=process.ForkServerSettings)
-    exit_with_parent(settings.agent_pid)
     configure_logging()
     process.set_process_name("qpunet-fork")
     raise_descriptor_limit()
     _load_kernels()
     run_fork_server(_NodeGroup(settings).supervise_nodes)
-
-
-if __name__ == "__main__":
-    main()

@@ -29,7 +29,6 @@ _libc = ctypes.CDLL(None)
 class ForkServerSettings(msgspec.Struct, frozen=True):
     """The fork server's only argument, as JSON."""
 
-    agent_pid: int
     host: str
     socket_directory: str
     node_counts: dict[Role, int]

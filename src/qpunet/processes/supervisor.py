@@ -40,6 +40,12 @@ def build_module_command(module_name: str, *arguments: object) -> list[str]:
     return [sys.executable, "-P", "-m", module_name, *map(str, arguments)]
 
 
+def build_fork_server_command(module_name: str, *arguments: object) -> list[str]:
+    """Return the command that calls a module's `main` in a process that ends with this one."""
+    entry_point = "qpunet.processes.fork_server_main"
+    return build_module_command(entry_point, os.getpid(), module_name, *arguments)
+
+
 @contextlib.asynccontextmanager
 async def run_subprocess(
     command: list[str],

@@ -17,5 +17,5 @@ def _handle_task(encoded_task: bytes) -> msgspec.Struct:
     return parse_submission(task) if isinstance(task, ParseTask) else run_task(task)
 
 
-if __name__ == "__main__":
+def main() -> None:
     run_task_server(_handle_task)

@@ -22,7 +22,6 @@ import msgspec
 
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes.fork_server import fork_child, run_fork_server
-from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import ChildExit, ChildReaper
 from qpunet.worker import subprocess_operations
 from qpunet.worker.subprocess_tasks import URGENT_MARKER, Failure, SubprocessReply, Task
@@ -94,7 +93,6 @@ async def _serve_tasks(
 
 def run_task_server(handle_task: TaskHandler) -> None:
     """Run the fork server with the arguments that `SubprocessPool` gives to its module."""
-    exit_with_parent(int(sys.argv[2]))
     subprocess_operations.load_kernels(Path(sys.argv[1]))
     run_fork_server(partial(_serve_tasks, handle_task, socket.socket(fileno=sys.stdin.fileno())))
 
@@ -103,5 +101,5 @@ def _handle_task(encoded_task: bytes) -> msgspec.Struct:
     return subprocess_operations.run_task(msgspec.msgpack.decode(encoded_task, type=Task))
 
 
-if __name__ == "__main__":
+def main() -> None:
     run_task_server(_handle_task)

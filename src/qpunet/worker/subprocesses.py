@@ -213,9 +213,7 @@ class SubprocessPool:
                 subprocess.kill()
 
     async def _run_server(self) -> None:
-        command = supervisor.build_module_command(
-            self._module_name, self._cache_directory, os.getpid()
-        )
+        command = supervisor.build_fork_server_command(self._module_name, self._cache_directory)
         control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with control, server_end:
             async with supervisor.run_subprocess(command, server_end.fileno()) as process:
