@@ -10,6 +10,9 @@ import pytest
 import stim
 
 from benchmarks.decoding.error_floor import Problem
+from benchmarks.decoding.hypergraph_decoders import build_fault_matrix, load_product_decoder
+from qpunet.circuit.codes import generate_code_memory
+from qpunet.circuit.css_codes import build_surface_code
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
@@ -155,3 +158,12 @@ def test_nondeterministic_target_is_refused(decoder_name, declaration, name):
     text = f"{generate_repetition_codes([0.1])}\nMX 7\n{declaration}"
     with pytest.raises(RefusalError, match=f'{name} is not deterministic.*decoder = "none"'):
         create_model(text, decoder_name)
+
+
+@pytest.mark.parametrize("distance", [3, 5])
+def test_auto_corrects_every_single_fault_of_a_surface_code_with_heralds(distance):
+    text = generate_code_memory(build_surface_code(distance), 3, LOW_NOISE, erasure=0.002)
+    error_model = stim.Circuit(text).detector_error_model(approximate_disjoint_errors=True)
+    targets = build_fault_matrix(error_model)[0].toarray()
+    decode = load_product_decoder(create_model(text, "auto"), 1)
+    assert (decode(targets[:, :-1]) == targets[:, -1:]).all()

@@ -82,7 +82,7 @@ def add_detector_sums(text, term_count):
 @pytest.mark.parametrize("family", ERASURE_CIRCUITS)
 def test_auto_uses_heralds(family, spell):
     text = ERASURE_CIRCUITS[family]
-    shots = sample_shots(text, 3000)
+    shots = sample_shots(text, 15_000)
     auto = tally_shots(spell(text), "auto", shots).errors
     matching = tally_shots(text, "matching", shots).errors
     assert 0 < auto <= 1.2 * count_correlated_errors(text, shots) < matching / 2
@@ -105,7 +105,7 @@ def test_herald_alone_predicts_an_observable():
 def test_redundant_detectors_change_neither_decoder_nor_errors(family, term_count):
     texts = CIRCUITS[family], add_detector_sums(CIRCUITS[family], term_count)
     assert len({get_decoder_name(create_model(text, "auto")) for text in texts}) == 1
-    shots = sample_shots(texts[0], 4000)
+    shots = sample_shots(texts[0], 20_000)
     expected, errors = (tally_shots(text, "auto", shots).errors for text in texts)
     # A copy may take the place of its original, which resolves ties differently.
     assert 20 < errors == pytest.approx(expected, rel=0.1)

@@ -122,9 +122,9 @@ def _find_redundant_detectors(circuit: Circuit, keeps_global_sums: bool) -> Arra
     sums = _find_sums(rows, np.lexsort((sizes, weights)))
     is_redundant[list(sums)] = True
     max_size = _MAX_GLOBAL_SUM_SIZE_RATIO * sizes[~is_redundant].max(initial=0)
-    for detector, term_count in sums.items():
-        if keeps_global_sums and term_count > _MAX_LOCAL_TERM_COUNT and sizes[detector] <= max_size:
-            is_redundant[detector] = False
+    # Elimination can chain local sums into one that only looks global.
+    if keeps_global_sums and min(sums.values(), default=0) > _MAX_LOCAL_TERM_COUNT:
+        is_redundant[list(sums)] = sizes[list(sums)] > max_size
     return is_redundant
 
 

@@ -161,11 +161,11 @@ def _choose_decoder(analysis: _Analysis, input_circuit: Circuit | None) -> str:
         and not is_matchable(input_circuit)
     ):
         return "bp-ensemble"
-    if input_circuit is not None and is_y_biased(input_circuit):
+    if analysis.is_herald.any() or (input_circuit is not None and is_y_biased(input_circuit)):
         whole = build_error_model(analysis.circuit, should_decompose=False)
         is_within_limit = len(whole.faults.elements) <= MAX_ENTRY_COUNT
         return "bp-ensemble" if is_within_limit else "pymatching-correlated"
-    return "pymatching-correlated" if analysis.is_herald.any() else "matching"
+    return "matching"
 
 
 def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> dict[str, Array]:

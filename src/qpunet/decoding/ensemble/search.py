@@ -8,14 +8,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, ArrayBundle
+from qpunet.arrays import Array, ArrayBundle, Row
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 from qpunet.kernels.simd import count_trailing_zeros
 
 _MAX_DEPTH = 8
-_MAX_STEP_COUNT = 1 << 14
+_MAX_STEP_COUNT = 1 << 15
+_PROBES_PER_STEP = 4
 _NO_WEIGHT = 1 << 30
+
+_MAX_BOUND_RATIO = 1.5
+"""Ruling out every error of four faults costs too much. From depth 3 on, an error is accepted if
+its weight is within this factor of the bound on deeper ones: journal/error-floor.md."""
 
 _FRAME = np.dtype([("hash", "u8"), *((name, "i8") for name in ("weight", "entry", "end"))])
 """One level of the search: the hash of its defects, the weight of the faults above it, and the
@@ -29,6 +34,7 @@ class SearchModel(NamedTuple):
         columns, rows: the nodes of each fault, and the ascending faults of each node.
         node_hashes, hashes: uint64: random by node, and their sum by fault.
         slots: int32: a hash table of faults with linear probing. An empty slot is -1.
+        hash_bits: uint64: a bit set of the faults' hashes modulo its size, to skip most probes.
         shares: by node: the least weight per node of its faults. Their sum over the defects is a
             lower bound on the weight of a correction.
         max_size: the most nodes of a fault.
@@ -43,6 +49,7 @@ class SearchModel(NamedTuple):
     node_hashes: Array
     hashes: Array
     slots: Array
+    hash_bits: Array
     shares: Array
     max_size: int
     max_fault_count: int
@@ -67,7 +74,8 @@ def load_search_model(model: ArrayBundle) -> SearchModel:
         observables=model["fault_observables"],
         node_hashes=node_hashes,
         hashes=np.bitwise_xor.reduceat(node_hashes[columns.elements], columns.offsets[:-1]),
-        slots=np.full(4 << len(weights).bit_length(), -1, np.int32),
+        slots=np.full(2 << len(weights).bit_length(), -1, np.int32),
+        hash_bits=np.zeros(1 << len(weights).bit_length(), np.uint64),
         shares=shares,
         max_size=int(columns.sizes.max()),
         max_fault_count=int(model["max_fault_count"][0]),
@@ -82,6 +90,7 @@ def load_search_model(model: ArrayBundle) -> SearchModel:
 def _fill_slots(search: SearchModel) -> None:
     for fault, key in enumerate(search.hashes):
         slot = np.int64(key)
+        search.hash_bits[slot >> 6 & len(search.hash_bits) - 1] |= np.uint64(1 << (slot & 63))
         while search.slots[slot & len(search.slots) - 1] >= 0:
             slot += 1
         search.slots[slot & len(search.slots) - 1] = fault
@@ -100,7 +109,7 @@ def _find_fault(search: SearchModel, key: np.int64) -> int:
 
 @leaf_kernel
 def search_shots(search: SearchModel, syndromes: Array, is_pending: Array, flips: Array) -> None:
-    """Set `flips` and clear `is_pending` of each shot whose likeliest error the search proves."""
+    """Set `flips` and clear `is_pending` of each shot that the search decodes."""
     for shot in range(len(syndromes)):
         best_weight, step_count = _NO_WEIGHT, 0
         for depth in range(1, _MAX_DEPTH + 1):
@@ -112,7 +121,8 @@ def search_shots(search: SearchModel, syndromes: Array, is_pending: Array, flips
                 best_weight, cutoff_weight, step_count = _search_to_depth(
                     search, depth, best_weight, step_count, flips[shot]
                 )
-                is_pending[shot] = cutoff_weight < best_weight or best_weight == _NO_WEIGHT
+                max_weight = cutoff_weight * (_MAX_BOUND_RATIO if depth >= 3 else 1)
+                is_pending[shot] = best_weight > max_weight or best_weight == _NO_WEIGHT
 
 
 @int64_kernel
@@ -144,6 +154,11 @@ def _search_to_depth(
                 cutoff_weight, frame["end"] = min(cutoff_weight, bound), 0
             elif bound >= best_weight or not defect_count:
                 frame["end"] = 0
+        if level + 2 == depth and frame["entry"] < frame["end"]:
+            first, other_weight = frame["entry"], frame["weight"] + weights[0]
+            cutoff_weight = min(cutoff_weight, other_weight + weights[faults[first]] + weights[0])
+            frame["entry"] = _find_pair_entry(search, frame, best_weight - other_weight)
+            step_count += (frame["entry"] - first) // _PROBES_PER_STEP
         if frame["entry"] >= frame["end"]:
             level -= 1
             if level >= 0:
@@ -157,13 +172,24 @@ def _search_to_depth(
         step_count += 1
         if weight + weights[0] >= best_weight:
             frame["end"] = 0
-        elif level + 2 == depth and _find_fault(search, frame["hash"] ^ search.hashes[fault]) < 0:
-            cutoff_weight = min(cutoff_weight, weight + 2 * weights[0])
         else:
             _toggle_defects(search, fault)
             level, is_new = level + 1, True
             frames[level]["weight"] = weight
     return best_weight, cutoff_weight, step_count
+
+
+@inline_int64_kernel
+def _find_pair_entry(search: SearchModel, frame: Row, weight_limit: int) -> int:
+    """Return the next entry whose fault may leave the defects of one more, or is too heavy."""
+    faults, frame_key, mask = search.rows.elements, frame["hash"], len(search.hash_bits) - 1
+    for entry in range(frame["entry"], frame["end"]):
+        fault = np.uint32(faults[np.uint32(entry)])
+        key = np.int64(frame_key ^ search.hashes[fault])
+        is_listed = np.int64(search.hash_bits[np.uint32(key >> 6 & mask)]) >> (key & 63) & 1
+        if is_listed or search.weights[fault] >= weight_limit:
+            return entry
+    return int(frame["end"])
 
 
 @inline_int64_kernel
