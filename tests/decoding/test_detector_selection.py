@@ -120,3 +120,13 @@ def test_redundant_detectors_do_not_change_the_graph_of_a_cut(packing):
         for text in (CIRCUITS["rotated"], add_detector_sums(CIRCUITS["rotated"], 2))
     )
     assert model["edge_weights"].tolist() == expected["edge_weights"].tolist()
+
+
+@pytest.mark.parametrize("spell", [str, spell_heralds_with_flags])
+def test_auto_matches_with_heralds_where_a_model_exceeds_the_limit(spell, monkeypatch):
+    monkeypatch.setattr("qpunet.decoding.models.MAX_ENTRY_COUNT", 100)
+    text = ERASURE_CIRCUITS["surface"]
+    shots = sample_shots(text, 3000)
+    assert get_decoder_name(create_model(spell(text), "auto")) == "pymatching-correlated"
+    errors = tally_shots(spell(text), "auto", shots).errors
+    assert 0 < errors <= 1.2 * count_correlated_errors(text, shots)

@@ -10,10 +10,8 @@ from pydantic import (
     model_serializer,
 )
 
+from qpunet.spec.optional_decoders import PLUGIN_PREFIX as PLUGIN_PREFIX
 from qpunet.spec.validation import NOT_BOOLEAN, FrozenModel, match_choice
-
-PLUGIN_PREFIX = "plugin:"
-"""Starts the name of a decoder that the operator has installed as an entry point."""
 
 _BP_DEFAULTS = {
     "detectors": "auto",

@@ -3,7 +3,8 @@
 from importlib.metadata import entry_points
 from importlib.util import find_spec
 
-from qpunet.spec.decoder_options import PLUGIN_PREFIX
+PLUGIN_PREFIX = "plugin:"
+"""Starts the name of a decoder that the operator has installed as an entry point."""
 
 OPTIONAL_MODULES = {
     "relay-bp": "relay_bp",
