@@ -10,6 +10,8 @@ cases repeat them with other random streams, and the summary pools their sampled
     sampled    70 small cases, each sampled directly for --seconds
     large      the reference circuit at each --fidelity, sampled directly for --seconds
     hidden     7 sets of surface codes, in which raised noise hides the smaller one's failures
+    chains     32 kinds of case with rare hyperedges, drawn anew for each index, each sampled by
+               fault counts for --seconds
     reference  the 300 configurations of the reference sweep
 """
 
@@ -25,12 +27,14 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from benchmarks.estimation import estimator_cases as cases
-from benchmarks.estimation.exact_rates import enumerate_error_rate
+from benchmarks.estimation.chain_cases import draw_chain_case
+from benchmarks.estimation.exact_rates import enumerate_error_rate, sample_stratified_rate
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import derive_batch_key
+from qpunet.errors import RefusalError
 from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
 from qpunet.spec.rates import compute_confidence_interval
 from tests.support.estimates import create_estimator, finish_estimate
@@ -41,11 +45,16 @@ _MAX_ERROR_COUNT = 1000
 
 def measure_estimate(compiled, directory, key):
     start = time.thread_time()
-    estimator = create_estimator(compiled, directory)
+    try:
+        estimator = create_estimator(compiled, directory)
+    except RefusalError as error:
+        return {"state": "refused", "reason": str(error), "cpu_s": time.thread_time() - start}
+    pilot_s = time.thread_time() - start
     estimate, runs = finish_estimate(estimator, key)
     return {
         **estimate,
         "cpu_s": round(time.thread_time() - start, 2),
+        "pilot_s": round(pilot_s, 2),
         "path_share": sum(run.path_rate for run in runs) / sum(run.rate for run in runs),
         "predicted_error_rate": compiled.summary["predicted_error_rate"],
         "fault_count": sum(compiled.summary["expected_faults"].values()),
@@ -103,6 +112,11 @@ def run_job(options, index):
         elif options.suite == "hidden":
             distances = ((25,), (11,), (15,), (19,), (25, 11), (25, 15), (25, 19))[index % 7]
             name, compiled = f"distances {distances}", cases.compile_patches(distances)
+        elif options.suite == "chains":
+            name, text, *texts = draw_chain_case(options.seed, index)
+            # One hyperedge can make "auto" choose a decoder that is slow on so large a code.
+            decoder = "matching" if name.startswith("surface 17") else "auto"
+            compiled = compile_text(text, cases.UNCUT, {"decoder": decoder})
         else:
             sweep = Sweep.from_file(Path(__file__).parents[2] / "examples" / "reference_sweep.toml")
             name, compiled = f"#{index}", compile_configuration(sweep.configurations[index], None)
@@ -111,7 +125,11 @@ def run_job(options, index):
             row |= measure_estimate(compiled, directory, key)
         if options.suite == "exact" and row["exact_rate"] is None:
             row["exact_rate"] = enumerate_error_rate(
-                compiled, map_arrays(directory / "decoder.bin")
+                compiled.export(), map_arrays(directory / "decoder.bin")
+            )
+        if options.suite == "chains" and row.get("confidence_interval"):
+            row["exact_rate"], row["relative_error"] = sample_stratified_rate(
+                texts, map_arrays(directory / "decoder.bin"), seconds=options.seconds
             )
         if options.suite in ("sampled", "large") and options.seconds:
             row |= sample_directly(compiled, directory, key, options.seconds)
@@ -127,7 +145,8 @@ def compare_case(rows):
     rows = [row for row in rows if row.get("confidence_interval")]
     if not rows:
         return []
-    expected, margin, comparisons = rows[0].get("exact_rate"), 0.0, []
+    expected, comparisons = rows[0].get("exact_rate"), []
+    margin = 1.96 * rows[0].get("relative_error", 0)
     if errors:
         low, high = compute_confidence_interval(errors, shots)
         expected, margin = errors / shots, math.log(high / low) / 2
@@ -173,7 +192,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
-        "suite", choices=("exact", "sampled", "large", "hidden", "reference", "summary")
+        "suite", choices=("exact", "sampled", "large", "hidden", "chains", "reference", "summary")
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--indices", default="0:1", help="START:STOP[:STEP]")

@@ -10,6 +10,8 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from tests.support.simulation import IDEAL_NETWORK, compile_text, merge_sections
 
+UNCUT = IDEAL_NETWORK | {"network": {"qpu_count": 1, "data_qubits": 2000}}
+
 
 def _generate(name, distance, rounds):
     return lambda noise: generate_circuit_text(name, distance, rounds, noise)
@@ -94,9 +96,7 @@ def compile_patches(distances):
     """
     noises = {11: 0.00025, 15: 0.0007, 19: 0.0013, 25: 0.0021}
     texts = (_generate("surface_code:rotated_memory_x", d, 9)(noises[d]) for d in distances)
-    return compile_text(
-        "\n".join(texts), IDEAL_NETWORK, {"network": {"qpu_count": 1, "data_qubits": 2000}}
-    )
+    return compile_text("\n".join(texts), UNCUT)
 
 
 def list_exact_cases():

@@ -3,9 +3,11 @@
 import functools
 import itertools
 import math
+import time
 
 import numpy as np
 import stim
+from scipy.stats import poisson
 
 from qpunet.decoding.decoders import load_decoder
 
@@ -79,20 +81,64 @@ def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
     return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections, probabilities @ failures
 
 
-def enumerate_error_rate(compiled, decoder_model):
-    """Decode every syndrome of a configuration with one observable and no waiting noise.
+def list_faults(text, decoder_model):
+    """Return the probabilities of Stim's error model, and its nodes and observables as bit rows."""
+    model = stim.Circuit(text).detector_error_model().flattened()
+    errors = [line for line in model if line.type == "error"]
+    bits = np.zeros((len(errors), model.num_detectors + model.num_observables), np.uint8)
+    for row, error in zip(bits, errors, strict=True):
+        for target in error.targets_copy():
+            row[target.val + model.num_detectors * target.is_logical_observable_id()] = 1
+    sections = bits[:, decoder_model["node_detectors"]], bits[:, model.num_detectors :]
+    bits = np.hstack([np.pad(part, [(0, 0), (0, -part.shape[1] % 64)]) for part in sections])
+    rows = np.ascontiguousarray(np.packbits(bits, axis=1, bitorder="little")).view(np.uint64)
+    return np.array([error.args_copy()[0] for error in errors]), rows, model.num_observables
 
-    The probabilities come from Stim's error model of the export.
-    """
-    nodes = decoder_model["node_detectors"].tolist()
-    bits = {f"D{node}": 1 << index for index, node in enumerate(nodes)} | {"L0": 1 << len(nodes)}
-    outcomes = np.arange(2 << len(nodes), dtype=np.uint64)
+
+def enumerate_error_rate(text, decoder_model):
+    """Decode every syndrome of a small circuit."""
+    values, rows, observable_count = list_faults(text, decoder_model)
+    node_count = len(decoder_model["node_detectors"])
+    outcomes = np.arange(1 << node_count + observable_count, dtype=np.uint64)
     probabilities = (outcomes == 0) * 1.0
-    for line in stim.Circuit(compiled.export()).detector_error_model().flattened():
-        if line.type == "error":
-            mask = sum(bits.get(str(target), 0) for target in line.targets_copy())
-            probabilities += line.args_copy()[0] * (probabilities[outcomes ^ mask] - probabilities)
-    syndromes = outcomes[: bits["L0"], None]
-    return probabilities[
-        syndromes | (1 - load_decoder(decoder_model, 1)(syndromes)) * bits["L0"]
-    ].sum()
+    for value, (nodes, observables) in zip(values, rows, strict=True):
+        mask = nodes | observables << node_count
+        probabilities += value * (probabilities[outcomes ^ mask] - probabilities)
+    syndromes = outcomes[: 1 << node_count, None]
+    predictions = load_decoder(decoder_model, observable_count)(syndromes)
+    probabilities[syndromes | predictions << node_count] = 0
+    return probabilities.sum()
+
+
+def sample_stratified_rate(texts, decoder_model, shot_count=math.inf, seconds=math.inf):
+    """Return the rate with the noise of two circuits, and its relative standard error.
+
+    The probability of each pair of fault counts is exact, and its share of failures is sampled. So
+    the result leaves out a pair of counts of which too few shots fail.
+    """
+    models = [list_faults(text, decoder_model) for text in texts]
+    predict, generator = load_decoder(decoder_model, models[0][2]), np.random.default_rng(0)
+    intensities = [-np.log1p(-2 * model[0]) / 2 for model in models]
+    means = [values.sum() for values in intensities]
+    counts = np.array([*itertools.product(*(range(int(3 * mean) + 8) for mean in means))])
+    weights = poisson.pmf(counts, means).prod(axis=1)
+    errors, shots, stop = np.zeros(len(counts)), np.zeros(len(counts)), time.thread_time() + seconds
+    combination_counts = np.power([float(len(values)) for values in intensities], counts).prod(
+        axis=1
+    )
+    for step in itertools.count():
+        rate = weights @ (errors / np.maximum(shots, 1))
+        if time.thread_time() > stop or shots.sum() > shot_count:
+            break
+        # Every second step looks for the first failure of some counts.
+        is_open = (errors == 0) & (shots < 8 * combination_counts) & (weights > shots * rate / 100)
+        gains = is_open * np.minimum(weights, 1e6 * rate + 1e-12) / (shots + 1)
+        if errors.any() and (step % 2 or gains.max() < rate / 1000):
+            gains = weights * np.sqrt(errors) / (shots + 1) ** 1.5
+        index, rows = gains.argmax(), 0
+        for model, values, count in zip(models, intensities, counts[index], strict=True):
+            faults = generator.choice(len(values), (count, 512), p=values / values.sum())
+            rows = rows ^ np.bitwise_xor.reduce(model[1][faults], axis=0)
+        errors[index] += (predict(rows[:, :-1].copy())[:, 0] != rows[:, -1]).sum()
+        shots[index] += 512
+    return rate, math.sqrt(np.square(weights / np.maximum(shots, 1)) @ errors) / rate

@@ -32,13 +32,26 @@ def compute_mean_rate(estimator, run_count):
 @pytest.mark.parametrize("decoder", ["matching", "pymatching-correlated"])
 @pytest.mark.parametrize(
     "codes",
-    [[(9, 1e-3)], [(4, 1e-2)] * 12, [(5, 1e-3)] * 6],
+    [[(9, 1e-3)], [(4, 1e-4)] * 12, [(5, 1e-3)] * 6],
     ids=["odd", "ties", "six observables"],
 )
 def test_splitting_matches_closed_form(codes, decoder, tmp_path):
     text, expected_rate = build_repetition_codes(*codes)
     write_uncut_model(parse_circuit(text), decoder, tmp_path)
-    assert compute_mean_rate(Estimator(tmp_path), 24) / expected_rate == pytest.approx(1, abs=0.17)
+    estimator = Estimator(tmp_path)
+    assert estimator.settings.start_scale > 1
+    assert compute_mean_rate(estimator, 24) / expected_rate == pytest.approx(1, abs=0.17)
+
+
+def test_start_counts_the_shots_before_its_surplus_failure(tmp_path):
+    """One draw of shots has 53 failures on average, and the start needs 2."""
+    text, expected_rate = build_repetition_codes((3, 0.2))
+    write_uncut_model(parse_circuit(text), "matching", tmp_path)
+    estimator = Estimator(tmp_path)
+    estimator.settings = estimator.settings._replace(
+        start_scale=1.0, start_failure_count=2, particle_count=128
+    )
+    assert compute_mean_rate(estimator, 1000) / expected_rate == pytest.approx(1, abs=0.1)
 
 
 def test_splitting_alone_misses_the_short_chain_that_a_run_finds(tmp_path):

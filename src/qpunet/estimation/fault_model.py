@@ -18,6 +18,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import CORRELATED, LINK_SAMPLED, NOISE1, Circuit, Parities
 from qpunet.error_model.detector_model import propagate_deterministic
 from qpunet.error_model.fault_sites import FaultSites, list_fault_sites
+from qpunet.error_model.graphs import label_components
 from qpunet.estimation.random_numbers import compute_hazard
 from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
 from qpunet.kernels.set_pool import (
@@ -42,6 +43,7 @@ class FaultModel(NamedTuple):
         site_starts: int32, by fault and one more: the first fault of its site, or `INDEPENDENT`.
         intensities: float64: each fault's mean number of occurrences, with the mean link noise.
         base_row: uint64: the row of a shot without faults, as the decoder sees it.
+        bit_sectors: int32, by bit: its component, if the X and Z parts of a fault count apart.
         node_count: the number of the decoder's nodes.
         observable_start: the bit of the first observable.
     """
@@ -51,6 +53,7 @@ class FaultModel(NamedTuple):
     site_starts: Array
     intensities: Array
     base_row: Array
+    bit_sectors: Array
     node_count: int
     observable_start: int
     observable_count: int
@@ -112,7 +115,7 @@ def build_fault_model(
     base_bits[starts[2] :][: len(circuit.observables)] = flips[len(circuit.detectors) :]
 
     circuit = _select_detectors(circuit, np.append(nodes, postselected))
-    sets, cases, certain_sets = _list_all_cases(circuit, is_general)
+    sets, cases, certain_sets, part_sets = _list_all_cases(circuit, is_general)
     np.bitwise_xor.at(base_bits, target_bits[sets.select(certain_sets).elements], 1)
 
     faults, fault_sets, site_starts = _number_faults(sets, cases)
@@ -123,12 +126,14 @@ def build_fault_model(
         np.bincount(faults, values, fault_sets.set_count).astype(np.float64)
         for values in (cases.intensities, cases.intensities * is_constant)
     )
+    parts = sets.select(np.flatnonzero(np.bincount(part_sets)))
     model = FaultModel(
         fault_sets.offsets,
         target_bits[fault_sets.elements].astype(np.int32),
         site_starts,
         intensities,
         np.packbits(base_bits, bitorder="little").view(np.uint64),
+        label_components(parts._replace(elements=target_bits[parts.elements]), len(base_bits)),
         len(nodes),
         int(starts[2]),
         len(circuit.observables),
@@ -142,8 +147,8 @@ def _select_detectors(circuit: Circuit, indices: Array) -> Circuit:
     return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
 
 
-def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cases, Array]:
-    """Return all sets, the cases, and the ids of the sets that a shot without faults flips.
+def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cases, Array, Array]:
+    """Return all sets, the cases, and the set ids of a shot without faults and of cases' parts.
 
     Cases are relative to the likeliest one of their site. Raised noise must make rare events
     likelier, and the absence of a likely error is one.
@@ -164,7 +169,7 @@ def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cas
     pool, chains, chain_sets = _convert_chains(
         pool, _select_sites(flips, is_member), is_first_member
     )
-    certain_sets = [chain_sets]
+    certain_sets, part_sets = [chain_sets], [sampled.generator_sets.ravel(), chains.set_ids]
     for sites in (
         _select_sites(singles, ~is_sampled),
         pairs,
@@ -173,12 +178,15 @@ def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cas
     ):
         pool, set_ids = _list_case_sets(pool, sites.generator_sets)
         values = sites.probabilities[sites.rows]
+        generators = 1 << np.arange(sites.generator_sets.shape[1])
+        is_split = (values[:, generators] > 0).all(axis=1) | (sites is heralds)
+        part_sets += [sites.generator_sets.ravel(), set_ids[~is_split][values[~is_split] > 0]]
         likeliest, is_exclusive = _convert_channels(set_ids, values)
         parts.append(_list_cases(set_ids, values, is_exclusive))
         parts[-1].timeline_slots[:] = -1
         certain_sets.append(set_ids[likeliest > 0, likeliest[likeliest > 0]])
     cases = _Cases(*map(np.concatenate, zip(*parts, chains, strict=True)))
-    return get_table(pool), cases, np.concatenate(certain_sets)
+    return get_table(pool), cases, np.concatenate(certain_sets), np.concatenate(part_sets)
 
 
 def _select_sites(sites: FaultSites, mask: Array) -> FaultSites:

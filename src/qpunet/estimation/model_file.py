@@ -11,6 +11,7 @@ from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.estimation import timelines
+from qpunet.estimation.chain_settings import choose_chains
 from qpunet.estimation.fault_model import FaultModel, build_fault_model
 from qpunet.estimation.path_graph import build_path_graph
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
@@ -25,12 +26,14 @@ def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Pat
         link_arrays: the fields of `LinkNoise` and, after `TIMELINE_PREFIX`, of the link program.
 
     Raises:
-        RefusalError: as in `choose_settings`.
+        RefusalError: as in `choose_settings` and `choose_chains`.
     """
     values = {**model._asdict(), **build_path_graph(model)._asdict(), **link_arrays}
     arrays = {name: np.asarray(value) for name, value in values.items()}
-    settings = choose_settings(Sampler(arrays, map_arrays(directory / "decoder.bin")))
+    sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
+    settings, chains = choose_chains(sampler, choose_settings(sampler))
     arrays |= {name: np.asarray(value) for name, value in settings._asdict().items()}
+    arrays |= chains._asdict()
     (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
 
 
@@ -48,7 +51,8 @@ def write_uncut_model(circuit: Circuit, decoder_name: str, directory: Path) -> N
 def load_kernels() -> None:
     """Compile every kernel of an estimate, or load it from the cache."""
     timelines.load_kernels()
-    circuit = parse_circuit(generate_circuit_text("repetition_code:memory", 3, 2, 1e-3))
+    text = generate_circuit_text("repetition_code:memory", 5, 2, 1e-3)
+    circuit = parse_circuit(text.replace("TICK", "E(1e-6) X0 X4 X8", 1))
     with tempfile.TemporaryDirectory() as name:
         write_uncut_model(circuit, "matching", Path(name))
         Estimator(Path(name)).execute_run(0, 0)

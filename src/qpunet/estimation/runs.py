@@ -1,4 +1,4 @@
-"""One run of an estimate: splitting and planted paths, each counting its own share of failures."""
+"""One run of an estimate: splitting, planted paths and listed chains share the failures."""
 
 import math
 from pathlib import Path
@@ -6,15 +6,17 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from qpunet.arrays import map_arrays
-from qpunet.estimation.sampler import Sampler
+from qpunet.arrays import Array, map_arrays
+from qpunet.estimation.chains import ChainList, ChainPlanter
+from qpunet.estimation.sampler import PlantedFailures, Sampler
 from qpunet.estimation.settings import RunSettings
+from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.splitting import sample_failures
 from qpunet.estimation.weight_bands import (
     BAND_RANGE,
-    PlantedFailures,
     compute_band_fractions,
     estimate_band_rate,
+    estimate_chain_rates,
 )
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
@@ -32,6 +34,8 @@ class Estimator:
         arrays = map_arrays(directory / ESTIMATION_FILE)
         self.sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
         self.settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
+        chains = ChainList._make(arrays[name] for name in ChainList._fields)
+        self._chain_planter = ChainPlanter(self.sampler.model, chains)
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
@@ -39,33 +43,54 @@ class Estimator:
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
         noise, shots, split_terms = sample_failures(sampler, settings)
-        path_terms, missed_rate = np.zeros(0), 0.0
+        split_shares = self._compute_unlisted_shares(noise, shots)
+        parts, missed_rate = [np.zeros((2, 0))], 0.0
         if settings.planted_count:
             weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
             sampler.replace_timelines()
-            planted = PlantedFailures(
-                sampler.timelines, *sampler.sample_planted_failures(settings.planted_count)
-            )
+            planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_terms = np.minimum(planted.weights, limit) / settings.planted_count
+            parts = [path_terms * self._compute_planted_shares(planted)]
             fractions = compute_band_fractions(weights, 0.0, limit)
             shares = math.fsum(path_terms), math.fsum(split_terms * fractions)
             if max(shares) > _MIN_CHECKED_SHARE * math.fsum(split_terms):
-                band_terms = split_terms * compute_band_fractions(
-                    weights, limit, BAND_RANGE * limit
-                )
-                missed_rate = estimate_band_rate(sampler, settings, planted) - math.fsum(band_terms)
+                band_fractions = compute_band_fractions(weights, limit, BAND_RANGE * limit)
+                missed_rate = estimate_band_rate(
+                    sampler, settings, planted, lambda band: self._compute_planted_shares(band)[1]
+                ) - math.fsum(split_terms * band_fractions * split_shares[1])
             split_terms = split_terms * (1 - fractions)
+        terms, checked_terms = np.hstack((*parts, split_terms * split_shares))
+        chain_rate = 0.0
+        if settings.chain_count:
+            sampler.replace_timelines()
+            chain_rate, checked_rate = estimate_chain_rates(sampler, settings, self._chain_planter)
+            missed_rate += checked_rate - chain_rate - math.fsum(terms - checked_terms)
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
-        path_rate = math.fsum(path_terms)
         return RunResult(
-            rate=factor * (math.fsum(split_terms) + path_rate),
-            path_rate=factor * path_rate,
-            variance=math.fsum(np.square(factor * np.append(split_terms, path_terms))),
+            rate=factor * (math.fsum(terms) + chain_rate),
+            path_rate=factor * (math.fsum(parts[0][0]) + chain_rate),
+            variance=math.fsum(np.square(factor * terms)),
             decode_count=sampler.decode_count,
             missed_rate=factor * missed_rate,
+            single_fault_rate=settings.single_fault_rate,
         )
+
+    def _compute_unlisted_shares(self, noise: Noise, shots: FaultShots) -> Array:
+        """Return what listed chains leave of each shot, for both limits: shape (2, shot_count)."""
+        weights, limit = (
+            self._chain_planter.compute_weights(noise, shots),
+            self.settings.chain_limit,
+        )
+        shares: Array = 1 - np.minimum([[limit], [BAND_RANGE * limit]] / weights, 1)
+        return shares
+
+    def _compute_planted_shares(self, planted: PlantedFailures) -> Array:
+        if not self.settings.chain_count:
+            return np.ones((2, 1))
+        noise = self.sampler.build_noise(1.0, planted.timelines)
+        return self._compute_unlisted_shares(noise, planted.shots)
 
     def _estimate_shots_per_kept_shot(self) -> float:
         noise = self.sampler.build_noise(1.0)

@@ -1,9 +1,12 @@
 """Draws a configuration's shots at any noise scale, and tests them with its own decoder."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.decoders import load_decoder
+from qpunet.estimation.chains import ChainPlanter
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
 from qpunet.estimation.planting import PathPlanter
@@ -20,6 +23,16 @@ from qpunet.estimation.timelines import Timelines, TimelineSampler
 
 _TIMELINE_WORK = 1 << 23
 _MIN_TIMELINE_COUNT, _MAX_TIMELINE_COUNT = 32, 4096
+
+Planter = PathPlanter | ChainPlanter
+
+
+class PlantedFailures(NamedTuple):
+    """Failing shots, the timelines that they refer to, and their weights."""
+
+    timelines: Timelines
+    shots: FaultShots
+    weights: Array
 
 
 class Sampler:
@@ -66,12 +79,12 @@ class Sampler:
     def draw_shots(self, noise: Noise, count: int) -> FaultShots:
         return draw_shots(self.generator, noise, self.draw_timeline_indices(count))
 
-    def sample_planted_failures(self, count: int) -> tuple[FaultShots, Array]:
-        """Return the failing ones of `count` shots with a planted path, and their weights."""
+    def sample_planted_failures(self, planter: Planter, count: int) -> PlantedFailures:
+        """Return the failing ones of `count` shots from `planter`."""
         noise = self.build_noise(1.0)
-        shots = self.planter.draw_shots(self.generator, noise, self.draw_timeline_indices(count))
+        shots = planter.draw_shots(self.generator, noise, self.draw_timeline_indices(count))
         failures = shots.select(np.flatnonzero(self.find_failures(shots)))
-        return failures, self.planter.compute_weights(noise, failures)
+        return PlantedFailures(self.timelines, failures, planter.compute_weights(noise, failures))
 
     def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""

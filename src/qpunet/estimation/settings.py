@@ -42,7 +42,7 @@ _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
 _DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 3e-5
-_WEIGHT_S_PER_ARC = 1e-8
+_WEIGHT_S_PER_ARC = _DECODE_S_PER_WORD = 1e-8
 
 
 class RunSettings(NamedTuple):
@@ -59,6 +59,10 @@ class RunSettings(NamedTuple):
         band_particle_count: the number of failing shots in each band of weights.
         first_band_limit: the weight at which the first band starts.
         weight_limit: the most that a planted shot counts. A band starts there too.
+        path_rate: roughly the rate that planted paths find.
+        chain_count: the number of shots with a listed chain, which may be 0.
+        first_chain_limit, chain_limit: the most that such a shot counts, before and after moves.
+        single_fault_rate: as in `RunResult`.
     """
 
     start_scale: float
@@ -71,6 +75,11 @@ class RunSettings(NamedTuple):
     band_particle_count: int
     first_band_limit: float
     weight_limit: float
+    path_rate: float
+    chain_count: int = 0
+    first_chain_limit: float = 0.0
+    chain_limit: float = 0.0
+    single_fault_rate: float = 0.0
 
 
 def can_move_single_faults(sampler: Sampler) -> bool:
@@ -109,11 +118,9 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
-    planted_s = max(8 * decode_s, 2 * weight_s)
-    planted_count = int(np.clip(_MIN_RUN_S / planted_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT))
-    planted_count -= planted_count % 2
+    planted_count = choose_planted_count(max(8 * decode_s, 2 * weight_s))
     band_count = 2 * int(np.clip(_MIN_RUN_S / 50 / weight_s, _MIN_PARTICLE_COUNT, particle_count))
-    first_limit, limit = _choose_weight_limits(sampler, planted_count, band_count)
+    first_limit, limit, path_rate = _choose_weight_limits(sampler, planted_count, band_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
         start_scale=start_scale,
@@ -126,15 +133,27 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         band_particle_count=band_count,
         first_band_limit=first_limit,
         weight_limit=limit,
+        path_rate=path_rate,
     )
 
 
-def _predict_decoder_seconds(sampler: Sampler, scale: float) -> float:
+def choose_planted_count(shot_s: float) -> int:
+    """Return an even number of planted shots for a run, if each takes `shot_s`."""
+    return int(np.clip(_MIN_RUN_S / shot_s, _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT)) // 2 * 2
+
+
+def predict_shot_seconds(sampler: Sampler, scale: float, defect_count: int) -> float:
+    """Return the time to test a shot at `scale` that has `defect_count` more defects."""
+    fault_count = scale * math.fsum(np.minimum(sampler.model.intensities, 1)) + defect_count
+    row_s = _DECODE_S_PER_FAULT * fault_count + _DECODE_S_PER_WORD * len(sampler.model.base_row)
+    return _predict_decoder_seconds(sampler, scale, defect_count) + row_s
+
+
+def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int = 0) -> float:
     """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
-    model = sampler.decoder_model
-    cost = estimate_decoder_cost(
-        {key: array * scale if key == "defect_count" else array for key, array in model.items()}
-    )
+    model = dict(sampler.decoder_model)
+    model["defect_count"] = model.get("defect_count", np.zeros(1)) * scale + defect_count
+    cost = estimate_decoder_cost(model)
     if cost.is_upper_bound:
         return _PLUGIN_SHOT_S
     return cost.shot_s * (1 if cost.is_matcher else _FAILING_SHOT_FACTOR)
@@ -198,19 +217,19 @@ def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> f
 
 def _choose_weight_limits(
     sampler: Sampler, planted_count: int, particle_count: int
-) -> tuple[float, float]:
-    """Return a limit that about `particle_count` planted failures exceed, and `weight_limit`.
+) -> tuple[float, float, float]:
+    """Return a limit that `particle_count` failures exceed, `weight_limit` and `path_rate`.
 
-    Both are 0 if planting gives no failures.
+    All are 0 if planting gives no failures.
     """
     if not sampler.planter.has_paths:
-        return 0.0, 0.0
-    weights = -np.sort(-sampler.sample_planted_failures(2 * planted_count)[1])
+        return 0.0, 0.0, 0.0
+    weights = -np.sort(-sampler.sample_planted_failures(sampler.planter, 2 * planted_count).weights)
     weights = weights[weights > 0][1:]  # The largest is erratic.
     if not len(weights):
-        return 0.0, 0.0
+        return 0.0, 0.0, 0.0
     first_limit = float(weights[min(2 * particle_count, len(weights) // 2)])
-    limit = first_limit
-    while limit < _MIN_LIMIT_FACTOR * math.fsum(weights) / (2 * planted_count):
+    limit, path_rate = first_limit, math.fsum(weights) / (2 * planted_count)
+    while limit < _MIN_LIMIT_FACTOR * path_rate:
         limit *= BAND_RATIO
-    return first_limit, limit
+    return first_limit, limit, path_rate

@@ -16,7 +16,7 @@ from scipy.special import pdtr, pdtrc
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import compute_confidence_interval
 
-ESTIMATOR_VERSION = 1
+ESTIMATOR_VERSION = 2
 """Raised by every change that alters a run's bits."""
 
 MIN_RUN_COUNT = 12
@@ -41,11 +41,12 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     Attributes:
         rate: an unbiased estimate of the logical error rate.
-        path_rate: the part of `rate` that came from shots with a planted logical path.
+        path_rate: the part of `rate` that came from shots with a planted path or chain.
         variance: a lower estimate of the variance of `rate`, from within the run.
         decode_count: the shots that the run decoded.
         missed_rate: what a noisier estimate, in which planted paths have a larger share, adds to
             `rate`. Its mean is 0 unless raised noise hides a failure mode.
+        single_fault_rate: the probability of the faults that fail by themselves.
     """
 
     rate: float
@@ -53,6 +54,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     variance: float
     decode_count: int
     missed_rate: float = 0.0
+    single_fault_rate: float = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -217,6 +219,12 @@ def _find_conflict(
         return (
             f"the runs give {interval.rate:.2e}, which conflicts with {inputs.errors:,} errors in "
             f"{inputs.kept_shots:,} sampled shots"
+        )
+    # Other faults of a shot can repair one that fails by a tie, about half of the time.
+    if (single_rate := runs[0].single_fault_rate) > 2 * high:
+        return (
+            f"the runs give {interval.rate:.2e}, but single faults with a total probability of "
+            f"{single_rate:.2e} fail"
         )
     missed_rate = statistics.fmean(run.missed_rate for run in runs)
     path_rate = statistics.fmean(run.path_rate for run in runs)

@@ -1,0 +1,113 @@
+"""Random codes with rare faults that flip many detectors, which raised noise hides."""
+
+import random
+import re
+from typing import NamedTuple
+
+from benchmarks.planning.planner_circuits import generate_lattice_surgery
+from qpunet.circuit import codes, css_codes
+
+
+class Family(NamedTuple):
+    """A Z memory whose rate is roughly `0.1 * (noise / threshold) ** exponent`."""
+
+    generate_text: object
+    code: css_codes.CssCode
+    exponent: int
+    threshold: float
+
+
+def _build_memory(code, rounds, exponent, threshold, generate=codes.generate_code_memory):
+    return Family(lambda noise: generate(code, rounds, noise), code, exponent, threshold)
+
+
+def build_repetition_code(distance):
+    checks = [css_codes.Check("Z", (index, 0), [index, index + 1]) for index in range(distance - 1)]
+    return css_codes.CssCode(distance, checks)
+
+
+_CNOT = codes.generate_transversal_cnot
+FAMILIES = {
+    "repetition 11": _build_memory(build_repetition_code(11), 3, 6, 0.05),
+    "surface 7": _build_memory(css_codes.build_surface_code(7), 3, 4, 0.01),
+    "surface 17": _build_memory(css_codes.build_surface_code(17), 12, 9, 0.008),
+    "toric 7": _build_memory(css_codes.build_toric_code(7), 3, 4, 0.01),
+    "colour 7": _build_memory(css_codes.build_color_code(7), 2, 2, 0.03),
+    "bicycle 72": _build_memory(css_codes.build_bicycle_code(), 2, 3, 0.006),
+    "CNOT 5": _build_memory(css_codes.build_surface_code(5), 2, 3, 0.01, _CNOT),
+    # The logical X of its first patch is on the first 7 qubits.
+    "surgery 7": Family(
+        lambda noise: generate_lattice_surgery(7, 2, "Z", noise), build_repetition_code(7), 4, 0.03
+    ),
+}
+KINDS = ("chain", "burst", "bursts", "second code")
+CASE_COUNT = len(FAMILIES) * len(KINDS)
+
+
+def draw_logical_operator(code, generator):
+    """Return the support of a short logical X, from random steps by stabilizers and logicals."""
+    logicals = css_codes.find_logical_operators(code, "X")
+    stabilizers = [check.support for check in code.checks if check.basis == "X"] + logicals[1:]
+    support = shortest = set(logicals[0])
+    for _ in range(20_000 * bool(stabilizers)):
+        moved = support ^ set(generator.choice(stabilizers))
+        if len(moved) - len(support) <= generator.expovariate(1.5):
+            support, shortest = moved, min(moved, shortest, key=len)
+    return sorted(shortest)
+
+
+def draw_chain_case(seed, index):
+    """Return a name, and Stim text with all noise, with the common noise and with the rare noise.
+
+    chain        2 to 5 rare faults are a logical error
+    burst        one rare fault fails together with one or two common ones
+    bursts       up to 400 such faults, in all rounds
+    second code  the family's code at low noise, beside a long repetition code
+    """
+    name, kind = list(FAMILIES)[index % len(FAMILIES)], KINDS[index // len(FAMILIES) % len(KINDS)]
+    family, generator = FAMILIES[name], random.Random(f"{seed} {index}")
+    common_rate = 10 ** generator.uniform(-13, -9)
+    rare_rate = common_rate * 10 ** generator.uniform(0, 2.5)
+    if family.exponent > 6:  # Its own rate cannot be sampled, so it must be negligible.
+        common_rate, kind = rare_rate / 1e3, kind.replace("second code", "burst")
+
+    def choose_noise(rate):
+        return float(f"{family.threshold * (10 * rate) ** (1 / family.exponent):.3g}")
+
+    if kind == "second code":
+        text = codes.generate_code_memory(build_repetition_code(25), 2, 1e-3)
+        parts = [text, text.replace("0.001", "0")]
+        hidden = [family.generate_text(noise) for noise in (choose_noise(rare_rate), 0)]
+        texts = [parts[0] + hidden[0], parts[0] + hidden[1], parts[1] + hidden[0]]
+        return f"{name}, {kind}, #{index}", *texts
+    noise = choose_noise(common_rate)
+    if kind == "chain":
+        support, count = draw_logical_operator(family.code, generator), generator.randint(2, 5)
+        qubits = range(family.code.data_count)
+        faults = [set(generator.sample(qubits, 4)) for _ in range(count - 1)]
+        faults.append(set(support))
+        for fault in faults[:-1]:
+            faults[-1] ^= fault
+        probability = rare_rate ** (1 / ((count + 1) // 2))
+    else:
+        missing_count = min(generator.randint(1, 2), family.exponent - 1)
+        supports = [draw_logical_operator(family.code, generator) for _ in range(8)]
+        size = (len(supports[0]) + 1) // 2 - missing_count
+        count = 1 if kind == "burst" else generator.choice((20, 400))
+        faults = [generator.sample(generator.choice(supports), max(size, 2)) for _ in range(count)]
+        probability = min(rare_rate / (10 * noise) ** missing_count, 1e-4) / count
+    lines = [
+        f"E({probability * generator.uniform(0.5, 2):.3g}) X{' X'.join(map(str, fault))}\n"
+        for fault in faults
+    ]
+
+    def add_rare_faults(text):
+        head, *rounds = re.split(r"(?m)^(?=RX\b|DEPOLARIZE1)", text)
+        step = len(rounds) if kind == "bursts" else 1
+        for position in range(step):
+            rounds[-1 - position] = "".join(lines[position::step]) + rounds[-1 - position]
+        return "".join([head, *rounds])
+
+    text = family.generate_text(noise)
+    rare_text = add_rare_faults(family.generate_text(0))
+    return f"{name}, {kind}, #{index}", add_rare_faults(text), text, rare_text

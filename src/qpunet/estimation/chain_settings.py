@@ -1,0 +1,92 @@
+"""The second part of the pilot: lists short chains, and chooses their share of the failures.
+
+The limits are explained in journal/estimator-hidden-modes.md.
+"""
+
+import math
+
+import numpy as np
+
+from qpunet.errors import RefusalError
+from qpunet.estimation.chain_search import ChainSearch, FoundChains
+from qpunet.estimation.chains import ChainList, ChainPlanter
+from qpunet.estimation.sampler import Sampler
+from qpunet.estimation.settings import (
+    BAND_RATIO,
+    RunSettings,
+    choose_planted_count,
+    predict_shot_seconds,
+)
+from qpunet.estimation.splitting import Population, sample_failures
+from qpunet.spec.estimates import RATE_FLOOR
+
+_SEARCH_BUDGETS_S = (1.0, 16.0)
+_CHAIN_DEFECT_COUNT = 6
+_MAX_PILOT_PARTICLE_COUNT = 48
+_NEGLIGIBLE_SHARE = 1e-6
+"""Cores with this share of the rate are ignored, although each stands for many unlisted ones."""
+_START_RATE = 0.01
+"""About the share of shots that fail where splitting starts."""
+_HIDDEN_SHARE_RATIO = 16
+"""A core is hidden if its share of the rate is this many times lower where splitting starts."""
+_MAX_UNLISTED_SHARE = 0.1
+_MIN_LIMIT_FACTOR = 16
+"""The lowest limit on chains' weights, relative to their mean."""
+_MAX_SPLITTING_SHARE = 0.05
+"""The limit on chains' weights rises until they take this share of splitting's shots."""
+
+
+def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings, ChainList]:
+    """Return `settings` with the fields for listed chains, and the list.
+
+    Raises:
+        RefusalError: the largest search still leaves out hidden chains that matter.
+    """
+    if settings.start_scale == 1:
+        return settings, ChainList()
+    negligible_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, RATE_FLOOR)
+    decode_s = predict_shot_seconds(sampler, 0.0, _CHAIN_DEFECT_COUNT)
+    search, population = ChainSearch(sampler, decode_s, negligible_rate / 1000), None
+    count = min(settings.particle_count, _MAX_PILOT_PARTICLE_COUNT)
+    pilot_settings = settings._replace(particle_count=count, start_failure_count=count)
+    for budget_s in _SEARCH_BUDGETS_S:
+        found = search.find_chains(budget_s)
+        listed_rate = found.single_rate + math.fsum(found.intensities.prod(axis=1))
+        if listed_rate < negligible_rate:
+            return settings, ChainList()
+        population = population or sample_failures(sampler, pilot_settings)
+        split_rate = math.fsum(population.weights)
+        unlisted_rate = _estimate_hidden_unlisted_rate(found, settings.start_scale, split_rate)
+        if unlisted_rate <= _MAX_UNLISTED_SHARE * max(split_rate, listed_rate, settings.path_rate):
+            return _choose_limits(sampler, settings, found, population), found.chains
+    raise RefusalError(
+        f"short chains of faults that raised noise hides fail at a rate of roughly "
+        f"{listed_rate + unlisted_rate:.1e}, and there are too many to list; sample more shots"
+    )
+
+
+def _estimate_hidden_unlisted_rate(found: FoundChains, scale: float, split_rate: float) -> float:
+    rates = found.intensities.prod(axis=1)
+    start_rates = np.minimum(found.intensities * scale, 1).prod(axis=1)
+    is_hidden = _HIDDEN_SHARE_RATIO * start_rates * split_rate < rates * _START_RATE
+    return math.fsum((rates * found.unlisted_counts)[is_hidden])
+
+
+def _choose_limits(
+    sampler: Sampler, settings: RunSettings, found: FoundChains, population: Population
+) -> RunSettings:
+    planter = ChainPlanter(sampler.model, found.chains)
+    count = choose_planted_count(8 * predict_shot_seconds(sampler, 1.0, _CHAIN_DEFECT_COUNT))
+    planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
+    settings = settings._replace(single_fault_rate=found.single_rate)
+    # Up to this limit, an eighth of the planted failures have the same, largest term.
+    first_limit = max(planted[: -len(planted) // 8].max(initial=0), RATE_FLOOR**2)
+    limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
+    while limit < _MIN_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count):
+        limit *= BAND_RATIO
+    max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
+    while BAND_RATIO * limit < 1 and max_rate >= math.fsum(
+        population.weights * np.minimum(BAND_RATIO * limit / weights, 1)
+    ):
+        limit *= BAND_RATIO
+    return settings._replace(chain_count=count, first_chain_limit=first_limit, chain_limit=limit)
