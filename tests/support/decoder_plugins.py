@@ -15,6 +15,7 @@ _ENTRY_POINTS = {
     "allocating": "AllocatingDecoder",
     "sleeping": "SleepingDecoder",
     "spinning": "SpinningDecoder",
+    "looping": "LoopingDecoder",
     "hanging": "HangingDecoder",
 }
 
@@ -86,6 +87,12 @@ class SpinningDecoder(_NoFlipDecoder):
     def process_shots(self, shot_count):
         end_s = time.process_time() + 0.005 * shot_count
         while time.process_time() < end_s:
+            pass
+
+
+class LoopingDecoder(_NoFlipDecoder):
+    def process_shots(self, shot_count):
+        while True:
             pass
 
 

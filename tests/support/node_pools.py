@@ -19,12 +19,12 @@ from qpunet.spec.configuration import Configuration
 from qpunet.worker.subprocess_operations import build_manifest
 
 
-def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
+def build_program(directory, *, distance=3, rounds=3, qpu_count=4, basis="x", **values):
     """Compile a surface-code memory into `directory`. `values` are further configuration keys."""
     configuration = Configuration.model_validate(
         {
             "circuit": {
-                "generator": "surface_code:rotated_memory_x",
+                "generator": f"surface_code:rotated_memory_{basis}",
                 "distance": distance,
                 "rounds": rounds,
                 "noise": 0.001,
@@ -44,6 +44,7 @@ def build_program(directory, *, distance=3, rounds=3, qpu_count=4, **values):
         compiled.stream_key,
         compiled.batch_size,
         **msgspec.structs.asdict(build_manifest(directory, compiled.qpu_count)),
+        timeline_digest=compiled.timeline_digest,
     )
 
 

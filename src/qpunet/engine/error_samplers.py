@@ -13,11 +13,12 @@ from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.intrinsics import to_pointer
 from qpunet.kernels.jit import kernel, leaf_kernel
-from qpunet.kernels.simd import allocate_aligned, load, store
+from qpunet.kernels.simd import allocate_aligned
 
 SAMPLER = np.dtype(
     [(name, "i8") for name in LinkFaults._fields]
-    + [(name, "i8") for name in ("lanes", "events", "masks", "site_offsets", "site_events")]
+    + [(name, "i8") for name in ("lanes", "candidates")]
+    + [(name, "i8") for name in ("events", "masks", "site_offsets", "site_events")]
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
     + [(name, "u8") for name in ("batch_key", "sparse_key", "packed_key")]
     + [(name, "i8") for name in ("shot_in_tile", "draw_count", "event_count")]
@@ -26,20 +27,18 @@ SAMPLER = np.dtype(
 """Addresses, sizes, stream keys, counters, and the two statistics that depend on errors.
 
 `masks`, `site_offsets` and `site_events` point at the current tile, and `shot_in_tile` starts the
-current lane group. `events` is the tile's sparse errors so far, each an int64:
+current lane group. `masks` has the X and the Z bits of each packed site, lane group by lane group.
+`events` is the tile's sparse errors so far, each an int64:
 `site << 16 | pauli << TILE_BITS | shot`. Those beyond `event_capacity` are counted and dropped."""
 
-(
-    BUDGETS,
-    EXPOSURES,
-    GAPS,
-    SITE_CHOICES,
-    PAULI_CHOICES,
-    AGEING_SUMS,
-    MAX_INFIDELITIES,
-    _LANES_SIZE,
-) = range(0, 8 * LANE_COUNT, LANE_COUNT)
-"""Offsets of the float32 rows of `lanes`; see `engine.decoherence`. `SITE_CHOICES` is int32."""
+BUDGETS, EXPOSURES, AGEING_SUMS, MAX_INFIDELITIES = range(0, 4 * LANE_COUNT, LANE_COUNT)
+"""Offsets of the float32 rows of `lanes`, which have an element for each shot of a lane group."""
+
+GAPS, SITE_CHOICES, SHOTS, ROW_EXPOSURES, INTENSITIES, SITE_FIELDS = range(
+    0, 6 * LANE_COUNT, LANE_COUNT
+)
+"""Offsets, in 32-bit words, of the rows of `candidates`; see `engine.decoherence`. `SITE_CHOICES`
+and `SHOTS` are int32, `SITE_FIELDS` is the last 8 bytes of an `IDLE_SITE`, and the rest float32."""
 
 
 class ErrorSampler:
@@ -58,9 +57,10 @@ class ErrorSampler:
         event_capacity: int = 0,
     ) -> None:
         self._arrays = faults._asdict() | {
-            "lanes": allocate_aligned(_LANES_SIZE, np.float32),
+            "lanes": allocate_aligned(MAX_INFIDELITIES + LANE_COUNT, np.float32),
+            "candidates": allocate_aligned(SITE_FIELDS + 2 * LANE_COUNT, np.int32),
             "events": np.empty(event_capacity + 1, np.int64),
-            "masks": np.zeros((tile_count, site_counts[0], 2, TILE_WORDS), np.uint64),
+            "masks": np.zeros((tile_count, TILE_WORDS, 2 * site_counts[0]), np.uint64),
             "site_offsets": np.zeros((tile_count, site_counts[1] + 2), np.int32),
             "site_events": np.empty((tile_count, event_capacity), np.uint16),
         }
@@ -119,9 +119,9 @@ def _serialize_tiles(
         word_count += mask_words + offset_words + (offsets[sparse[1]] - offsets[sparse[0]] + 3) // 4
     buffer, position = np.zeros(word_count, np.uint64), 0
     for tile, offsets in enumerate(site_offsets):
-        first_word = (tile * masks.shape[1] + packed[0]) * 2 * TILE_WORDS
-        for word in range(0, mask_words, TILE_WORDS):
-            store(buffer, position + word, load(masks, first_word + word))
+        for word in range(TILE_WORDS):
+            for row, bits in enumerate(masks[tile, word, 2 * packed[0] : 2 * packed[1]]):
+                buffer[np.uint64(position + row * TILE_WORDS + word)] = bits
         position += mask_words
         start, stop, target = (
             offsets[sparse[0]],

@@ -96,7 +96,7 @@ def store_direct_pair(
     """Keep a request's pair from `HERALD` until `READY`, and draw its ageing."""
     keep_code_compact()
     age = age_pairs(scratch.times, hop, key, scratch.sums)
-    times, sites = get_pointers(scratch.times), get_pointers(scratch.ageing_site)
+    times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     for sampler in samplers:
         pair = to_pointer(sampler.pairs, PAIR)[request_index]
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
@@ -107,7 +107,7 @@ def store_direct_pair(
         lanes = to_pointer(sampler.lanes, np.float32)
         store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
         _update_max_infidelities(sampler, loss + (3.0 - x - z - y) / 4)
-        sites[0].site = pair.site
+        scratch.ageing_site[0].site = pair.site
         if pair.site_kind == PACKED_SITE:
             sample_packed_sites(sampler, times, sites, 1, scratch.times.dtype)
         elif pair.site_kind == SPARSE_SITE:

@@ -8,7 +8,12 @@ from qpunet.arrays import Array
 from qpunet.engine import clock_window
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_max_time, is_behind_window
-from qpunet.engine.decoherence import sample_segment, start_lane_group
+from qpunet.engine.decoherence import (
+    accept_candidates,
+    get_segment_bytes,
+    sample_segment,
+    start_lane_group,
+)
 from qpunet.engine.error_samplers import finish_tile
 from qpunet.engine.link_totals import flush_sums, sum_ticks, update_maximum
 from qpunet.engine.pools import release_slot
@@ -37,6 +42,8 @@ from qpunet.kernels.simd import (
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
+_SITE_LINES_PER_STEP = 2
+"""Cache lines of the segment's sites that each step prefetches."""
 
 
 @inline_kernel
@@ -92,8 +99,11 @@ def _run_steps(
     for segment_index in range(len(totals.envelopes)):
         earliest_read = get_max_time(registers)
         envelope, first_step = ~earliest_read, segment_index * SEGMENT_STEPS
+        site_bytes = get_segment_bytes(workspace.samplers[0], segment_index)
         for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
             step = timeline.steps[np.uint64(step_index)]
+            for line in range(_SITE_LINES_PER_STEP):
+                prefetch(site_bytes, 64 * ((step_index - first_step) * _SITE_LINES_PER_STEP + line))
             time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
             if is_large:
                 _prefetch_inputs(timeline, registers, input_index, input_stop)
@@ -193,6 +203,7 @@ def simulate_shots(
         next_shot = shot + shot_count
         is_tile_end = next_shot % TILE_SHOTS == 0 or (is_last and next_shot == end_shot)
         for sampler in workspace.samplers:
+            accept_candidates(sampler, sampler.draw_count)
             flush_infidelities(sampler, shot_count)
             if is_tile_end and not finish_tile(sampler):
                 return

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import time
 from collections import Counter
 from collections.abc import Sequence
 
@@ -13,9 +12,9 @@ from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_handle import NodeHandle
 from qpunet.gangs.placement import Gang
-from qpunet.gangs.slices import balance_units, count_units, split_ranges
+from qpunet.gangs.slices import assign_shots, count_units
 from qpunet.nodes import messages
-from qpunet.nodes.messages import Report, Role, ShotRange
+from qpunet.nodes.messages import Report, ShotRange
 from qpunet.spec.batches import LinkStatistics
 
 _IDLE_TIMEOUT_TICKS = 15
@@ -44,8 +43,10 @@ class Attempt:
         self.link_statistics = LinkStatistics()
         self._batch = batch
         self._gang = gang
-        self._cost_model = cost_model
+        self.cost_model = cost_model
         self._header = batch.create_header()
+        self.link_attempt = messages.LinkAttempt(self._header, gang.qpu_nodes)
+        self._link_group_size = 1
         self._assigned_ns: dict[NodeHandle, float] = {}  # By node with an unfinished task.
         self._decoder_shot_ns = cost_model.shot_ns["decoder"]
         self._costs: Counter[str] = Counter()
@@ -57,17 +58,12 @@ class Attempt:
             math.ceil(len(gang.nodes) / _QPU_PROBES_PER_TICK), _MAX_QPU_PROBE_INTERVAL_TICKS
         )
 
-    def start(self, link_nodes: Sequence[NodeHandle], decoder_nodes: Sequence[NodeHandle]) -> None:
+    def start(self, decoder_nodes: Sequence[NodeHandle]) -> None:
+        """Start the decoder and QPU tasks. They wait for the link tasks of a `LinkDispatcher`."""
         header, gang = self._header, self._gang
-        link_shot_ns = self._cost_model.shot_ns["link"]
-        all_shots = [ShotRange(0, header.shot_count)]
-        for node, (shots,) in self._assign_shots("link", link_nodes, all_shots):
-            self._link_nodes.append(node)
-            node.send(messages.RunLinks(header, shots, link_shot_ns, gang.qpu_nodes))
         slices = []
-        for node, ranges in self._assign_shots(
-            "decoder", decoder_nodes, self._batch.untallied_shots
-        ):
+        for node, ranges in self._assign_decoders(decoder_nodes):
+            self._add_task(node, self._decoder_shot_ns * sum(part.shot_count for part in ranges))
             node.send(
                 messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
             )
@@ -76,6 +72,12 @@ class Attempt:
         for node in gang.nodes:
             self._add_task(node, 0.0)
             node.send_encoded(payload)
+
+    def add_link_task(self, node: NodeHandle, group_cpu_ns: float, group_size: int) -> None:
+        """Await a task on `node` that `group_size` attempts have asked for together."""
+        self._link_nodes.append(node)
+        self._link_group_size = group_size
+        self._add_task(node, group_cpu_ns / group_size)
 
     def close(self) -> None:
         """Cancel the unfinished tasks. Later reports are ignored."""
@@ -98,7 +100,7 @@ class Attempt:
             description = "its nodes waited for a frame that never arrived"
             if not self._gang.spans_machines:
                 self._batch.add_fault(self._header.attempt_id, description)
-            self._fail(description)
+            self.fail(description)
 
     def is_waiting_for(self, node: NodeHandle) -> bool:
         """Return whether to probe `node`. QPU nodes are many, and idle until the links are done."""
@@ -113,13 +115,13 @@ class Attempt:
         self._batch.costs.update(costs)
 
     def handle_node_failure(self, node: NodeHandle, cause: str) -> None:
-        self._fail(f"node {node.address.id} {cause}")
+        self.fail(f"node {node.address.id} {cause}")
 
     def handle_blocked_node(self, node: NodeHandle) -> None:
         """Give up the attempt, but not so often that programs with long steps starve each other."""
         if self._batch.move_count < _MAX_MOVE_COUNT:
             self._batch.move_count += 1
-            self._fail(f"node {node.address.id} is in a long step of another configuration")
+            self.fail(f"node {node.address.id} is in a long step of another configuration")
 
     def handle_report(self, node: NodeHandle, report: Report) -> None:
         self._idle_ticks = 0
@@ -134,26 +136,19 @@ class Attempt:
                 self._record_costs()
                 self._finish_attempt(True)
 
-    def _assign_shots(
-        self, role: Role, nodes: Sequence[NodeHandle], ranges: list[ShotRange]
+    def _assign_decoders(
+        self, nodes: Sequence[NodeHandle]
     ) -> list[tuple[NodeHandle, list[ShotRange]]]:
-        now_ns = time.monotonic_ns()
-        loads = [(node.estimate_backlog_ns(now_ns), node) for node in nodes]
-        loads.sort(key=lambda load: load[0])
-        backlogs_ns, min_share_ns = [load[0] for load in loads], self._cost_model.min_slice_ns
-        shot_ns, unit_shots = self._cost_model.shot_ns[role], self._cost_model.get_unit_shots(role)
-        if role == "decoder" and role not in self._cost_model.measured_roles:
-            # Decoders differ in speed by five orders of magnitude, so assume a slow one.
-            backlogs_ns, min_share_ns = [0.0] * len(loads), 0.0
-            if 2 * count_units(ranges, BLOCK_SHOTS) >= len(nodes):
-                unit_shots = BLOCK_SHOTS  # Shared blocks would multiply the records in memory.
-        unit_count = count_units(ranges, unit_shots)
-        shares = balance_units(unit_count, shot_ns * unit_shots, backlogs_ns, min_share_ns)
-        parts = zip(loads, split_ranges(ranges, unit_shots, shares), strict=False)
-        assignments = [(node, part) for (_, node), part in parts if part]
-        for node, part in assignments:
-            self._add_task(node, shot_ns * sum(shots.shot_count for shots in part))
-        return assignments
+        model, ranges = self.cost_model, self._batch.untallied_shots
+        is_measured, unit_shots = "decoder" in model.measured_roles, model.get_unit_shots("decoder")
+        if not is_measured and 2 * count_units(ranges, BLOCK_SHOTS) >= len(nodes):
+            unit_shots = BLOCK_SHOTS  # Shared blocks would multiply the records in memory.
+        # Decoders differ in speed by five orders of magnitude, so an unmeasured one gets all nodes.
+        min_share_ns = model.min_slice_ns if is_measured else None
+        shot_ns = self._decoder_shot_ns
+        return assign_shots(
+            nodes, ranges, unit_shots=unit_shots, shot_ns=shot_ns, min_share_ns=min_share_ns
+        )
 
     def _add_task(self, node: NodeHandle, cpu_ns: float) -> None:
         node.add_attempt(self._header.attempt_id, self)
@@ -180,18 +175,19 @@ class Attempt:
                 raise ProgramUnavailableError(result.description)
             case messages.TaskFailure():
                 self._batch.add_fault(self._header.attempt_id, result.description)
-                self._fail(result.description)
+                self.fail(result.description)
 
     def _record_costs(self) -> None:
-        shot_count, model = self._header.shot_count, self._cost_model
-        model.record_cpu_time("link", self._costs["link_cpu_ns"], shot_count)
+        shot_count, model = self._header.shot_count, self.cost_model
+        model.record_link_cpu_time(self._costs["link_cpu_ns"], shot_count, self._link_group_size)
         model.record_cpu_time("qpu", self._costs["qpu_cpu_ns"], shot_count)
         if self._tallied_shot_count:
             model.record_cpu_time(
                 "decoder", self._costs["decoder_cpu_ns"], self._tallied_shot_count
             )
 
-    def _fail(self, cause: str) -> None:
+    def fail(self, cause: str) -> None:
+        """End the attempt, so that the batch starts another one."""
         _logger.info("retrying batch %d because %s", self._header.batch_index, cause)
         self._finish_attempt(False)
 

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
+from collections.abc import Hashable
 
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram
 from qpunet.gangs.slices import subtract_range
@@ -13,6 +14,7 @@ from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 _ATTEMPT_BITS = 16
 _MAX_FAULTS = 3
 _MAX_KILLS = 40
+_MAX_SHARED_ATTEMPTS = 2
 _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 1.0
 _COST_NAMES = (
@@ -54,6 +56,7 @@ class Batch:
         self._user = user
         self._start_ns = time.time_ns()
         self._attempt_count = 0
+        self._observed_cpu_ns = 0
         self._tally = Tally()
         self._qpu_records: dict[int, QpuRecord] = {}
         self._faults: dict[int, str] = {}
@@ -66,7 +69,18 @@ class Batch:
 
     @property
     def cpu_ns(self) -> int:
-        return sum(self.costs[f"{role}_cpu_ns"] for role in ROLES)
+        return max(self._sum_reported_cpu_ns(), self._observed_cpu_ns)
+
+    @property
+    def sharing_key(self) -> Hashable:
+        """Equal for the batches whose current attempts can share a timeline.
+
+        After an error a batch runs alone, so that further ones count only against their cause.
+        """
+        digest = self.program.timeline_digest
+        if not digest or self._faults or self._attempt_count > _MAX_SHARED_ATTEMPTS:
+            return self.token
+        return digest, self._index, self.shot_count, self._user
 
     def create_header(self) -> TaskHeader:
         """Return the header of a new attempt."""
@@ -84,6 +98,10 @@ class Batch:
             self.shot_count,
             self._start_ns,
         )
+
+    def record_long_steps(self, cpu_ns: int) -> None:
+        """Count the CPU time of steps that still run, until their nodes report it."""
+        self._observed_cpu_ns = max(self._observed_cpu_ns, self._sum_reported_cpu_ns() + cpu_ns)
 
     def add_tally(self, result: DecoderResult) -> None:
         self.untallied_shots = subtract_range(self.untallied_shots, result.shots)
@@ -126,6 +144,9 @@ class Batch:
         records = [self._qpu_records[qpu] for qpu in range(self.program.qpu_count)]
         costs = {**self.costs, "attempt_count": self._attempt_count}
         return BatchResult(self.shot_count, records, link_statistics, self._tally, costs)
+
+    def _sum_reported_cpu_ns(self) -> int:
+        return sum(self.costs[f"{role}_cpu_ns"] for role in ROLES)
 
 
 class BatchRun:

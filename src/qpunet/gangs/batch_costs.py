@@ -21,6 +21,9 @@ _MIN_SLICE_NS_PER_QPU = 4e6
 """A slice takes one frame per QPU, of about 100 us at its two ends when caches are cold. This keeps
 that cost at a few percent."""
 
+_TIMELINE_FRACTION = 0.9
+"""The part of a lone batch's link time that the batches of a group share."""
+
 _CONTROL_LATENCY_NS = 5e6
 _QPU_WAIT_FACTOR = 3
 _OVERSUBSCRIPTION = 3
@@ -31,7 +34,7 @@ class BatchCostModel:
     """Running estimates for one program.
 
     Attributes:
-        shot_ns: CPU time per shot by role.
+        shot_ns: CPU time per shot by role. For links it is the share in a group like the latest.
         measured_roles: the roles for which `shot_ns` is no longer a guess.
     """
 
@@ -42,6 +45,7 @@ class BatchCostModel:
         required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
         self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
+        self._link_group_size = 1
 
     @property
     def may_have_long_steps(self) -> bool:
@@ -60,6 +64,18 @@ class BatchCostModel:
         self.shot_ns[role] = update_cost_estimate(estimate, max(cpu_ns, 1) / shot_count)
         self.measured_roles.add(role)
 
+    def estimate_link_shot_ns(self, group_size: int) -> float:
+        """Return the program's share of the link time of `group_size` batches with one timeline."""
+        new_share, old_share = (
+            1 - _TIMELINE_FRACTION * (1 - 1 / size) for size in (group_size, self._link_group_size)
+        )
+        return self.shot_ns["link"] * new_share / old_share
+
+    def record_link_cpu_time(self, cpu_ns: int, shot_count: int, group_size: int) -> None:
+        self.shot_ns["link"] = self.estimate_link_shot_ns(group_size)
+        self._link_group_size = group_size
+        self.record_cpu_time("link", cpu_ns, shot_count)
+
     def count_filling_qpu_nodes(self, core_count: int) -> int:
         """Return how many QPU nodes keep up with the other roles on `core_count` cores."""
         qpu_fraction = self.shot_ns["qpu"] / sum(self.shot_ns.values())
@@ -72,10 +88,13 @@ class BatchCostModel:
         """
         cpu_ns = {role: shot_ns * self._batch_size for role, shot_ns in self.shot_ns.items()}
         latency_ns = _CONTROL_LATENCY_NS + cpu_ns["qpu"] * min(_QPU_WAIT_FACTOR / gang_size, 1)
-        for role in ("link", "decoder"):
+        group_sizes: dict[Role, int] = {"link": self._link_group_size, "decoder": 1}
+        for role, group_size in group_sizes.items():
             unit_count = math.ceil(self._batch_size / self.get_unit_shots(role))
-            slice_count = min(unit_count, core_count, max(cpu_ns[role] // self.min_slice_ns, 1))
-            latency_ns += cpu_ns[role] / slice_count
+            work_ns = cpu_ns[role] * group_size
+            latency_ns += work_ns / min(
+                unit_count, core_count, max(work_ns // self.min_slice_ns, 1)
+            )
         batch_count = _OVERSUBSCRIPTION * core_count * latency_ns / sum(cpu_ns.values())
         max_count = _OVERSUBSCRIPTION * core_count
         if "decoder" not in self.measured_roles:

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 
 import cachetools
@@ -17,6 +17,7 @@ from qpunet.gangs.batch import Batch, BatchRun, get_batch_token
 from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_memory import MemoryDemand, divide_memory, reserve_memory, spread_gang
 from qpunet.gangs.batch_program import BatchProgram
+from qpunet.gangs.link_groups import LinkDispatcher
 from qpunet.gangs.node_blocking import choose_nodes, resolve_long_steps
 from qpunet.gangs.node_directory import HostNameLister, NodeDirectory, RemoteNodeLister
 from qpunet.gangs.node_handle import NodeHandle
@@ -73,6 +74,7 @@ class NodePool:
             options, list_remote_nodes, list_host_names, self._handle_crash
         )
         self._gangs = GangRegistry()
+        self._links = LinkDispatcher(lambda: self._directory.list_usable_nodes("link"))
         self._cost_models = cachetools.LRUCache[str, BatchCostModel](_COST_MODEL_CAPACITY)
         self._batches: dict[int, Batch] = {}
         self._abandoned_tokens: deque[int] = deque(maxlen=_ABANDONED_TOKEN_CAPACITY)
@@ -158,12 +160,19 @@ class NodePool:
     ) -> list[BatchRun]:
         """Start batch `batch_index` of each (program, shot count) of `members`.
 
-        Each run ends, raises and is cancelled by itself, like a call of `run_batch`.
+        Members with one `timeline_digest` and shot count share their timeline. Each run still ends,
+        raises and is cancelled by itself, like a call of `run_batch`. Members beyond the memory for
+        batches in flight wait for earlier ones.
         """
+        sizes = [program.estimate_memory_bytes(count) for program, count in members]
+        slots = asyncio.Semaphore(max(self._in_flight_bytes // max([*sizes, 1]), 1))
+
+        async def run_member(batch: Batch) -> BatchResult:
+            async with slots:
+                return await self._run_attempts(batch)
+
         batches = [Batch(program, batch_index, count, user) for program, count in members]
-        return [
-            BatchRun(batch, asyncio.create_task(self._run_attempts(batch))) for batch in batches
-        ]
+        return [BatchRun(batch, asyncio.create_task(run_member(batch))) for batch in batches]
 
     async def run_batch(
         self, program: BatchProgram, batch_index: int, shot_count: int, *, user: str = ""
@@ -197,11 +206,6 @@ class NodePool:
         finally:
             del self._batches[batch.token]
 
-    def count_decoded_shots(self, program: BatchProgram) -> int:
-        """Return how many shots of the running batches of `program` are already decoded."""
-        batches = self._batches.values()
-        return sum(batch.decoded_shot_count for batch in batches if batch.program is program)
-
     def _reserve_memory(
         self, batch: Batch, demand: MemoryDemand
     ) -> contextlib.AbstractAsyncContextManager[list[str]]:
@@ -216,9 +220,8 @@ class NodePool:
         self, batch: Batch, model: BatchCostModel, machines: list[str]
     ) -> BatchResult | None:
         """Return None if another attempt is needed. Several `machines` share the QPUs equally."""
-        qpu_nodes, link_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
+        qpu_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
         key = batch.program.key
-        link_nodes = choose_nodes(link_nodes, key, is_reserving=False)
         decoder_nodes = choose_nodes(decoder_nodes, key, is_reserving=model.may_have_long_steps)
         gang_size = min(self._get_gang_size(batch.program), len(qpu_nodes))
         if len(machines) > 1:
@@ -230,7 +233,8 @@ class NodePool:
         attempt = Attempt(batch, gang, model)
         self._attempts.add(attempt)
         try:
-            attempt.start(link_nodes, decoder_nodes)
+            attempt.start(decoder_nodes)
+            self._links.add_attempt(attempt, batch.sharing_key)
             if await attempt.outcome:
                 return batch.build_result(attempt.link_statistics)
             if attempt.has_timed_out and gang.spans_machines:
@@ -243,8 +247,8 @@ class NodePool:
 
     async def _wait_for_nodes(
         self, program: BatchProgram, model: BatchCostModel
-    ) -> tuple[list[NodeHandle], list[NodeHandle], list[NodeHandle]]:
-        """Return the usable QPU, link and decoder nodes, once there is at least one of each.
+    ) -> tuple[list[NodeHandle], list[NodeHandle]]:
+        """Return the usable QPU and decoder nodes, once every role has a usable node.
 
         Of the machine's QPU nodes these are only as many as `program` can keep busy. Every further
         node would fault in, and then hold, its own copy of a batch's buffers.
@@ -258,10 +262,10 @@ class NodePool:
             if self._needs_remote_nodes(program):
                 remote_nodes = await directory.list_remote_qpu_nodes()
             qpu_nodes = directory.list_usable_nodes("qpu", qpu_node_count) + remote_nodes
-            link_nodes = directory.list_usable_nodes("link")
+            link_nodes = directory.list_usable_nodes("link", 1)
             decoder_nodes = directory.list_usable_nodes("decoder")
             if qpu_nodes and link_nodes and decoder_nodes:
-                return qpu_nodes, link_nodes, decoder_nodes
+                return qpu_nodes, decoder_nodes
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     def _needs_remote_nodes(self, program: BatchProgram) -> bool:
@@ -288,6 +292,18 @@ class NodePool:
         if batch := self._batches.get(get_batch_token(crash.attempt_id)):
             batch.add_crash(crash)
 
+    def _check_long_steps(self) -> None:
+        cpu_ns_by_token: Counter[int] = Counter()
+        for role in ("link", "decoder"):
+            nodes = self._directory.list_usable_nodes(role)
+            resolve_long_steps(nodes, self._abandoned_tokens)
+            for node in nodes:
+                if node.long_step:
+                    token = get_batch_token(node.long_step.attempt_id)
+                    cpu_ns_by_token[token] += node.health.unanswered_cpu_ns
+        for token in cpu_ns_by_token.keys() & self._batches.keys():
+            self._batches[token].record_long_steps(cpu_ns_by_token[token])
+
     async def _monitor_nodes(self) -> None:
         while True:
             try:
@@ -295,8 +311,7 @@ class NodePool:
             except OSError:
                 _logger.exception("cannot scan the socket directory")
             self._directory.check_health()
-            for role in ("link", "decoder"):
-                resolve_long_steps(self._directory.list_usable_nodes(role), self._abandoned_tokens)
+            self._check_long_steps()
             for attempt in list(self._attempts):
                 attempt.check_progress()
             self._gangs.close_idle_gangs()

@@ -1,8 +1,29 @@
 """Cuts a batch's shots into slices, so that the nodes that get them finish together."""
 
+import time
 from collections.abc import Sequence
 
+from qpunet.gangs.node_handle import NodeHandle
 from qpunet.nodes.messages import ShotRange
+
+
+def assign_shots(
+    nodes: Sequence[NodeHandle],
+    ranges: Sequence[ShotRange],
+    *,
+    unit_shots: int,
+    shot_ns: float,
+    min_share_ns: float | None,
+) -> list[tuple[NodeHandle, list[ShotRange]]]:
+    """Divide `ranges` among `nodes` by their backlogs, or evenly if `min_share_ns` is None."""
+    now_ns = time.monotonic_ns()
+    loads = [(node.estimate_backlog_ns(now_ns), node) for node in nodes]
+    loads.sort(key=lambda load: load[0])
+    backlogs_ns = [0.0 if min_share_ns is None else load[0] for load in loads]
+    unit_count = count_units(ranges, unit_shots)
+    shares = balance_units(unit_count, shot_ns * unit_shots, backlogs_ns, min_share_ns or 0.0)
+    parts = zip(loads, split_ranges(ranges, unit_shots, shares), strict=False)
+    return [(node, part) for (_, node), part in parts if part]
 
 
 def balance_units(

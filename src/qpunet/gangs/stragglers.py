@@ -77,6 +77,7 @@ class NodeHealth:
         reason: the evidence for the latest state other than `running`.
         usage: the latest whole window, if any.
         unanswered_ticks: ticks since the unanswered probe, or None if there is none.
+        unanswered_cpu_ns: the CPU time that a local node has used since the first of those ticks.
     """
 
     def __init__(self) -> None:
@@ -84,6 +85,7 @@ class NodeHealth:
         self.reason = ""
         self.usage: NodeUsage | None = None
         self.unanswered_ticks: int | None = None
+        self.unanswered_cpu_ns = 0
         self._reported_samples: deque[NodeUsage] = deque()
         self._observed_samples: deque[NodeUsage] = deque()  # Of the current unanswered probe.
         self._unresponsive_ticks = 0
@@ -120,7 +122,7 @@ class NodeHealth:
     def record_status(self, sample: NodeUsage) -> None:
         """Take the answer to a probe. `sample.elapsed` is the coordinator's clock."""
         self.unanswered_ticks = None
-        self._unresponsive_ticks = 0
+        self._unresponsive_ticks = self.unanswered_cpu_ns = 0
         self._observed_samples.clear()
         if self._spin_start_ns is not None:
             self._spin_slowdown = (sample.elapsed - self._spin_start_ns) / SPIN_NS
@@ -184,6 +186,7 @@ class NodeHealth:
         samples = self._observed_samples
         last = samples[-1] if samples else NodeUsage(now_ns, 0, process.cpu_ns, 0)
         elapsed_ns, cpu_ns = now_ns - last.elapsed, process.cpu_ns - last.cpu
+        self.unanswered_cpu_ns += cpu_ns
         if cpu_ns or process.is_runnable:
             self._unresponsive_ticks = 0
         busy_ns = elapsed_ns if process.is_runnable or process.is_stopped else cpu_ns

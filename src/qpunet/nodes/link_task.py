@@ -1,69 +1,135 @@
-"""The work of a link node: the link timeline for whole tiles of a batch's shots."""
+"""The work of a link node: the link timeline and its errors for whole tiles of a batch's shots.
+
+Each attempt has its own task, which reports, fails and is cancelled by itself. The tasks of one
+`RunLinks` request form a group, and a step of any of them advances all.
+"""
 
 import time
-from functools import cached_property
+from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 from qpunet.arrays import map_arrays
 from qpunet.engine.links import GROUPS_PER_TILE, LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
-from qpunet.nodes.messages import EVENT_FRAME, LinkResult, RunLinks
+from qpunet.nodes.messages import EVENT_FRAME, LinkAttempt, LinkResult, RunLinks, ShotRange
 from qpunet.nodes.task import LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import LinkStatistics
 
 
 class LinkTask(Task):
-    """Simulates runs of one or more tiles, and sends every QPU one frame of events per run."""
+    """Sends every QPU of one attempt one frame of events for each run of its group."""
 
     role = "link"
 
-    def __init__(self, request: RunLinks, transport: Transport, programs: LoadedPrograms) -> None:
-        super().__init__(request.header, transport)
-        self._request = request
-        self._programs = programs
-        self._next_shot = request.shots.first_shot
-        self._run: LinkRun | None = None
+    def __init__(self, attempt: LinkAttempt, transport: Transport, group: "LinkGroup") -> None:
+        super().__init__(attempt.header, transport)
+        self._qpu_nodes = attempt.qpu_nodes
         self._statistics = LinkStatistics()
+        self.join_group(group)
 
-    @cached_property
-    def _loaded(self) -> tuple[LinkProgram, StepSizer]:
-        return self._programs.get(self.header.program_key, self._load_program)
-
-    def _load_program(self) -> tuple[LinkProgram, StepSizer]:
-        return LinkProgram(map_arrays(Path(self.header.directory, "link.bin"))), StepSizer()
+    def join_group(self, group: "LinkGroup") -> None:
+        self._group = group
+        group.tasks.append(self)
 
     def is_runnable(self) -> bool:
         return not self.is_finished
+
+    def list_step_members(self) -> list[Task]:
+        return list(self._group.tasks)
+
+    def estimate_remaining_ns(self) -> float:
+        return (
+            0 if self.is_finished else self._group.estimate_remaining_ns() / len(self._group.tasks)
+        )
+
+    def run_step(self) -> None:
+        self._group.run_step()
+
+    def close(self) -> None:
+        self._group.remove_task(self)
+
+    def send_output(self, member: LinkMember, shots: ShotRange, is_last: bool) -> None:
+        """Send the results of a finished run of `shots`."""
+        events, statistics = member.take_output()
+        for qpu, (node, buffer) in enumerate(zip(self._qpu_nodes, events, strict=True)):
+            self._send(node, (EVENT_FRAME, qpu, shots.first_shot, shots.shot_count), buffer, "link")
+        self._statistics = self._statistics.merge(statistics)
+        if is_last:
+            self.results.append(LinkResult(self._statistics))
+            self.is_finished = True
+
+
+class LinkGroup:
+    """Simulates runs of one or more tiles for `tasks`, which have one timeline."""
+
+    def __init__(self, request: RunLinks, programs: LoadedPrograms) -> None:
+        self.tasks: list[LinkTask] = []
+        self._request = request
+        self._programs = programs
+        self._members: dict[LinkTask, LinkMember] = {}
+        self._step_sizer = StepSizer()
+        self._next_shot = request.shots.first_shot
+        self._run: LinkRun | None = None
 
     def estimate_remaining_ns(self) -> float:
         next_shot = self._next_shot + (self._run.simulated_shot_count if self._run else 0)
         return (self._request.shots.end_shot - next_shot) * self._request.shot_ns
 
+    def remove_task(self, task: LinkTask) -> None:
+        if task in self.tasks:
+            self.tasks.remove(task)
+        if (member := self._members.pop(task, None)) and self._run:
+            self._run.remove_member(member)
+
     def run_step(self) -> None:
-        program, step_sizer = self._loaded
+        """Advance all tasks. An error that is not one task's own fails them all."""
+        try:
+            if not self._members:
+                self._load_members()
+            if self._members:
+                self._advance_run()
+        except Exception as error:
+            for task in list(self.tasks):
+                task.fail(error)
+
+    def _load_members(self) -> None:
+        for task in list(self.tasks):
+            header = task.header
+            try:
+                path = Path(header.directory, "link.bin")
+                program, step_sizers = self._programs.get(
+                    header.program_key, partial(_load_program, path)
+                )
+            except Exception as error:
+                task.fail(error)
+                continue
+            member = LinkMember(program, derive_batch_key(header.stream_key, header.batch_index))
+            if not self._members:
+                self._step_sizer = step_sizers[len(self.tasks)]
+            elif member.timeline_key != self._members[self.tasks[0]].timeline_key:
+                self.remove_task(task)
+                task.join_group(LinkGroup(self._request, self._programs))
+                continue
+            self._members[task] = member
+
+    def _advance_run(self) -> None:
+        step_sizer, end_shot = self._step_sizer, self._request.shots.end_shot
         if self._run is None:
             tile_count = max(step_sizer.unit_count // GROUPS_PER_TILE, 1)
-            shot_count = min(
-                tile_count * TILE_SHOTS, self._request.shots.end_shot - self._next_shot
-            )
-            batch_key = derive_batch_key(self.header.stream_key, self.header.batch_index)
-            self._member = LinkMember(program, batch_key)
-            self._run = LinkRun([self._member], self._next_shot, shot_count)
+            shot_count = min(tile_count * TILE_SHOTS, end_shot - self._next_shot)
+            self._run = LinkRun(list(self._members.values()), self._next_shot, shot_count)
         start_ns = time.monotonic_ns()
         group_count = self._run.advance(step_sizer.unit_count)
         step_sizer.record_step(group_count, time.monotonic_ns() - start_ns)
         if self._run.is_finished:
-            self._finish_run(self._run)
-            self._run = None
+            shots = ShotRange(self._next_shot, self._run.shot_count)
+            self._run, self._next_shot = None, shots.end_shot
+            for task, member in self._members.items():
+                task.send_output(member, shots, shots.end_shot == end_shot)
 
-    def _finish_run(self, run: LinkRun) -> None:
-        events, statistics = self._member.take_output()
-        for qpu, node in enumerate(self._request.qpu_nodes):
-            label = (EVENT_FRAME, qpu, run.first_shot, run.shot_count)
-            self._send(node, label, events[qpu], "link")
-        self._statistics = self._statistics.merge(statistics)
-        self._next_shot += run.shot_count
-        if self._next_shot == self._request.shots.end_shot:
-            self.results.append(LinkResult(self._statistics))
-            self.is_finished = True
+
+def _load_program(path: Path) -> tuple[LinkProgram, defaultdict[int, StepSizer]]:
+    """Return a link program, and its step size for each size of a group."""
+    return LinkProgram(map_arrays(path)), defaultdict(StepSizer)

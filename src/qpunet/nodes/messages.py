@@ -109,13 +109,22 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     start_ns: int
 
 
-class RunLinks(_Message, frozen=True):
-    """Simulate the links for `shots`, and send each QPU its events."""
+class LinkAttempt(msgspec.Struct, frozen=True, array_like=True):
+    """An attempt that needs link events, and the node of each of its QPUs."""
 
     header: TaskHeader
+    qpu_nodes: list[NodeAddress]
+
+
+class RunLinks(_Message, frozen=True):
+    """Simulate the timeline of `shots` once, and send each QPU of each attempt its events.
+
+    `shot_ns` is the coordinator's estimate of the CPU time per shot for all `attempts`.
+    """
+
+    attempts: list[LinkAttempt]
     shots: ShotRange
     shot_ns: float
-    qpu_nodes: list[NodeAddress]
 
 
 class RunQpus(_Message, frozen=True):

@@ -1,6 +1,5 @@
 """The event loop of a node: it reads frames, runs steps of its tasks, and reports results."""
 
-import logging
 import math
 import os
 import time
@@ -14,8 +13,8 @@ from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
-from qpunet.nodes.link_task import LinkTask
-from qpunet.nodes.messages import Crash, Label, NodeAddress, Role, TaskFailure
+from qpunet.nodes.link_task import LinkGroup, LinkTask
+from qpunet.nodes.messages import Crash, Label, NodeAddress, Role
 from qpunet.nodes.process import measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
@@ -35,7 +34,6 @@ _DRAIN_TIMEOUT_S = 0.1
 _CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
 _ENDED_ATTEMPT_CAPACITY = 4096
-_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -120,7 +118,9 @@ class Node:
             task = self._run_steps()
             self._transport.flush()
             if isinstance(task, LinkTask) and self._queue:
-                self._drain_output(task.header.attempt_id)
+                self._drain_output(
+                    [member.header.attempt_id for member in task.list_step_members()]
+                )
             if self._reporting_tasks:
                 self._send_reports()
             if self._admission:
@@ -146,9 +146,10 @@ class Node:
         start_ns = time.monotonic_ns()
         self._clock.add_idle_time(self._transport.poll(timeout_s) - start_ns)
 
-    def _drain_output(self, attempt_id: int) -> None:
+    def _drain_output(self, attempt_ids: list[int]) -> None:
         deadline_s = time.monotonic() + _DRAIN_TIMEOUT_S
-        while self._transport.has_output(attempt_id) and (now_s := time.monotonic()) < deadline_s:
+        has_output = self._transport.has_output
+        while any(map(has_output, attempt_ids)) and (now_s := time.monotonic()) < deadline_s:
             self._sleep(deadline_s - now_s)
             self._transport.flush()
 
@@ -158,18 +159,21 @@ class Node:
         deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
         while self._queue and time.monotonic_ns() < deadline_ns:
             task = self._queue.get_next()
+            members = task.list_step_members()
             self._marker.mark(task.header)
             try:
                 task.run_step()
             except Exception as error:
-                self._fail_task(task, error)
+                task.fail(error)
             self._marker.clear()
             # The I/O since the previous step is charged too, so that costs add up to all CPU time.
             cpu_ns = time.process_time_ns() - self._charged_cpu_ns
             self._charged_cpu_ns += cpu_ns
-            task.costs[f"{task.role}_cpu_ns"] += cpu_ns
-            self._queue.charge(task, cpu_ns)
-            self._update_task(task)
+            for index, member in enumerate(members):
+                share_ns = (cpu_ns + index) // len(members)
+                member.costs[f"{task.role}_cpu_ns"] += share_ns
+                self._queue.charge(member, share_ns)
+                self._update_task(member)
         return task
 
     def _update_task(self, task: Task) -> None:
@@ -185,18 +189,6 @@ class Node:
             self._queue.add(task)
         if task.results:
             self._reporting_tasks[task] = None
-
-    def _fail_task(self, task: Task, error: Exception) -> None:
-        _logger.warning("batch %d failed", task.header.batch_index, exc_info=error)
-        description = f"a {task.role} node raised {type(error).__name__}: {error}"
-        if isinstance(error, MemoryError):
-            failure = TaskFailure("exception", f"a {task.role} node exceeded its memory limit")
-        elif isinstance(error, OSError) and str(error.filename).startswith(task.header.directory):
-            failure = TaskFailure("program", description)
-        else:
-            failure = TaskFailure("exception", description)
-        task.results.append(failure)
-        task.is_finished = True
 
     def _send_reports(self) -> None:
         for task in list(self._reporting_tasks):
@@ -245,7 +237,7 @@ class Node:
             try:
                 task.receive(label, payload)
             except Exception as error:
-                self._fail_task(task, error)
+                task.fail(error)
             self._update_task(task)
 
     def _handle_request(self, connection: Connection, request: messages.Request) -> None:
@@ -274,7 +266,8 @@ class Node:
             case messages.CancelAttempt():
                 self._end_attempt(request.attempt_id)
             case _:
-                self._start_task(coordinator, request)
+                for task in self._create_tasks(coordinator, request):
+                    self._start_task(coordinator, task)
 
     def _answer_probe(self, coordinator: _Coordinator, probe: messages.Probe) -> None:
         spin_end_ns = time.process_time_ns() + probe.spin_ns
@@ -291,16 +284,18 @@ class Node:
         clocks = (self._clock.get_busy_ns(), time.process_time_ns(), get_queued_ns())
         self._send_reply(coordinator, messages.Status(*clocks, active_attempts, attempt_costs))
 
-    def _start_task(self, coordinator: _Coordinator, request: messages.TaskRequest) -> None:
-        task: Task
+    def _create_tasks(self, coordinator: _Coordinator, request: messages.TaskRequest) -> list[Task]:
         match request:
             case messages.RunLinks():
-                task = LinkTask(request, self._transport, self._programs)
+                group = LinkGroup(request, self._programs)
+                return [LinkTask(attempt, self._transport, group) for attempt in request.attempts]
             case messages.RunQpus():
-                task = QpuTask(request, self._transport, coordinator.gangs[request.gang_id])
+                return [QpuTask(request, self._transport, coordinator.gangs[request.gang_id])]
             case messages.RunDecoder():
-                task = DecoderTask(request, self._transport, self._programs, self._clock)
-        attempt_id = request.header.attempt_id
+                return [DecoderTask(request, self._transport, self._programs, self._clock)]
+
+    def _start_task(self, coordinator: _Coordinator, task: Task) -> None:
+        attempt_id = task.header.attempt_id
         self._tasks[attempt_id] = coordinator.tasks[attempt_id] = task
         self._task_owners[task] = coordinator
         self._update_task(task)
@@ -312,6 +307,7 @@ class Node:
     def _end_attempt(self, attempt_id: int) -> None:
         self._ended_attempts[attempt_id] = None
         if task := self._tasks.pop(attempt_id, None):
+            task.close()
             coordinator = self._task_owners.pop(task)
             del coordinator.tasks[attempt_id]
             coordinator.last_task_s = time.monotonic()

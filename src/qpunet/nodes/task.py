@@ -1,6 +1,7 @@
 """A node's part of one attempt, and the order in which a node runs its tasks."""
 
 import itertools
+import logging
 import time
 from abc import ABC, abstractmethod
 from collections import Counter
@@ -10,7 +11,7 @@ from typing import Any, ClassVar, TypeVar
 import cachetools
 
 from qpunet.arrays import Array
-from qpunet.nodes.messages import Label, NodeAddress, Role, TaskHeader, TaskResult
+from qpunet.nodes.messages import Label, NodeAddress, Role, TaskFailure, TaskHeader, TaskResult
 from qpunet.nodes.transport import Transport
 
 STEP_NS = 50_000_000
@@ -18,6 +19,7 @@ STEP_NS = 50_000_000
 
 _Value = TypeVar("_Value")
 _arrival_counter = itertools.count()
+_logger = logging.getLogger(__name__)
 
 
 class Task(ABC):
@@ -58,6 +60,27 @@ class Task(ABC):
     def estimate_remaining_ns(self) -> float:
         """Return the CPU time that the task still needs, if coordinators balance it."""
         return 0
+
+    def list_step_members(self) -> "list[Task]":
+        """Return the tasks that `run_step` advances, and that share its cost equally."""
+        return [self]
+
+    def close(self) -> None:  # noqa: B027
+        """Stop taking part in the steps of other tasks."""
+
+    def fail(self, error: Exception) -> None:
+        """End the task with a `TaskFailure`."""
+        _logger.warning("batch %d failed", self.header.batch_index, exc_info=error)
+        description = f"a {self.role} node raised {type(error).__name__}: {error}"
+        if isinstance(error, MemoryError):
+            failure = TaskFailure("exception", f"a {self.role} node exceeded its memory limit")
+        elif isinstance(error, OSError) and str(error.filename).startswith(self.header.directory):
+            failure = TaskFailure("program", description)
+        else:
+            failure = TaskFailure("exception", description)
+        self.results.append(failure)
+        self.is_finished = True
+        self.close()
 
     def take_costs(self) -> dict[str, int]:
         """Return `costs`, and reset them."""
@@ -184,7 +207,8 @@ class AmortizingStepSizer(StepSizer):
 class LoadedPrograms:
     """What a node has loaded for its most recent programs, by the key of their content."""
 
-    _CAPACITY = 8
+    _CAPACITY = 32
+    """Exceeds the programs of two or three groups of batches with one timeline each."""
 
     def __init__(self) -> None:
         self._entries = cachetools.LRUCache[str, tuple[Any, float]](self._CAPACITY)

@@ -1,0 +1,150 @@
+"""Batches that share a timeline on real node processes still end by themselves."""
+
+import asyncio
+import dataclasses
+import os
+import signal
+import time
+
+import pytest
+
+from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+from qpunet.gangs.node_directory import sample_process
+from qpunet.gangs.node_handle import NodeHandle
+from qpunet.nodes.messages import RunLinks
+from tests.support.decoder_plugins import install_plugins
+from tests.support.node_pools import (
+    build_program,
+    compute_expected_result,
+    list_pids,
+    remove_costs,
+    start_pool,
+    wait_until,
+)
+
+
+@pytest.fixture(scope="module")
+def programs(tmp_path_factory):
+    variants = [
+        {},
+        {"basis": "z"},
+        {"link": {"fidelity": 0.96}},
+        {"basis": "z", "link": {"fidelity": 0.96}},
+    ]
+    plan = {
+        "partition": "contiguous",
+        "remote_gate": "gate",
+        "packing": "none",
+        "objective": "duration",
+    }
+    programs = [
+        build_program(
+            tmp_path_factory.mktemp("program"), rounds=200, decoder="none", plan=plan, **values
+        )
+        for values in variants
+    ]
+    assert len({program.timeline_digest for program in programs}) == 1
+    return programs
+
+
+@pytest.fixture
+def group_sizes(monkeypatch):
+    """The number of attempts in each `RunLinks` that is sent."""
+    sizes, send = [], NodeHandle.send
+
+    def record_request(node, request):
+        if isinstance(request, RunLinks):
+            sizes.append(len(request.attempts))
+        send(node, request)
+
+    monkeypatch.setattr(NodeHandle, "send", record_request)
+    return sizes
+
+
+def start_group(pool, programs, shot_count):
+    return pool.start_batches(3, [(program, shot_count) for program in programs])
+
+
+async def gather_outcomes(runs):
+    return await asyncio.gather(*(run.task for run in runs), return_exceptions=True)
+
+
+def assert_lone_results(programs, results, shot_count):
+    for program, result in zip(programs, results, strict=True):
+        assert remove_costs(result) == compute_expected_result(program, 3, shot_count)
+
+
+def test_failing_and_hanging_members_leave_the_others_alone(tmp_path, monkeypatch, group_sizes):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    healthy = [build_program(tmp_path / basis, basis=basis) for basis in "xz"]
+    healthy.append(dataclasses.replace(healthy[0], stream_key=5))  # Its digest is wrong.
+    missing = dataclasses.replace(healthy[0], key="missing", directory=tmp_path / "missing")
+    raising, hanging = (
+        build_program(tmp_path / name, decoder=f"plugin:{name}") for name in ("raising", "hanging")
+    )
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 2, 3)) as pool:
+            *runs, hanging_run = start_group(pool, [missing, raising, *healthy, hanging], 9001)
+            outcomes = await gather_outcomes(runs)
+            assert hanging_run.task.cancel()
+            return outcomes
+
+    unavailable, failed, *results = asyncio.run(run())
+    assert group_sizes[0] == 6
+    assert isinstance(unavailable, ProgramUnavailableError)
+    assert isinstance(failed, BatchFailedError)
+    assert_lone_results(healthy, results, 9001)
+
+
+def test_members_are_charged_the_link_nodes_time_once(programs, tmp_path, group_sizes):
+    async def run():
+        async with start_pool(tmp_path, counts=(4, 1, 1)) as pool:
+            (pid,) = list_pids(pool, "link")
+            start_ns = sample_process(pid).cpu_ns
+            runs = start_group(pool, programs, 50_000)
+            results = await gather_outcomes(runs)
+            return runs, results, sample_process(pid).cpu_ns - start_ns
+
+    runs, results, used_ns = asyncio.run(run())
+    assert group_sizes == [4]
+    assert_lone_results(programs, results, 50_000)
+    for batch, result in zip(runs, results, strict=True):
+        assert result.costs["link_cpu_ns"] == pytest.approx(used_ns / 4, rel=0.2)
+        assert batch.cpu_ns == sum(n for name, n in result.costs.items() if "cpu" in name)
+
+
+def test_cancelled_member_and_killed_node_change_no_other_result(programs, tmp_path, group_sizes):
+    async def run():
+        async with start_pool(tmp_path, counts=(4, 1, 1)) as pool:
+            (pid,) = list_pids(pool, "link")
+            os.kill(pid, signal.SIGSTOP)
+            cancelled, *runs = start_group(pool, programs, 50_000)
+            await wait_until(lambda: group_sizes)
+            os.kill(pid, signal.SIGKILL)
+            while len(group_sizes) < 2:
+                await asyncio.sleep(0)
+            time.sleep(0.01)  # The node starts, and this coordinator hears of no result.
+            assert cancelled.task.cancel()
+            return await gather_outcomes(runs)
+
+    results = asyncio.run(run())
+    assert group_sizes == [4, 4]
+    assert_lone_results(programs[1:], results, 50_000)
+
+
+def test_cpu_time_is_visible_before_any_shot_is_decoded(tmp_path, monkeypatch):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    program = build_program(tmp_path / "program", decoder="plugin:looping")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            (batch,) = start_group(pool, [program], 64)
+            await wait_until(lambda: batch.cpu_ns > 1e9)
+            used_ns = sum(sample_process(process.pid).cpu_ns for process in pool.list_processes())
+            batch.task.cancel()
+            await gather_outcomes([batch])
+            assert 1e9 < batch.cpu_ns <= used_ns
+            assert batch.decoded_shot_count == 0
+
+    asyncio.run(run())
