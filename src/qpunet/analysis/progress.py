@@ -1,7 +1,9 @@
 """Progress on stderr: a bar where Rich can draw one, and otherwise occasional lines."""
 
 import contextlib
+import datetime
 import importlib.util
+import math
 import sys
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
@@ -14,7 +16,6 @@ from rich.progress import (
     TaskProgressColumn,
     TextColumn,
     TimeElapsedColumn,
-    TimeRemainingColumn,
 )
 
 from qpunet.analysis.formatting import make_printable
@@ -36,7 +37,6 @@ class _ProgressBar:
             BarColumn(bar_width=20),
             TaskProgressColumn(),
             TimeElapsedColumn(),
-            TimeRemainingColumn(),
             TextColumn("{task.description}", markup=False),
             console=self._console,
             transient=True,
@@ -75,6 +75,8 @@ def _describe_progress(progress: Mapping[str, Any]) -> str:
     if decoded_count := progress.get("uncommitted_shots"):
         text += f", {decoded_count:,} more decoded"
     text += f"; {', '.join(counts)}"
+    if seconds := progress.get("remaining_seconds"):
+        text += f"; about {datetime.timedelta(seconds=math.ceil(min(seconds, 1e10)))} left"
     if count := progress.get("active_estimate_count"):
         text += f"; estimating {count}, {_count_runs(progress)[0]:,} runs committed"
     if progress["state"] == "queued":

@@ -33,6 +33,7 @@ class SweepSummary(BaseModel):
     """A sweep's state, which is `running` until its estimates have ended too.
 
     `submitted_at` is Unix time. `shots_per_second` covers about the last minute.
+    `remaining_seconds` forecasts the rest of the sampling from that minute's use of CPU time.
     """
 
     sweep_id: str
@@ -47,6 +48,7 @@ class SweepSummary(BaseModel):
     reused_shots: int
     remaining_shots: int
     shots_per_second: float | None
+    remaining_seconds: float | None
     active_estimate_count: int
 
 

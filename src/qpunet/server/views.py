@@ -16,8 +16,8 @@ from qpunet.scheduler.protocol import Empty
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
-from qpunet.server.shot_rates import ShotRates
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
+from qpunet.server.sweep_forecasts import SweepForecasts
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
 
@@ -41,7 +41,7 @@ class SweepViews:
         self._host = host
         self._snapshots = SnapshotReader(host)
         self._results = ResultCache(host)
-        self._rates = ShotRates(host)
+        self._forecasts = SweepForecasts(host)
         self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
         self._scheduler_status = SchedulerStatus()
         self._scheduler_status_time = -math.inf
@@ -63,7 +63,7 @@ class SweepViews:
             "committed_shots": sweep.committed_shots,
             "reused_shots": sweep.reused_shots,
             "remaining_shots": remaining_shots if sweep.is_sampling else 0,
-            "shots_per_second": self._rates.get_rate(sweep),
+            **self._forecasts.summarize_speed(sweep),
             "active_estimate_count": sweep.active_estimate_count,
         }
 

@@ -1,0 +1,38 @@
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.server.sweep_forecasts import SweepForecast
+from tests.support.ledger_entries import (
+    BATCH_SIZE,
+    create_batch,
+    create_plan,
+    create_sweep,
+    get_key,
+)
+from tests.support.ledger_state import ledger  # noqa: F401
+
+DISTANCES = (3, 5, 15)
+
+
+@pytest.mark.parametrize(("max_errors", "planned_count"), [(None, 1), (None, 3), (5, 3)])
+def test_time_left_follows_the_cost_of_the_remaining_shots(ledger, max_errors, planned_count):  # noqa: F811
+    """One core samples. A batch takes distance^3 seconds, twice the prediction, and has 1 error."""
+    sweep = create_sweep("a", shots=10 * BATCH_SIZE, max_errors=max_errors)
+    texts = (json.dumps({"circuit": {"distance": distance}}) for distance in DISTANCES)
+    specs = [replace(sweep.configurations[0], configuration_json=text) for text in texts]
+    ledger.apply(sweep := replace(sweep, configurations=specs))
+    forecast, now = SweepForecast(ledger.state, ledger.state.sweeps[sweep.sweep_id]), 0
+    for index, distance in enumerate(DISTANCES[:planned_count]):
+        entry = create_plan(get_key(sweep, index))
+        summary = json.dumps({"cpu_s_per_shot": {"sampling": distance**3 / BATCH_SIZE / 2}})
+        ledger.apply(replace(entry, plan=replace(entry.plan, summary_json=summary)))
+        forecast.record_change(ledger.state, entry.key, now)
+    for index, distance in enumerate(DISTANCES[: 3 if max_errors else 1]):
+        entry, now = create_batch(get_key(sweep, index), 0), now + distance**3
+        costs = {"qpu_cpu_ns": distance**3 * 10**9, "link_bytes": 10**12}
+        ledger.apply(replace(entry, result=replace(entry.result, costs=costs)))
+        forecast.record_change(ledger.state, entry.key, now)
+    _, seconds = forecast.summarize_speed(ledger.state.sweeps[sweep.sweep_id], now)
+    assert seconds == pytest.approx((max_errors or 10) * sum(d**3 for d in DISTANCES) - now)
