@@ -2,10 +2,18 @@ import re
 from xml.etree import ElementTree
 
 import pytest
+import stim
 from playwright.sync_api import expect
 
 from qpunet import Sweep
-from tests.support.browser import download_file, measure_overflow, open_page, read_traces
+from tests.support.browser import (
+    IN_EACH_BROWSER,
+    download_file,
+    measure_overflow,
+    open_page,
+    read_traces,
+)
+from tests.support.cluster import wait_until
 from tests.support.results import BASES, SURFACE_CODE, build_results
 
 MARKUP = "</script><img src=x onerror=window.injected=1><a href='//x'>$title</a>"
@@ -13,11 +21,31 @@ IS_INSIDE = """(elements, selector) => elements.map((element) => {
   const [inner, outer] = [element, element.closest(selector)].map((e) => e.getBoundingClientRect());
   return inner.top >= outer.top && inner.bottom <= outer.bottom && inner.right <= outer.right + 1;
 })"""
+LIST_SPLIT_NUMBERS = r"""() => {
+  const walker = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT);
+  const [range, numbers] = [new Range(), []];
+  for (let node; (node = walker.nextNode()); ) {
+    for (const match of node.data.matchAll(/\d[\d.,]*\d(e-\d+)?/g)) {
+      range.setStart(node, match.index);
+      range.setEnd(node, match.index + match[0].length);
+      if (node.parentElement instanceof HTMLElement && range.getClientRects().length > 1) {
+        numbers.push(match[0]);
+      }
+    }
+  }
+  return numbers;
+}"""
+COUNT_OVERLAPS = """(elements) => {
+  const boxes = elements.map((element) => element.getBoundingClientRect());
+  const hasOverlap = (a, b) =>
+    a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+  return boxes.filter((a, index) => boxes.slice(0, index).some((b) => hasOverlap(a, b))).length;
+}"""
 
 
 @pytest.fixture
-def page():
-    with open_page("file:") as page:
+def page(request):
+    with open_page("file:", getattr(request, "param", "chromium")) as page:
         yield page
 
 
@@ -44,6 +72,7 @@ def export_svg_text(page, chart_id):
     return " ".join(ElementTree.fromstring(content).itertext())
 
 
+@IN_EACH_BROWSER
 def test_report_compares_cuts(page, open_report):
     axes = {"link.fidelity": [0.95, 0.99], "case": list_cuts("abc")}
     outcomes = [(200, 10), (100, 30), "needs 40 ebits", (0, 10), (0, 30, 0.5), (50, 20)]
@@ -66,7 +95,7 @@ def test_report_compares_cuts(page, open_report):
     assert len({trace["marker"]["size"][1] for trace in bounds}) == 2
     assert [t["name"] for t in traces if t.get("yaxis") and t["y"][0]] == ["c"]
 
-    page.select_option("#group", label="fidelity=0.99")
+    page.get_by_label("link.fidelity", exact=True).select_option(label="0.99")
     expect(page.locator("#ranking")).to_contain_text("#3 cannot be told apart from #4")
     page.locator("#ranking tr[tabindex]").nth(2).press("Enter")
     expect(page.locator("#detail h2")).to_contain_text("#5")
@@ -81,7 +110,6 @@ def test_curves_follow_the_chosen_keys_and_export_what_is_visible(page, open_rep
     page.select_option("#x", "circuit.distance")
     page.select_option("#y", "rate")
     page.get_by_label("circuit", exact=True).select_option(label="surface_code:rotated_memory_x+z")
-    page.get_by_label("qpu.t2", exact=True).select_option(label="a series for each")
     page.reload()
     x, y = read_traces(page, "curves")["t2=10 s"]
     assert (x, y) == ([3, 5, 7], pytest.approx([0.0199, 0.001999, 2e-6]))
@@ -91,11 +119,11 @@ def test_curves_follow_the_chosen_keys_and_export_what_is_visible(page, open_rep
     page.set_viewport_size({"width": 1000, "height": 900})
     expect(page.locator("#curves .main-svg").first).to_have_attribute("width", re.compile(r"^9"))
     text = export_svg_text(page, "curves")
-    for part in ("per shot against circuit.distance", "x+z", "fidelity=0.97", "10,000 committed"):
+    for part in ("per shot against code distance", "x+z", "fidelity=0.97", "10,000 committed"):
         assert part in text
     assert "estimated" in text and "t2=10 s" in text and "t2=1 s" not in text
     name, content = download_file(page, page.get_by_role("button", name="PNG").first)
-    assert "circuit.distance" in name and content.startswith(b"\x89PNG")
+    assert "code-distance" in name and content.startswith(b"\x89PNG")
 
 
 def test_estimated_references_and_changes_of_plan_are_marked(page, open_report):
@@ -143,9 +171,11 @@ def test_printing_shows_every_row_and_column(page, open_report):
     page.evaluate("dispatchEvent(new Event('beforeprint'))")
     last_cells = page.locator("#ranking tr[tabindex] td:last-child")
     assert last_cells.evaluate_all(IS_INSIDE, ".card") == [True] * 60
+    assert page.evaluate(LIST_SPLIT_NUMBERS) == []
     assert measure_overflow(page) <= 0
 
 
+@IN_EACH_BROWSER
 def test_report_draws_real_plans(page, open_report):
     plans = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 3}).plan()
     (result,) = plans.configurations
@@ -162,6 +192,83 @@ def test_report_draws_real_plans(page, open_report):
     expect(summary.locator("progress")).to_have_count(len(faults) + len(result["links"]))
 
 
+def build_threshold_results():
+    axes = {"circuit.generator": BASES, "qpu.t2": [1, 2, 3], "circuit.distance": [3, 5]}
+    sweep = build_sweep(axes | {"link.fidelity": [0.9, 0.99, 0.999, 0.9999, 1]})
+    return build_results(sweep, [(count,) for count in (500, 50, 20, 10, 5)] * 12)
+
+
+@IN_EACH_BROWSER
+def test_filters_are_independent_and_apply_everywhere_by_keyboard_alone(page, open_report):
+    def press_tab_until(selector):
+        for _ in range(40):
+            page.keyboard.press("Tab")
+            if page.evaluate("selector => document.activeElement.matches(selector)", selector):
+                return
+        pytest.fail(f"Tab does not reach {selector}")
+
+    open_report(build_threshold_results())
+    for key in ("circuit", "qpu.t2"):
+        press_tab_until(f'[id="at.{key}"]')
+        page.keyboard.press("End")
+    chosen = page.locator("#filters option:checked")
+    expect(chosen).to_have_text([BASES[0] + "+z", "3 s", "all", "all"])
+    expect(page.locator("#ranking tr[tabindex]")).to_have_count(10)
+    expect(page.locator("#fits .factor")).to_have_count(5)
+    expect(page.locator("#fits")).to_contain_text("x+z, t2=3 s")
+    assert len(read_traces(page, "curves")) == 2
+
+    press_tab_until('[id="row 21+51"]')
+    page.keyboard.press("Space")
+    expect(page.locator("h2")).to_contain_text(["#21: ", "#51: "])
+    expect(page.locator("tr:focus")).to_contain_text("50 + 50")
+    assert read_traces(page, "faults")["circuit"][0][:2] == ["#20", "#50"]
+    press_tab_until("#detail summary")
+
+
+@IN_EACH_BROWSER
+def test_link_shows_its_row(page, tmp_path):
+    build_threshold_results().write_files(tmp_path)
+    page.goto((tmp_path / "report.html").as_uri() + "#selected=57")
+    expect(page.locator("#detail h2")).to_contain_text("#57")
+    expect(page.locator('[id="row 57"]')).to_be_in_viewport(ratio=0.5)
+
+
+@IN_EACH_BROWSER
+def test_fidelity_axes_have_readable_labels(page, open_report):
+    page.set_viewport_size({"width": 600, "height": 800})
+    open_report(build_threshold_results())
+    ticks = page.locator("#curves .xtick text")
+    assert ticks.count() > 1 and ticks.evaluate_all(COUNT_OVERLAPS) == 0
+    page.select_option("#x", "infidelity")
+    expect(ticks).to_have_text(["0.0001", "0.001", "0.01", "0.1"])
+    assert page.locator("#curves .plot").evaluate("plot => plot.layout.xaxis.type") == "log"
+    expect(page.locator("#curves")).to_contain_text("F = 1 is not drawn")
+
+
+def test_swipe_over_a_plot_scrolls_the_page(tmp_path):
+    build_threshold_results().write_files(tmp_path)
+    options = {"viewport": {"width": 360, "height": 740}, "has_touch": True, "is_mobile": True}
+    with open_page("file:", **options) as page:
+        page.goto((tmp_path / "report.html").as_uri())
+        area = page.locator("#curves .nsewdrag").first
+        area.scroll_into_view_if_needed()
+        box, start = area.bounding_box(), page.evaluate("scrollY")
+        session = page.context.new_cdp_session(page)
+        for step, kind in enumerate(["touchStart", *["touchMove"] * 10]):
+            point = {"x": box["x"] + 100, "y": box["y"] + 200 - 15 * step}
+            session.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": [point]})
+        wait_until(lambda: page.evaluate("scrollY") > start + 100)
+
+
+def test_map_without_coordinates_labels_every_qubit(page, open_report):
+    circuit = stim.Circuit("".join(f"CX {i} {i + 1}\n" for i in range(39)) + "M 0")
+    open_report(Sweep(circuit=circuit, network={"qpu_count": 4}).plan())
+    labels = page.locator("#map .textpoint text")
+    expect(labels).to_have_text([*map(str, [*range(40), *range(4)])])
+    assert labels.evaluate_all(COUNT_OVERLAPS) == 0
+
+
 def test_users_text_stays_text(page, open_report, tmp_path):
     circuits = [{"path": tmp_path / f"{i}.stim", "name": n} for i, n in enumerate((MARKUP, "a"))]
     for index, circuit in enumerate(circuits):
@@ -169,7 +276,7 @@ def test_users_text_stays_text(page, open_report, tmp_path):
     axes = {"circuit": circuits, "case": list_cuts([MARKUP, "b"])}
     sweep = Sweep(name=MARKUP, network={"qpu_count": 2}, sweep=axes)
     open_report(build_results(sweep, [(1,), (2,), (3,), MARKUP]))
-    page.select_option("#group", "all")
+    page.select_option("#scope", "all")
     expect(page.locator("h1")).to_have_text(MARKUP)
     expect(page.locator("#curves .legend")).to_contain_text(MARKUP)
     assert page.locator("main img, main a").count() == 0

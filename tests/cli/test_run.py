@@ -1,6 +1,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -67,3 +68,15 @@ def test_interrupted_plan_leaves_no_process(tmp_path):
     assert process.returncode == 130
     assert len(descendants) >= 2
     wait_until(lambda: not any(map(is_alive, descendants)))
+
+
+def test_command_in_the_report_works_after_the_local_cluster_has_stopped(tmp_path):
+    path, output = tmp_path / "sweep.toml", tmp_path / "my results"
+    path.write_text(
+        'circuit = { generator = "repetition_code:memory", distance = 5, noise = 1e-4 }\n'
+        'shots = 100\nnetwork.qpu_count = 2\n[sweep]\n"qpu.t1" = [10, 1000]'
+    )
+    read_json_output("run", path, "--output", output, "--hosts", 1, "--cores", 2)
+    command = re.search(r"`qpunet (estimate [^`]+)`", (output / "report.html").read_text())[1]
+    results = read_json_output(*shlex.split(command))
+    assert any(result["estimate"] for result in results["configurations"])

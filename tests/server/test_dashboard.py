@@ -4,7 +4,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.browser import download_file, measure_overflow, open_page
+from tests.support.browser import IN_EACH_BROWSER, download_file, measure_overflow, open_page
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.commands import run_qpunet
 
@@ -12,8 +12,8 @@ pytestmark = pytest.mark.xdist_group("shared_cluster")
 
 
 @pytest.fixture
-def page():
-    with open_page("http://127.0.0.1:") as page:
+def page(request):
+    with open_page("http://127.0.0.1:", getattr(request, "param", "chromium")) as page:
         page.on("dialog", lambda dialog: dialog.accept())
         yield page
 
@@ -24,6 +24,23 @@ def open_dashboard(page, client, fragment=""):
 
 def wait_for_change(locator):
     expect(locator).not_to_have_text(locator.text_content())
+
+
+def read_y_range(page, chart_id):
+    return page.locator(f"#{chart_id} .plot").evaluate("plot => plot.layout.yaxis.range")
+
+
+def zoom_plot(page, chart_id):
+    """Drag a rectangle over a chart, and return its new y range."""
+    area, full_range = page.locator(f"#{chart_id} .nsewdrag"), read_y_range(page, chart_id)
+    area.scroll_into_view_if_needed()
+    box = area.bounding_box()
+    page.mouse.move(box["x"] + 50, box["y"] + 50)
+    page.mouse.down()
+    page.mouse.move(box["x"] + 200, box["y"] + 200, steps=3)
+    page.mouse.up()
+    assert read_y_range(page, chart_id) != full_range
+    return read_y_range(page, chart_id)
 
 
 def test_dashboard_follows_cancels_and_downloads_a_sweep(shared_cluster, page):
@@ -44,18 +61,11 @@ def test_dashboard_follows_cancels_and_downloads_a_sweep(shared_cluster, page):
         wait_for_change(page.locator("#queue"))
         page.keyboard.press("Enter")
 
-        area, plot = page.locator("#occupancy .nsewdrag"), page.locator("#occupancy .plot")
-        area.scroll_into_view_if_needed()
-        box = area.bounding_box()
-        page.mouse.move(box["x"] + 50, box["y"] + 50)
-        page.mouse.down()
-        page.mouse.move(box["x"] + 200, box["y"] + 200, steps=3)
-        page.mouse.up()
-        zoomed_range = plot.evaluate("plot => plot.layout.yaxis.range")
+        zoomed_range = zoom_plot(page, "occupancy")
         wait_for_change(page.locator("#ranking"))
         page.set_viewport_size({"width": 1300, "height": 900})
         wait_for_change(page.locator("#ranking"))
-        assert plot.evaluate("plot => plot.layout.yaxis.range") == zoomed_range != [0, 1.02]
+        assert read_y_range(page, "occupancy") == zoomed_range
 
         page.get_by_role("button", name="Cancel").click()
         expect(page.locator("#ranking")).to_contain_text("cancelled")
@@ -105,6 +115,56 @@ def test_queue_position_changes_without_a_new_revision(shared_cluster, page):
     expect(page.locator("#ranking")).to_contain_text("queue position 7")
 
 
+@IN_EACH_BROWSER
+def test_refresh_keeps_the_details_and_the_zoom_when_the_ranks_change(shared_cluster, page):
+    client = shared_cluster.client
+    sweep_id = client.run(create_sweep(sweep={"link.fidelity": [0.8, 0.99]})).sweep_id
+    overview = client.request("GET", f"/v1/sweeps/{sweep_id}/comparison").json()
+    open_dashboard(page, client, f"sweep={sweep_id}")
+    expect(page.locator("#detail h2")).to_contain_text("#1")
+    zoomed_range = zoom_plot(page, "map")
+
+    overview["comparison"]["groups"][0]["ranking"].reverse()
+    overview["comparison"]["fixed_label"] = "new caption"
+    progress = client.get_progress(sweep_id) | {"revision": "next"}
+    page.route("**/comparison", lambda route: route.fulfill(json=overview))
+    page.route("**/progress", lambda route: route.fulfill(json=progress))
+    expect(page.locator("#map")).to_contain_text("new caption")
+    with page.expect_request("**/progress"):
+        expect(page.locator("#ranking tr[tabindex]").first).to_have_id("row 0")
+    assert "#1" in page.locator("#detail h2").text_content()
+    assert read_y_range(page, "map") == zoomed_range
+
+
+def test_estimates_show_their_progress(shared_cluster, page):
+    client = shared_cluster.client
+    circuit = {"generator": "repetition_code:memory", "distance": 5, "rounds": 2, "noise": 1e-4}
+    axes = {"qpu.t2": [1, 2]}
+    sweep = create_sweep(circuit=circuit, shots=100, estimate={"precision": 3}, sweep=axes)
+    sweep_id = client.run(sweep).sweep_id
+    open_dashboard(page, client, f"sweep={sweep_id}")
+    expect(page.locator("#progress")).to_contain_text("2 of 2 done")
+    progress = client.get_progress(sweep_id)
+    progress["configurations"][1]["estimate"].update(
+        state="running", run_count=5, target_run_count=12
+    )
+    page.route("**/progress", lambda route: route.fulfill(json=progress))
+    expect(page.locator("#ranking")).to_contain_text("estimate running: 5 of 12 runs")
+    expect(page.locator("#progress")).to_contain_text("1 of 2 done")
+
+
+def test_error_banners_clear_when_the_host_answers_again(shared_cluster, page):
+    client = shared_cluster.client
+    open_dashboard(page, client, f"sweep={client.run(create_sweep()).sweep_id}")
+    expect(page.locator("#detail")).to_be_visible()
+    page.context.set_offline(True)
+    page.get_by_text("Download results.csv").click()
+    expect(page.locator("#message")).to_contain_text(re.compile("Could not download.*is stale"))
+    page.context.set_offline(False)
+    expect(page.locator("#message")).to_be_hidden()
+
+
+@IN_EACH_BROWSER
 def test_wrong_tokens_and_sign_out_lead_to_the_form(shared_cluster, page):
     settings = shared_cluster.client.settings
     page.goto(settings.endpoints[0])

@@ -7,15 +7,21 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 _TIMEOUT_MS = 120_000
-_ARGUMENTS = ["--disable-gpu", "--disable-quic"]
+IN_EACH_BROWSER = pytest.mark.parametrize("page", ["chromium", "firefox"], indirect=True)
+_LAUNCH_OPTIONS = {
+    "chromium": {"args": ["--disable-gpu", "--disable-quic"]},
+    "firefox": {"channel": "moz-firefox"},  # An unpatched Firefox, through WebDriver BiDi.
+}
+_ALTERNATIVE_PROGRAMS = {"chromium": "chromium-browser", "firefox": "firefox-esr"}
+_PAGE_OPTIONS = {"viewport": {"width": 1400, "height": 900}}
 
 
 @contextlib.contextmanager
-def open_page(allowed_prefix):
+def open_page(allowed_prefix, browser_name="chromium", **page_options):
     """Yield a page. Fail if a script raises, or if it requests a URL without `allowed_prefix`."""
-    executable = shutil.which("chromium") or shutil.which("chromium-browser")
+    executable = shutil.which(browser_name) or shutil.which(_ALTERNATIVE_PROGRAMS[browser_name])
     if executable is None:
-        pytest.skip("chromium is not on PATH")
+        pytest.skip(f"{browser_name} is not on PATH")
     problems = []
 
     def check_request(request):
@@ -24,10 +30,11 @@ def open_page(allowed_prefix):
 
     expect.set_options(timeout=_TIMEOUT_MS)
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=executable, args=_ARGUMENTS)
-        page = browser.new_page(viewport={"width": 1400, "height": 900})
+        options = _LAUNCH_OPTIONS[browser_name]
+        browser = playwright[browser_name].launch(executable_path=executable, **options)
+        page = browser.new_page(**_PAGE_OPTIONS | page_options)
         page.set_default_timeout(_TIMEOUT_MS)
-        page.on("pageerror", problems.append)
+        page.on("pageerror", lambda error: problems.append(error))
         page.on("request", check_request)
         yield page
         browser.close()

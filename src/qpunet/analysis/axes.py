@@ -64,38 +64,40 @@ def _describe_curve(curve: Sequence[Row], key: str) -> str:
     return text if key == "circuit" else f"{shorten_key(key)}={text}"
 
 
-def _build_filters(curves: Sequence[Sequence[Row]], keys: Sequence[str]) -> dict[str, list[str]]:
+def _name_curves(curves: Sequence[Sequence[Row]], keys: Sequence[str]) -> dict[str, list[str]]:
     """Return each curve's text for the keys that tell curves apart.
 
-    The text of a key that adds no distinction joins that of the filter which determines it.
+    The text of a key that adds no distinction joins that of the key which determines it.
     """
     columns = {key: [_describe_curve(curve, key) for curve in curves] for key in keys}
     counts = {key: len(set(column)) for key, column in columns.items()}
-    filters: dict[str, list[str]] = {}
+    texts_by_key: dict[str, list[str]] = {}
     names: list[tuple[str, ...]] = [()] * len(curves)
     for key in sorted(keys, key=lambda k: (k != DISTANCE_KEY, counts[k], k != "label")):
         column = columns[key]
         if not is_function(zip(names, column, strict=True)):
-            filters[key] = [text or f"no {shorten_key(key)}" for text in column]
+            texts_by_key[key] = [text or f"no {shorten_key(key)}" for text in column]
             names = [(*name, text) for name, text in zip(names, column, strict=True)]
         elif counts[key] > 1:
-            owners = [k for k in filters if is_function(zip(filters[k], column, strict=True))]
+            owners = [
+                k for k in texts_by_key if is_function(zip(texts_by_key[k], column, strict=True))
+            ]
             if owners and owners[0] != "label":
-                pairs = zip(filters[owners[0]], column, strict=True)
-                filters[owners[0]] = [", ".join(filter(None, pair)) for pair in pairs]
-    return filters
+                pairs = zip(texts_by_key[owners[0]], column, strict=True)
+                texts_by_key[owners[0]] = [", ".join(filter(None, pair)) for pair in pairs]
+    return texts_by_key
 
 
 def _build_axis(rows: Sequence[Row], key: str, varying_keys: Sequence[str]) -> Document:
     curves = _trace_curves(rows, key)
-    filters = _build_filters(curves, [other for other in varying_keys if other != key])
+    texts_by_key = _name_curves(curves, [other for other in varying_keys if other != key])
     changes = [c for v in curves if key in CONTINUOUS_KEYS for c in list_plan_changes(v, key)]
     return {
         "key": key,
-        "filter_keys": list(filters),
+        "naming_keys": list(texts_by_key),
         "curves": [
             {
-                "values": {name: texts[index] for name, texts in filters.items()},
+                "values": {name: texts[index] for name, texts in texts_by_key.items()},
                 "indices": [row.index for row in curve],
             }
             for index, curve in enumerate(curves)

@@ -55,7 +55,8 @@ def _build_fit(fit: Document) -> Iterator[RenderableType]:
         return [
             format_parameter(x_key, points[0]["x"]) if x_key else "",
             *(cells.get(distance, MISSING) for distance in fit["distances"]),
-            _format_fitted_value(factors.get(points[0]["x"])),
+            _format_fitted_value(factor := factors.get(points[0]["x"])),
+            _format_fitted_value(factor, "sampling_interval"),
         ]
 
     if fit["label"]:
@@ -64,7 +65,12 @@ def _build_fit(fit: Document) -> Iterator[RenderableType]:
     shots = " to ".join(f"{count:,}" for count in dict.fromkeys([counts[0], counts[-1]]))
     yield Text(f"Logical error rate per {unit}; {shots} committed shots each")
     distances = (f"d={distance}" for distance in fit["distances"])
-    headers = [shorten_key(x_key or ""), *distances, f"suppression per {unit}"]
+    headers = [
+        shorten_key(x_key or ""),
+        *distances,
+        f"suppression per {unit}",
+        "sampling error alone",
+    ]
     yield build_table(headers, map(format_cells, group_by(fit["points"], lambda p: p["x"])))
     if x_key:
         yield from map(Text, _describe_thresholds(fit))

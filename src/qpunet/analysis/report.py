@@ -18,6 +18,7 @@ VIEW_SCRIPTS = (
     "elements.js",
     "page.js",
     "plots.js",
+    "filters.js",
     "rate_charts.js",
     "plan_charts.js",
     "curve_view.js",

@@ -13,8 +13,8 @@ from scipy.special import chdtrc, ndtr
 from qpunet.arrays import Array
 
 NORMAL_QUANTILE = 1.959964
-ASSUMED_SCATTER = 0.2
-"""For two distances, whose line has no residuals."""
+ASSUMED_SCATTER = 0.4
+"""For two distances, whose line has no residuals. It is the median over cut surface codes."""
 
 _TAIL_PROBABILITY = 0.025
 _SCATTER_GRID = np.concatenate([[0], np.geomspace(1e-4, 30, 127)])

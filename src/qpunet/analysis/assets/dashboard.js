@@ -3,6 +3,7 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const STALE_AFTER_MS = 5000;
+const MIN_ERROR_DISPLAY_MS = 6000;
 
 const dashboard = {
   cluster: null,
@@ -12,6 +13,7 @@ const dashboard = {
   refreshedAt: null,
   staleReason: "",
   actionError: "",
+  actionEndedAt: 0,
   requestRefresh: () => {},
 };
 
@@ -24,6 +26,8 @@ function changeQuery(changes) {
 async function runAction(description, action) {
   dashboard.actionError = "";
   await action().catch((error) => (dashboard.actionError = `Could not ${description}: ${describeFailure(error)}.`));
+  dashboard.actionEndedAt = performance.now();
+  renderPage();
   dashboard.requestRefresh();
 }
 
@@ -42,9 +46,12 @@ async function refreshSweep(sweepId) {
   if (progress.revision !== previous?.progress.revision) {
     const [overview] = await Promise.all([fetchDocument(`${path}/comparison`), window.Plotly ?? loadPlotly()]);
     view.setOverview(overview);
-  } else {
+  }
+  for (const { index, reason, estimate } of progress.configurations) {
+    const result = view.overview.results.configurations[index];
     // A reason holds the queue position, which other sweeps change without a new revision.
-    for (const { index, reason } of progress.configurations) view.sweep.getRow(index).reason = reason;
+    if (progress.revision === previous?.progress.revision) result.reason = reason;
+    if (result.estimate) Object.assign(result.estimate, estimate);
   }
   dashboard.sweep = { sweepId, view, progress };
 }
@@ -56,6 +63,7 @@ async function refreshData() {
   if (sweepId) await refreshSweep(sweepId);
   else [dashboard.queue, dashboard.history] = await Promise.all(["queue", "history"].map(fetchSweepList));
   Object.assign(dashboard, { refreshedAt: new Date(), staleReason: "" });
+  if (performance.now() > dashboard.actionEndedAt + MIN_ERROR_DISPLAY_MS) dashboard.actionError = "";
 }
 
 /** A page can call only its own host, so it offers the same view on the others. */

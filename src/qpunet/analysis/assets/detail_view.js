@@ -30,9 +30,9 @@ function listFigures(result) {
   ];
 }
 
-function createDetailCharts(result, fixed) {
+function createDetailCharts(result, fixed, suffix) {
   const qpuOptions = Object.entries(QPU_FIGURES).filter(([key]) => buildQpuChart(result, key));
-  const [qpuKey, qpuControl] = createChoice("qpu", "Figure", qpuOptions);
+  const [qpuKey, qpuControl] = createChoice(`qpu${suffix}`, "Figure", qpuOptions);
   const [shots, pilot] = [describeShots([result]), "Predicted by the plan's pilot run"];
   const charts = [
     ["map", "Partition and links", buildPartitionMap(result), `Initial placement. ${shots}`],
@@ -42,24 +42,27 @@ function createDetailCharts(result, fixed) {
     ["outcomes", "Outcomes", buildOutcomeChart(result), shots],
   ];
   return charts.map(([id, title, figure, note, controls]) =>
-    createChart(id, title, { title, fixed, note, ...figure }, { controls }),
+    createChart(id + suffix, title, { title, fixed, note, subject: result.index, ...figure }, { controls }),
   );
 }
 
-function createDetailView({ comparison, getRow }, result) {
-  const [{ label }, { reason }] = [getRow(result.index), result];
+/** `position` is 1 for the Z basis of X plus Z, and otherwise 0. */
+function createDetailView({ comparison, getRow, onSelect }, result, position) {
+  const [{ label, indices }, { reason }, suffix] = [getRow(result.index), result, position ? "-z" : ""];
+  const pooledRuns = indices.filter((index) => index !== result.index).map((index) => createButton(`#${index}`, () => onSelect(index)));
   const formatValue = (value) => (Array.isArray(value) ? JSON.stringify(value).slice(0, 200) : `${value ?? MISSING}`);
   const parameters = Object.entries(result.parameters).map(([key, value]) => [key, formatValue(value)]);
   return createElement(
     "section",
-    { id: "detail" },
+    { id: `detail${suffix}` },
     createElement("h2", {}, `Configuration #${result.index}${label && `: ${label}`}`),
     createBlock(
       "card",
       reason && createElement("p", { className: "alert" }, reason),
+      pooledRuns.length > 0 && createBlock("controls", "Its row also pools", pooledRuns),
       createDefinitionList(listFigures(result)),
       createElement("details", {}, createElement("summary", {}, "Parameters"), createDefinitionList(parameters)),
     ),
-    createBlock("grid", createDetailCharts(result, [label, comparison.fixed_label].filter(Boolean).join(", "))),
+    createBlock("grid", createDetailCharts(result, [label, comparison.fixed_label].filter(Boolean).join(", "), suffix)),
   );
 }

@@ -2,10 +2,20 @@
 // difference to the page. Users' text enters a page only as text nodes.
 "use strict";
 
+const NUMBER_PATTERN = /(\d[\d.,]{0,24}(?:e[-+]?\d+)?)/;
+
+/** On paper, text wraps anywhere so that tables fit. Its numbers must not. */
+function protectNumbers(child) {
+  const createNumber = (textContent) => Object.assign(document.createElement("span"), { className: "number", textContent, properties: {} });
+  if (typeof child === "object") return child;
+  return String(child).split(NUMBER_PATTERN).map((part, index) => (index % 2 ? createNumber(part) : part));
+}
+
 /** Children may be nested in arrays. Those that are null, undefined or false are left out. */
 function createElement(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties, { properties });
-  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  const nodes = children.flat(Infinity).filter((child) => child != null && child !== false);
+  element.append(...(isPrinting && tag !== "option" ? nodes.flatMap(protectNumbers) : nodes));
   return element;
 }
 
@@ -58,6 +68,11 @@ function createTable(columns, rows, createRows = (_, cells) => createElement("tr
   const head = createElement("thead", {}, createElement("tr", {}, headers));
   const body = createElement("tbody", {}, rows.map((row) => createRows(row, createCells(row))));
   return createElement("div", { className: "scroll" }, createElement("table", {}, head, body));
+}
+
+/** Returns a row whose one cell is as wide as all `cells` of another row. */
+function createWideRow(properties, cells, ...content) {
+  return createElement("tr", properties, createElement("td", { colSpan: cells.length }, createBlock("wide", content)));
 }
 
 function createDefinitionList(entries) {

@@ -3,12 +3,23 @@
 "use strict";
 
 let isPrinting = false;
+let isScrollPending = true;
+
+/** After a link is opened, shows its row as soon as the row's details have loaded. */
+function scrollToLinkedRow() {
+  const row = document.querySelector('tr[aria-expanded="true"][aria-busy="false"]');
+  if (!isScrollPending || !row) return;
+  isScrollPending = false;
+  row.scrollIntoView({ block: "center" });
+  row.focus({ preventScroll: true });
+}
 
 function renderPage() {
   const oldPlots = document.querySelectorAll(".plot");
   patchChildren(document.querySelector("main"), [...createElement("main", {}, createPage()).childNodes]);
   oldPlots.forEach((plot) => plot.isConnected || Plotly.purge(plot));
   document.querySelectorAll(".plot").forEach(drawPlot);
+  scrollToLinkedRow();
 }
 
 function getSetting(name) {
@@ -22,6 +33,7 @@ function buildFragment(changes) {
 }
 
 function changeSettings(changes) {
+  if ("selected" in changes) isScrollPending = false;
   history.replaceState(null, "", buildFragment(changes));
   renderPage();
 }
@@ -38,7 +50,10 @@ function createChoice(name, title, options, fallback = options[0]?.[0], onChange
   return [value, options.length > 1 && createElement("label", { id: `${name} label` }, title, select)];
 }
 
-addEventListener("hashchange", renderPage);
+addEventListener("hashchange", () => {
+  isScrollPending = true;
+  renderPage();
+});
 addEventListener("resize", renderPage);
 for (const type of ["beforeprint", "afterprint"]) {
   addEventListener(type, () => {

@@ -2,8 +2,10 @@
 "use strict";
 
 const LINK_WIDTH_STEPS = 4;
-const MAX_LABELLED_QPUS = 128;
+const MAX_LABELLED_QPUS = 64;
 const MAX_LISTED_QUBITS = 12;
+const MAP_HEIGHT_PX = 520;
+const MIN_LABELLED_CELL_PX = 13;
 const MAX_OUTCOME_BARS = 64;
 
 function getQpuColor(qpu) {
@@ -21,23 +23,46 @@ function indexCoordinates({ partition, qubit_coordinates: axes }) {
   return axes && Object.fromEntries(listUsedQubits(partition).map(getEntry));
 }
 
-/** A QPU is at the centroid of its qubits if they have coordinates, else on a circle. */
-function locateQpus(qpuCount, qubitsByQpu, coordinates) {
-  const positions = Array.from({ length: qpuCount }, (_, qpu) => {
-    const angle = (2 * Math.PI * qpu) / qpuCount;
-    return [Math.sin(angle), -Math.cos(angle)];
-  });
-  if (!coordinates) return positions;
-  const averageAxis = (qubits, axis) => sumValues(qubits.map((q) => coordinates[q][axis])) / qubits.length;
+function locateOnCircle(index, count, radius, center = [0, 0]) {
+  const angle = (2 * Math.PI * index) / count;
+  return [center[0] - radius * Math.cos(angle), center[1] - radius * Math.sin(angle)];
+}
+
+function measureDistance(first, second) {
+  return Math.hypot(first[0] - second[0], first[1] - second[1]);
+}
+
+/**
+ * A map's layout has the qubits' `coordinates`, the QPUs' `positions`, and its width in qubits, `cellCount`.
+ * Here a QPU is at the centroid of its qubits. If two labels would then overlap, all are on a circle around the qubits.
+ */
+function layOutByCoordinates(qpuCount, qubitsByQpu, coordinates) {
+  const findCentroid = (qubits) => [0, 1].map((axis) => sumValues(qubits.map((q) => coordinates[q][axis])) / qubits.length);
   const allQubits = [...qubitsByQpu.values()].flat();
-  const center = [0, 1].map((axis) => averageAxis(allQubits, axis));
-  const measureOffset = (qubit) => Math.hypot(...center.map((value, axis) => coordinates[qubit][axis] - value));
-  const radius = allQubits.reduce((largest, qubit) => Math.max(largest, measureOffset(qubit)), 1);
-  return positions.map((direction, qpu) =>
-    center.map((value, axis) =>
-      qubitsByQpu.has(qpu) ? averageAxis(qubitsByQpu.get(qpu), axis) : value + radius * direction[axis],
-    ),
-  );
+  const center = findCentroid(allQubits);
+  const radius = 1.15 * allQubits.reduce((largest, qubit) => Math.max(largest, measureDistance(coordinates[qubit], center)), 1);
+  const circle = Array.from({ length: qpuCount }, (_, qpu) => locateOnCircle(qpu, qpuCount, radius, center));
+  const centroids = circle.map((position, qpu) => (qubitsByQpu.has(qpu) ? findCentroid(qubitsByQpu.get(qpu)) : position));
+  const minDistance = radius / Math.max(6, 2 * Math.sqrt(qpuCount));
+  const hasOverlap = centroids.some((a, qpu) => centroids.some((b, other) => other < qpu && measureDistance(a, b) < minDistance));
+  return { coordinates, positions: hasOverlap ? circle : centroids, cellCount: 2.2 * Math.sqrt(allQubits.length) };
+}
+
+/** Without coordinates, the QPUs form a circle, and each has a square block of its qubits outside it. */
+function layOutInBlocks(qpuCount, qubitsByQpu) {
+  const maxSide = Math.ceil(Math.sqrt(Math.max(1, ...[...qubitsByQpu.values()].map((qubits) => qubits.length))));
+  const blockRadius = 0.71 * maxSide + 0.5;
+  const radius = Math.max(1.5 * blockRadius + 1.5, blockRadius / Math.sin(Math.PI / Math.max(qpuCount, 2)));
+  const coordinates = {};
+  for (const [qpu, qubits] of qubitsByQpu) {
+    const [x, y] = locateOnCircle(qpu, qpuCount, radius);
+    const side = Math.ceil(Math.sqrt(qubits.length));
+    const top = y - (Math.ceil(qubits.length / side) - 1) / 2;
+    qubits.forEach((qubit, rank) => (coordinates[qubit] = [x - (side - 1) / 2 + (rank % side), top + Math.floor(rank / side)]));
+  }
+  const innerRadius = Math.min(radius - blockRadius - 0.5, 0.88 * radius);
+  const positions = Array.from({ length: qpuCount }, (_, qpu) => locateOnCircle(qpu, qpuCount, innerRadius));
+  return { coordinates, positions, cellCount: 2 * radius + maxSide + 2, hasQubitLabels: true };
 }
 
 function getLinkLoad(link) {
@@ -68,17 +93,22 @@ function describeQpu(qpu, qubits = []) {
   return `QPU ${qpu.qpu}: ${formatNumber(qpu.pairs_per_shot)} pairs per shot<br>${qubits.length} qubits: ${listed}`;
 }
 
-function buildQubitTrace(qubitsByQpu, partition, coordinates) {
-  const qubits = [...qubitsByQpu.values()].flat();
+function buildQubitTrace(partition, { coordinates, cellCount, hasQubitLabels }) {
+  const qubits = listUsedQubits(partition);
+  const adaptToWidth = (width) => {
+    const cellSize = Math.min((Math.min(width, MAP_HEIGHT_PX) - 50) / cellCount, 28);
+    const color = qubits.map((qubit) => getQpuColor(partition[qubit]));
+    return {
+      mode: hasQubitLabels && cellSize >= MIN_LABELLED_CELL_PX ? "markers+text" : "markers",
+      textfont: { size: Math.min(11, (1.5 * cellSize) / Math.max(2, String(qubits.at(-1)).length)), color: "black" },
+      marker: { color, size: Math.max(2, 0.9 * cellSize), symbol: hasQubitLabels ? "square" : "diamond" },
+    };
+  };
   return {
-    mode: "markers",
+    adaptToWidth,
     x: qubits.map((qubit) => coordinates[qubit][0]),
     y: qubits.map((qubit) => coordinates[qubit][1]),
-    marker: {
-      color: qubits.map((qubit) => getQpuColor(partition[qubit])),
-      size: Math.max(2, Math.min(14, 200 / Math.sqrt(qubits.length))),
-      symbol: "diamond",
-    },
+    text: qubits.map(String),
     hovertext: qubits.map((qubit) => `qubit ${qubit} on QPU ${partition[qubit]}`),
     hoverinfo: "text",
     showlegend: false,
@@ -89,26 +119,26 @@ function buildPartitionMap({ plan, qpus, links }) {
   if (!plan?.partition) return null;
   const qubitsByQpu = Map.groupBy(listUsedQubits(plan.partition), (qubit) => plan.partition[qubit]);
   const coordinates = indexCoordinates(plan);
-  const positions = locateQpus(qpus.length, qubitsByQpu, coordinates);
+  const layout = (coordinates ? layOutByCoordinates : layOutInBlocks)(qpus.length, qubitsByQpu, coordinates);
+  const { positions } = layout;
   const qpuTrace = {
     mode: qpus.length <= MAX_LABELLED_QPUS ? "markers+text" : "markers",
     x: positions.map(([x]) => x),
     y: positions.map(([, y]) => y),
     text: qpus.map(({ qpu }) => String(qpu)),
-    textfont: { size: qpus.length > 16 ? 9 : 12, weight: "bold", shadow: "auto" },
-    textposition: coordinates ? "top center" : "middle center",
+    textfont: { size: qpus.length > 16 ? 9 : 12, weight: "bold" },
     marker: {
-      color: "rgba(0, 0, 0, 0)",
-      size: Math.max(4, Math.min(28, 100 / Math.sqrt(qpus.length))),
+      color: "white",
+      size: Math.max(4, Math.min(22, 110 / Math.sqrt(qpus.length))),
       line: { color: qpus.map(({ qpu }) => getQpuColor(qpu)), width: 2 },
     },
     hovertext: qpus.map((qpu) => describeQpu(qpu, qubitsByQpu.get(qpu.qpu))),
     hoverinfo: "text",
     showlegend: false,
   };
-  const qubitTraces = coordinates ? [buildQubitTrace(qubitsByQpu, plan.partition, coordinates)] : [];
   return {
-    traces: [...buildLinkTraces(links, positions), ...qubitTraces, qpuTrace],
+    traces: [...buildLinkTraces(links, positions), buildQubitTrace(plan.partition, layout), qpuTrace],
+    axesHeight: MAP_HEIGHT_PX,
     layout: {
       xaxis: { visible: false },
       yaxis: { visible: false, scaleanchor: "x", autorange: "reversed" },

@@ -1,5 +1,6 @@
 // Draws and exports figures with Plotly. A figure is {title, fixed, note, traces, layout}: what it
-// shows, the values that it holds fixed, how to read it, and Plotly's arguments.
+// shows, the values that it holds fixed, how to read it, and Plotly's arguments. The zoom and the
+// hidden series last until the title or the optional `subject` changes.
 "use strict";
 
 const COLORS = [
@@ -12,6 +13,7 @@ const AXES_HEIGHT_PX = 380;
 const LINE_HEIGHT_PX = 16;
 const CHARACTER_WIDTH_PX = 6.8;
 const LEGEND_SYMBOL_WIDTH_PX = 50;
+const MARGINS_WIDTH_PX = 140;
 
 /** Plotly reads a subset of HTML in every label. */
 function escapeLabel(text) {
@@ -25,12 +27,26 @@ function wrapLabel(text, width) {
 }
 
 function buildAxis(title, options = {}) {
-  const style = { automargin: true, gridcolor: "#e8ebf0", zeroline: false, exponentformat: "power" };
+  const style = { automargin: true, ticklabelstandoff: 6, gridcolor: "#e8ebf0", zeroline: false, exponentformat: "power" };
   return { title: { text: escapeLabel(title), standoff: 10 }, ...style, ...options };
 }
 
+/** Returns `axis` with only those of its `tickvals`, which ascend, whose labels fit beside each other. */
+function thinTicks(axis, width) {
+  if (!axis?.tickvals || !axis.ticktext) return axis;
+  const positions = axis.tickvals.map((value) => (axis.type === "log" ? Math.log(value) : value));
+  const scale = (0.85 * (width - MARGINS_WIDTH_PX)) / (positions.at(-1) - positions[0]);
+  const kept = [0];
+  for (const [index, text] of axis.ticktext.entries()) {
+    const last = kept.at(-1);
+    const spacing = CHARACTER_WIDTH_PX * (1 + (text.length + axis.ticktext[last].length) / 2);
+    if (scale * (positions[index] - positions[last]) >= spacing) kept.push(index);
+  }
+  return { ...axis, tickangle: 0, tickvals: kept.map((i) => axis.tickvals[i]), ticktext: kept.map((i) => axis.ticktext[i]) };
+}
+
 /** Returns Plotly's {data, layout}, tall enough for the whole caption and every legend entry. */
-function layOutFigure({ title, fixed, note, traces, layout }, width) {
+function layOutFigure({ title, fixed, note, traces, layout, subject, axesHeight = AXES_HEIGHT_PX }, width) {
   const titleLines = wrapLabel(title, width - 50).map((line) => `<b>${line}</b>`);
   const caption = [...titleLines, ...[fixed, note].flatMap((text) => wrapLabel(text, width))];
   const names = traces.map((trace) => wrapLabel(trace.name, width - 2 * LEGEND_SYMBOL_WIDTH_PX));
@@ -42,10 +58,10 @@ function layOutFigure({ title, fixed, note, traces, layout }, width) {
   const legendHeight = Math.ceil(entries.length / columnCount) * entryHeight;
   const captionHeight = LINE_HEIGHT_PX * (caption.length + 1);
   return {
-    data: traces.map((trace, index) => ({ ...trace, name: names[index].join("<br>") })),
+    data: traces.map((trace, index) => ({ ...trace, ...trace.adaptToWidth?.(width), name: names[index].join("<br>") })),
     layout: {
       width,
-      height: captionHeight + AXES_HEIGHT_PX + legendHeight,
+      height: captionHeight + Math.max(Math.min(axesHeight, width), AXES_HEIGHT_PX) + legendHeight,
       font: { family: "Helvetica, Arial, sans-serif", size: 12, color: "#1c2430" },
       title: { text: caption.join("<br>"), font: { size: 12 }, x: 0, y: 1, yanchor: "top", pad: { t: 16, l: 4 } },
       margin: { t: captionHeight, r: 16, b: 44, l: 16 },
@@ -53,8 +69,9 @@ function layOutFigure({ title, fixed, note, traces, layout }, width) {
       legend: { orientation: "h", yref: "container", y: 0, yanchor: "bottom", maxheight: 1, tracegroupgap: 0 },
       colorway: COLORS,
       hovermode: "closest",
-      uirevision: `${title} ${fixed} ${listDistinct(names.flat())}`, // New counts keep the zoom and the hidden series.
-      ...structuredClone(layout),
+      ...(matchMedia("(pointer: coarse)").matches && { dragmode: false }), // A swipe scrolls the page.
+      uirevision: `${title} ${subject}`,
+      ...structuredClone({ ...layout, xaxis: thinTicks(layout.xaxis, width) }),
     },
   };
 }
@@ -64,7 +81,10 @@ function drawPlot(plot) {
   const content = JSON.stringify([plot.figure, width]);
   if (content === plot.drawnContent) return;
   const config = { displaylogo: false, modeBarButtons: [["zoom2d", "pan2d", "resetScale2d"]] };
-  Plotly.react(plot, { ...layOutFigure(plot.figure, width), config });
+  const figure = layOutFigure(plot.figure, width);
+  plot.style.height = `${figure.layout.height}px`; // Plotly may draw later, which would move the page.
+  plot.style.setProperty("--caption-height", `${figure.layout.margin.t}px`);
+  Plotly.react(plot, { ...figure, config });
   if (!plot.drawnContent) {
     plot.on("plotly_click", ({ points: [point] }) => point.customdata != null && plot.onSelect(point.customdata));
   }

@@ -1,16 +1,23 @@
 // The table of ranked cuts. The selected row opens to show what limits its plan.
 "use strict";
 
+const MAX_DEFAULT_ROW_COUNT = 300;
+
+/** Only the dashboard knows an estimate's `target_run_count`. */
+function describeEstimate({ state, reason, run_count: count, target_run_count: target }) {
+  const runs = `${count}${target ? ` of ${target}` : ""} runs`;
+  return (reason || state !== "completed") && `estimate ${state}: ${reason ?? runs}`;
+}
+
 function listNotes(row, group) {
   const fronts = COST_METRICS.filter((cost) => group.pareto_fronts[cost].includes(row.index));
-  const { estimate } = row;
+  const listSourceNotes = ({ index, reason, estimate }) =>
+    [reason, estimate && describeEstimate(estimate)].map((note) => note && (row.sources.length > 1 ? `#${index} ${note}` : note));
   const notes = [
-    row.reason,
+    ...row.sources.flatMap(listSourceNotes),
     !row.is_combined && row.indices.length > 1 && `pooled with #${row.indices.slice(1).join(", #")}`,
     row.same_plan_as != null && `same plan as #${row.same_plan_as}`,
     ...row.planChanges.map((change) => change.note),
-    estimate && (estimate.reason || estimate.state !== "completed") &&
-      `estimate ${estimate.state}: ${estimate.reason ?? `${estimate.run_count} runs`}`,
     row.rank && group.tied_with_best.includes(row.index) && `not distinguishable from #${group.ranking[0]}`,
     row.rank && fronts.length && `Pareto: ${fronts.map((cost) => cost.match(/ebits|duration/)).join(", ")}`,
   ];
@@ -28,18 +35,19 @@ function createLoadTable(nameTitle, valueTitle, entries) {
   return createTable(columns, sorted);
 }
 
-function createPlanSummary({ plan, links = [] }) {
+function createPlanSummary({ index, plan, links = [] }) {
   const faults = Object.entries(plan.expected_faults).map(([source, count]) => [source.replaceAll("_", " "), count]);
   const loads = links.map((link) => [link.qpus.join(" \u2013 "), getLinkLoad(link)]);
   return createBlock(
     "summary",
-    createElement("p", {}, createElement("strong", {}, "Bottleneck: "), plan.bottleneck),
+    createElement("p", {}, createElement("strong", {}, `Bottleneck of #${index}: `), plan.bottleneck),
     createLoadTable("Source", METRIC_TITLES.faults, faults),
     createLoadTable("Link between QPUs", METRIC_TITLES.ebits_per_shot, loads),
   );
 }
 
 function listRankingColumns(keys) {
+  const formatCounts = (row, key) => row.results.map((basis) => formatNumber(basis[key])).join(" + ");
   const getMeasured = (row) => row.points.rate ?? row.points.impossible;
   return [
     ["Rank", (row) => (row.is_uncut ? "uncut" : row.rank)],
@@ -47,13 +55,14 @@ function listRankingColumns(keys) {
     ...keys.map((key) => [shortenKey(key), (row) => !row.is_uncut && row.values[key]]),
     ["State", (row) => row.state !== "completed" && row.state],
     ["Error rate", (row) => formatPoint(row.points.rate)],
+    ...["X", "Z"].map((title, basis) => [title, (row) => row.is_combined && formatPoint(row.results[basis].points.rate)]),
     ["Impossible", (row) => formatPoint(row.points.impossible)],
     ["95% interval", (row) => formatInterval(getMeasured(row)?.slice(1, 3))],
     ["Per round", (row) => formatPoint(row.points.round_rate)],
     ["Predicted", (row) => !row.points.rate?.[0] && formatPoint(row.points.predicted)],
-    ["Shots", formatShots],
-    ["Discards", (row) => formatNumber(row.discards || null)],
-    ["Errors", (row) => formatNumber(row.points.sampled_rate && row.errors)],
+    ["Shots", (row) => row.results.map(formatShots).join(" + ")],
+    ["Discards", (row) => row.results.some((basis) => basis.discards) && formatCounts(row, "discards")],
+    ["Errors", (row) => row.points.sampled_rate && formatCounts(row, "errors")],
     ["Ebits", (row) => formatNumber(getHeight(row, "ebits_per_shot"))],
     ["Duration", (row) => formatTime(getHeight(row, "mean_duration_s"))],
     ["Faults", (row) => formatNumber(getHeight(row, "faults"))],
@@ -61,39 +70,45 @@ function listRankingColumns(keys) {
   ];
 }
 
-/** `details` is the detailed result of the selected configuration, once it has loaded. */
-function createRankingTable({ comparison, getRow, isRanked }, groups, details) {
-  const planChanges = Map.groupBy(comparison.axes.flatMap((axis) => axis.plan_changes), (change) => change.after);
-  const rows = groups.flatMap((group) => {
-    const indices = [...group.ranking, ...group.unranked];
-    if (!isRanked) indices.sort((a, b) => parseInt(a) - parseInt(b));
-    return [...indices, ...group.references].map((index, position) => ({
-      ...getRow(index),
-      group,
-      position,
-      planChanges: (planChanges.get(index) ?? []).filter((change) => indices.includes(change.before)),
-      rank: isRanked && group.ranks.length > 1 && group.ranks[position],
-    }));
+/** Returns the rows of `group` that pass the filters, in the table's order, and then their references. */
+function listGroupRows({ getRow, isRanked, planChanges }, group, isVisible) {
+  const indices = [...group.ranking, ...group.unranked];
+  const cuts = indices
+    .map((index, position) => [getRow(index), isRanked && group.ranks.length > 1 && group.ranks[position]])
+    .filter(([row]) => isVisible(row));
+  if (!isRanked) cuts.sort(([a], [b]) => parseInt(a.index) - parseInt(b.index));
+  const references = group.references.filter((index) => cuts.some(([row]) => row.reference === index));
+  return [...cuts, ...references.map((index) => [getRow(index)])].map(([row, rank], position) => {
+    const changes = (planChanges.get(row.index) ?? []).filter((change) => indices.includes(change.before));
+    return { ...row, group, position, rank, planChanges: changes };
   });
-  const selected = getSetting("selected");
+}
+
+/** `details` are the detailed results of the selected row's bases, once they have loaded. */
+function createRankingCard({ comparison, getRow, isRanked }, allRows, details) {
+  const selected = getRow(getSetting("selected"))?.index;
+  const isComplete = isPrinting || getSetting("rows") === "all";
+  const rows = allRows.filter((row, position) => isComplete || position < MAX_DEFAULT_ROW_COUNT || row.index === selected);
   const createRows = (row, cells) => {
-    const id = `${row.group.label} #${row.index}`;
-    const isSelected = String(row.index) === selected;
+    const id = `row ${row.index}${row.is_uncut ? ` of ${row.group.label}` : ""}`;
+    const isSelected = row.index === selected;
     const onclick = () => changeSettings({ selected: isSelected ? "" : row.index });
     const onkeydown = (event) => {
       if (!["Enter", " "].includes(event.key)) return;
       event.preventDefault();
       onclick();
     };
-    const createWideRow = (rowId, ...content) =>
-      createElement("tr", { id: rowId }, createElement("td", { colSpan: cells.length }, createBlock("wide", content)));
     const { label, verdict } = row.group;
-    const heading = [groups.length > 1 && createElement("strong", {}, `${label}. `), verdict];
+    const heading = [label && createElement("strong", {}, `${label}. `), verdict];
+    const state = { ariaExpanded: String(isSelected), ariaBusy: String(isSelected && !details) };
     return [
-      isRanked && row.position === 0 && heading.some(Boolean) && createWideRow(`${label} verdict`, heading),
-      createElement("tr", { id, tabIndex: 0, ariaExpanded: String(isSelected), onclick, onkeydown }, cells),
-      isSelected && details?.plan && createWideRow(`${id} summary`, createPlanSummary(details)),
+      isRanked && row.position === 0 && heading.some(Boolean) && createWideRow({ id: `${label} verdict` }, cells, heading),
+      createElement("tr", { id, tabIndex: 0, ...state, onclick, onkeydown }, cells),
+      isSelected && details && createWideRow({ id: `${id} summary` }, cells, details.filter(({ plan }) => plan).map(createPlanSummary)),
     ];
   };
-  return createTable(listRankingColumns(isRanked ? comparison.row_keys : comparison.varying_keys), rows, createRows);
+  const table = createTable(listRankingColumns(isRanked ? comparison.row_keys : comparison.varying_keys), rows, createRows);
+  const button = createButton(`Show all ${formatNumber(allRows.length)} rows`, () => changeSettings({ rows: "all" }));
+  const legend = rows.length ? "Select a row for its links, faults and plan. est.: estimated, not sampled." : "No configuration passes the filters.";
+  return createCard("ranking", "Configurations", table, createBlock("muted", legend), rows.length < allRows.length && button);
 }

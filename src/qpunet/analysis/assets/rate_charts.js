@@ -11,17 +11,37 @@ const METRIC_TITLES = {
   ebits_per_shot: "Ebits per shot",
   mean_duration_s: "Mean simulated duration (s)",
 };
+const FIDELITY_KEY = "link.fidelity";
+const INFIDELITY_KEY = "infidelity";
+const KEY_TITLES = {
+  [FIDELITY_KEY]: "Link fidelity F",
+  [INFIDELITY_KEY]: "Link infidelity 1 \u2212 F",
+  "circuit.distance": "Code distance",
+  "circuit.noise": "Circuit noise strength",
+  "network.qpu_count": "Number of QPUs",
+  "network.data_qubits": "Data qubits per QPU",
+  "network.comm_qubits": "Communication qubits per QPU",
+  "link.success_probability": "Success probability per attempt",
+  "link.memory_t1": "Communication-qubit T1",
+  "link.memory_t2": "Communication-qubit T2",
+  "qpu.t1": "Data-qubit T1",
+  "qpu.t2": "Data-qubit T2",
+};
 const COST_METRICS = ["ebits_per_shot", "mean_duration_s"];
 const LINEAR_METRICS = ["faults", ...COST_METRICS];
 const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "pentagon", "star", "hexagram"];
 const REFERENCE_LINE = { color: "#1c2430", width: 1 };
 const REFERENCE_DASHES = ["dash", "dot", "dashdot", "longdash", "longdashdot"];
 const MAX_BAR_COUNT = 24;
-const MAX_TICK_COUNT = 12;
 const MIN_LOG_AXIS_RATIO = 10;
 
 const isUpperBound = (point) => point?.[0] === 0 && point[2] > 0;
 const isRejected = (row) => ["refused", "failed"].includes(row.state);
+
+function getKeyTitle(key) {
+  const words = key.replace(/^qpu\./, "").replace(/[._]/g, " ");
+  return KEY_TITLES[key] ?? words[0].toUpperCase() + words.slice(1);
+}
 
 /** A rate of zero is drawn at its upper bound. */
 function getHeight(row, metric) {
@@ -117,10 +137,10 @@ function buildMetricAxis(metric, traces) {
 }
 
 function buildMetricFigure(traces, rows, metric, xTitle, xOptions) {
-  if (!rows.some((row) => row.points[metric] || isRejected(row))) return { title: "No values yet", traces: [], layout: {} };
+  if (!rows.some((row) => row.points[metric] || isRejected(row))) return { title: "No values to draw", traces: [], layout: {} };
   const edgeAxis = { visible: false, range: [0, 1], fixedrange: true };
   return {
-    title: `${METRIC_TITLES[metric]} against ${xTitle.toLowerCase()}`,
+    title: `${METRIC_TITLES[metric]} against ${xTitle[0].toLowerCase()}${xTitle.slice(1)}`,
     note: describeMarkers(rows, metric),
     traces,
     layout: {
@@ -189,14 +209,20 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
   return buildMetricFigure(traces, [...rows, ...references], metric, METRIC_TITLES[cost], { exponentformat: "none" });
 }
 
-/** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. */
-function chooseNumericAxis(rows, key) {
-  const ticks = new Map(rows.map((row) => [row.parameters[key], row.values[key]]));
+/** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. `ticks` are texts by value. */
+function chooseNumericAxis(ticks, key) {
   const values = [...ticks.keys()].sort((a, b) => a - b);
   const [low, median, high] = [values[0], values[(values.length - 1) >> 1], values.at(-1)];
-  const isLogarithmic = low > 0 && high >= MIN_LOG_AXIS_RATIO * low && median < (low + high) / 3;
-  const ticking = ticks.size <= MAX_TICK_COUNT && { tickvals: values, ticktext: values.map((value) => ticks.get(value)) };
-  return { type: isLogarithmic ? "log" : "linear", ...ticking };
+  const isLogarithmic = key === INFIDELITY_KEY || (low > 0 && high >= MIN_LOG_AXIS_RATIO * low && median < (low + high) / 3);
+  return { type: isLogarithmic ? "log" : "linear", tickvals: values, ticktext: values.map((value) => ticks.get(value)) };
+}
+
+/** Returns `rows` with their infidelity as a parameter. A logarithmic axis has no position for F = 1. */
+function addInfidelity(rows) {
+  return rows.flatMap((row) => {
+    const value = Number((1 - row.parameters[FIDELITY_KEY]).toFixed(14));
+    return value ? [{ ...row, parameters: { [INFIDELITY_KEY]: value }, values: { [INFIDELITY_KEY]: String(value) } }] : [];
+  });
 }
 
 /** Returns a trace, if any, that frames each of `rows` whose plan differs from that of the row before it. */
@@ -217,8 +243,10 @@ function buildPlanChangeTraces(changes, rows, getX, metric) {
   return changed.length ? [trace] : [];
 }
 
-/** `series` are [name, rows], whose rows differ in the key of `axis`. `getRow` takes an index. */
-function buildCurveFigure({ series, getRow, keys, metric, axis: { key, plan_changes: planChanges } }) {
+/** `series` are [name, rows], whose rows differ in `key`. `getRow` takes an index. */
+function buildCurveFigure({ series: allSeries, getRow, keys, metric, key, planChanges }) {
+  const series = key === INFIDELITY_KEY ? allSeries.map(([name, members]) => [name, addInfidelity(members)]) : allSeries;
+  const hasHiddenRows = series.some(([, members], index) => members.length < allSeries[index][1].length);
   const getNumber = (row) => (row.parameters[key] === "inf" ? Number.MAX_VALUE : row.parameters[key]);
   const rows = series.flatMap(([, members]) => members);
   const isOrdered = rows.every((row) => typeof getNumber(row) === "number");
@@ -235,7 +263,9 @@ function buildCurveFigure({ series, getRow, keys, metric, axis: { key, plan_chan
   ];
   const drawnRows = listDistinct([...rows, ...lines.flatMap(([, references]) => references)]).filter(Boolean);
   const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };
-  return buildMetricFigure(traces, drawnRows, metric, key, isNumeric ? chooseNumericAxis(rows, key) : categories);
+  const axis = isNumeric ? chooseNumericAxis(new Map(rows.map((row) => [getX(row), row.values[key]])), key) : categories;
+  const figure = buildMetricFigure(traces, drawnRows, metric, getKeyTitle(key), axis);
+  return { ...figure, note: [figure.note, hasHiddenRows && "F = 1 is not drawn"].filter(Boolean).join("; ") };
 }
 
 function buildFaultFigure(allRows) {

@@ -25,10 +25,15 @@ function formatShotRate(summary) {
   return formatNumber((isActive(summary) && summary.shots_per_second) || null);
 }
 
-/** It is an upper bound where `max_errors` stops configurations early. */
-function formatTimeLeft({ remaining_shots: shots, shots_per_second: rate, active_estimate_count: estimateCount }) {
-  const parts = [shots && rate && formatTime(Math.ceil(shots / rate), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimates`];
+function formatTimeLeft({ remaining_seconds: seconds, active_estimate_count: estimateCount }) {
+  const parts = [seconds && formatTime(Math.ceil(seconds), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimates`];
   return parts.filter(Boolean).join(" and ") || MISSING;
+}
+
+function describeEstimates({ configurations }) {
+  const estimates = configurations.map(({ estimate }) => estimate).filter(Boolean);
+  const doneCount = estimates.filter((estimate) => !isActive(estimate) && estimate.state !== "cancelled").length;
+  return estimates.length ? `${formatNumber(doneCount)} of ${formatNumber(estimates.length)} done` : MISSING;
 }
 
 function createCancelButton(summary) {
@@ -55,6 +60,7 @@ function createSweepActions(progress) {
     ["User", progress.user],
     ["Shots per second", formatShotRate(progress)],
     ["Time left", formatTimeLeft(progress)],
+    ["Estimates", describeEstimates(progress)],
     ["Shots in unfinished batches", formatNumber(progress.uncommitted_shots || null)],
   ]);
   return createCard("progress", "Progress", figures, createBlock("controls", downloads, createCancelButton(progress)));

@@ -1,10 +1,8 @@
 // One sweep, as both report.html and the dashboard show it.
 "use strict";
 
-const ALL_GROUPS = "all";
-
 /** Returns what the views need of an overview. A row has the counts of each of its bases in `results`. */
-function indexOverview({ results: { configurations }, comparison, fits, left_out: leftOut }) {
+function indexOverview({ results: { configurations }, comparison, fits, fit_indices: fitIndices, left_out: leftOut }) {
   const results = new Map(configurations.map((result) => [String(result.index), result]));
   const rowsByIndex = new Map();
   const buildRow = (entry) => {
@@ -19,40 +17,48 @@ function indexOverview({ results: { configurations }, comparison, fits, left_out
   const groups = [...comparison.groups, ...comparison.combined.groups];
   const hasEstimates = rows.some((row) => row.points.rate?.[3]);
   const isOffered = (metric) => (metric !== "sampled_rate" || hasEstimates) && rows.some((row) => row.points[metric]);
-  const findGroup = (index) => groups.findIndex((group) => [...group.ranking, ...group.unranked].includes(index));
   return {
     comparison,
     fits,
     groups,
+    fitIndices,
     leftOut,
+    filters: listFilters(rows.filter((row) => !row.is_uncut), comparison.varying_keys),
+    planChanges: Map.groupBy(comparison.axes.flatMap((axis) => axis.plan_changes), (change) => change.after),
     isRanked: comparison.has_comparable_cuts || groups.length === 1,
     metrics: Object.keys(METRIC_TITLES).filter(isOffered),
     getRow: (index) => rowsByIndex.get(String(index)),
-    onSelect: (index) => changeSettings({ selected: index, ...(findGroup(index) >= 0 && { group: findGroup(index) }) }),
+    onSelect: (index) => changeSettings({ selected: index }),
   };
 }
 
-function createGroupCharts({ comparison, metrics, getRow, isRanked, onSelect }, groups) {
-  const listRows = (...names) => listDistinct(groups.flatMap((group) => names.flatMap((name) => group[name]))).map(getRow);
-  const [ranked, references] = [listRows("ranking", "unranked"), listRows("references")];
+/** Returns the charts of the rows in `currentGroup`, or of all `tableRows`. */
+function createGroupCharts({ comparison, metrics, getRow, isRanked, onSelect }, tableRows, currentGroup, { isVisible, chosen }) {
+  const hasOtherGroups = tableRows.some((row) => row.group !== currentGroup);
+  const scopes = [["", currentGroup.label], ["all", "all rows that pass the filters"]];
+  const [scope, scopeControl] = createChoice("scope", "Rows in the charts below", hasOtherGroups ? scopes : []);
+  const shown = tableRows.filter((row) => scope || row.group === currentGroup);
+  const groups = listDistinct(shown.map((row) => row.group));
+  const [ranked, references] = [false, true].map((isUncut) => listDistinct(shown.filter((row) => row.is_uncut === isUncut).map((row) => getRow(row.index))));
   const fixed = [groups.length === 1 && groups[0].label, comparison.fixed_label].filter(Boolean).join(", ");
+  const subject = `${chosen} ${scope || currentGroup.label}`;
   const rows = ranked.toSorted((a, b) => parseInt(a.index) - parseInt(b.index)); // A cut keeps its colour as ranks change.
   const series = [...Map.groupBy(rows, (row) => row.cut)];
   const options = metrics.filter((name) => !COST_METRICS.includes(name)).map((name) => [name, METRIC_TITLES[name]]);
   const createCostChart = (cost, name) => {
     const [metric, controls] = createChoice(`${name}.y`, "y axis", options);
-    const listFront = (group) => group.pareto_fronts_by_metric[metric]?.[cost].map(getRow) ?? [];
+    const listFront = (group) => group.pareto_fronts_by_metric[metric]?.[cost].map(getRow).filter(isVisible) ?? [];
     const fronts = isRanked ? groups.map(listFront) : [];
     const figure = buildCostFigure({ series, references, fronts, keys: comparison.varying_keys, metric, cost });
-    return createChart(name, `Accuracy against ${name}`, { ...figure, fixed }, { controls, onSelect });
+    return createChart(name, `Accuracy against ${name}`, { ...figure, fixed, subject }, { controls, onSelect });
   };
-  const faultFigure = { ...buildFaultFigure([...ranked, ...references]), fixed };
-  return createBlock(
-    "grid",
+  const bases = [...ranked, ...references].flatMap((row) => row.results.map(({ index }) => getRow(index)));
+  const charts = [
     createCostChart("ebits_per_shot", "ebits"),
     createCostChart("mean_duration_s", "duration"),
-    createChart("faults", "Expected faults by source", faultFigure, { onSelect }),
-  );
+    createChart("faults", "Expected faults by source", { ...buildFaultFigure(bases), fixed, subject }, { onSelect }),
+  ];
+  return createElement("section", { id: "costs" }, createBlock("controls", scopeControl), createBlock("grid", charts));
 }
 
 function describeOrigin({ sweep_id: sweepId, state, merged_from: sources, configurations }) {
@@ -69,50 +75,58 @@ class SweepView {
   /** `loadDetails(index)` resolves to one configuration's detailed result, or to nothing if it fails. */
   constructor(loadDetails) {
     this.loadDetails = loadDetails;
+    this.details = [];
   }
 
   setOverview(overview) {
     this.overview = overview;
     this.sweep = indexOverview(overview);
-    this.requestedResult = null;
+    this.request = null;
   }
 
-  /** Loads the details of a result of the overview. The last details stay on the page until then. */
-  async requestDetails(result) {
-    if (result === this.requestedResult) return;
-    this.requestedResult = result;
-    const details = await this.loadDetails(result.index);
-    if (result !== this.requestedResult) return;
-    if (details) {
+  /** Loads the detailed results at `indices`. The last details stay on the page until then. */
+  async requestDetails(indices) {
+    if (String(indices) === String(this.request)) return;
+    this.request = indices;
+    const details = await Promise.all(indices.map(this.loadDetails));
+    if (indices !== this.request) return;
+    if (details.every(Boolean)) {
       this.details = details;
       renderPage();
     } else {
-      this.requestedResult = null;
+      this.request = null;
     }
+  }
+
+  /** Returns the selected row. Without one, the first of `rows` keeps that role when the ranks change. */
+  chooseRow(rows) {
+    const selected = this.sweep.getRow(getSetting("selected"));
+    const row = rows.find(({ index }) => index === (selected ?? this.sweep.getRow(this.rowIndex))?.index) ?? selected ?? rows[0];
+    this.rowIndex = row?.index;
+    return row;
   }
 
   /** `actions` are elements to show below the heading. */
   createElements(actions) {
     const { sweep, details } = this;
-    const options = sweep.groups.map((group, index) => [String(index), group.label]);
-    if (options.length > 1) options.splice(sweep.isRanked ? options.length : 0, 0, [ALL_GROUPS, "all values"]);
-    const [choice, control] = createChoice("group", "Compare at", options);
-    const groups = choice === ALL_GROUPS ? sweep.groups : [sweep.groups[choice]];
-    const row = sweep.getRow(getSetting("selected")) ?? sweep.getRow(groups[0].ranking[0] ?? groups[0].unranked[0]);
-    const [result] = row.sources;
-    this.requestDetails(result);
-    const table = createRankingTable(sweep, isPrinting ? sweep.groups : groups, details?.index === result.index && details);
-    const legend = "Select a row for its links, faults and plan. est.: estimated, not sampled.";
-    const ranking = createCard("ranking", "Configurations", createBlock("controls", control), table, createBlock("muted", legend));
-    const curves = createCurveChart(sweep);
+    const filter = applyFilters(sweep.filters);
+    const rows = sweep.groups.flatMap((group) => listGroupRows(sweep, group, filter.isVisible));
+    const row = this.chooseRow(rows);
+    const run = row?.sources.find(({ index }) => String(index) === getSetting("selected"));
+    const indices = (run ? [run] : (row?.results ?? [])).map(({ index }) => index);
+    this.requestDetails(indices);
+    const ranking = createRankingCard(sweep, rows, String(details.map(({ index }) => index)) === String(indices) && details);
+    const curves = createCurveChart(sweep, filter);
+    const fits = sweep.fits.length + sweep.leftOut.length > 0 && createFitTable(sweep, filter);
     return [
       createElement("h1", {}, this.overview.results.name),
       createElement("p", { className: "muted" }, describeOrigin(this.overview.results)),
       sweep.comparison.notes.map((note) => createElement("p", {}, note)),
       actions,
-      sweep.fits.length ? [curves, createFitTable(sweep), ranking] : [ranking, curves],
-      (sweep.isRanked || groups.length === 1) && createGroupCharts(sweep, groups),
-      details && createDetailView(sweep, details),
+      filter.card,
+      sweep.comparison.varying_keys.includes("circuit.distance") ? [curves, fits, ranking] : [ranking, curves],
+      rows.length > 0 && createGroupCharts(sweep, rows, row.group ?? rows[0].group, filter),
+      details.map((result, position) => createDetailView(sweep, result, position)),
     ];
   }
 }
