@@ -23,20 +23,16 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks.cluster import simulated_host
-from benchmarks.cluster.simulated_executor import Simulation, perturb_result
+from benchmarks.cluster.simulated_executor import Simulation, build_samples, perturb_result
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
-from qpunet.engine.local import run_batch
-from qpunet.ledger.blobs import compute_digest
 from qpunet.ledger.entries import CancelSweep, CommitBatch, CommitPlan, Entry, SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.spec.batches import BatchResult, Tally
+from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
-from qpunet.worker.subprocess_operations import build_ledger_plan
 from tests.support.ledger_cluster import LedgerCluster
 
 SWEEP_SIZE = 300
@@ -75,15 +71,8 @@ def build_workload(directory: Path, plan_options: dict[str, str]) -> Workload:
         "plan": plan_options,
     }
     configuration = Configuration.model_validate(values)
-    compiled = compile_configuration(configuration, None)
-    compiled.write_programs(directory)
-    model, shot_count = compiled.build_decoder_model(), compiled.batch_size
-    _, qpu_records, link_statistics = run_batch(directory, 0, shot_count)
-    events = [random.randrange(10**6) for _ in qpu_records]
-    tally = Tally(shot_count, qpu_detection_events=events)
-    plan = build_ledger_plan(compiled, compute_digest(model))
     spec = ConfigurationSpec(configuration.model_dump_json(), configuration.shots)
-    return Workload(spec, plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally))
+    return Workload(spec, *build_samples(configuration, directory))
 
 
 async def measure_seconds(operation: Awaitable[object]) -> float:

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import random
 import time
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -12,7 +13,8 @@ from qpunet.leases import orders, reports
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.network.compression import compress_blob, compute_digest
 from qpunet.network.concurrency import TaskSet
-from qpunet.spec.batches import BatchResult, QpuRecord
+from qpunet.spec.batches import BatchResult, QpuRecord, Tally
+from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import ConfigurationKey, Plan
 
 _OVERSUBSCRIPTION = 3
@@ -38,6 +40,22 @@ class Simulation(msgspec.Struct, dict=True):
 
     def describe_executor(self, name: str) -> reports.ExecutorInfo:
         return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 1 << 32)
+
+
+def build_samples(configuration: Configuration, directory: Path) -> tuple[Plan, bytes, BatchResult]:
+    """Return the real plan and decoder model of `configuration`, and one undecoded batch."""
+    # These load Numba, which the simulating processes do not need.
+    from qpunet.engine.local import run_batch
+    from qpunet.pipeline.compilation import compile_configuration
+    from qpunet.worker.subprocess_operations import build_ledger_plan
+
+    compiled = compile_configuration(configuration, None)
+    compiled.write_programs(directory)
+    model, shot_count = compiled.build_decoder_model(), compiled.batch_size
+    _, qpu_records, link_statistics = run_batch(directory, 0, shot_count)
+    tally = Tally(shot_count, qpu_detection_events=[random.randrange(10**6) for _ in qpu_records])
+    plan = build_ledger_plan(compiled, compute_digest(model))
+    return plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally)
 
 
 def perturb_result(result: BatchResult) -> BatchResult:
