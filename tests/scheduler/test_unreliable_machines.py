@@ -8,6 +8,8 @@ from tests.support.scheduling import Simulation
 
 def create_cluster(host_count, worker_count, **options):
     simulation = Simulation(host_count, hosts_per_machine=1, core_count=2)
+    if not host_count:
+        simulation.add_machine(1, is_computing=False)
     workers = [simulation.add_machine(2, is_worker=True, **options) for _ in range(worker_count)]
     return simulation, workers
 
@@ -66,7 +68,22 @@ def test_bad_workers_end_no_configuration(host_count, cause):
     assert all(job.finished_at for job in jobs)
 
 
-@pytest.mark.parametrize(("host_count", "worker_count"), [(1, 0), (1, 20), (0, 20), (0, 2)])
+@pytest.mark.parametrize("cause", ["failed", "refused"])
+def test_a_configuration_that_every_worker_fails_waits_for_a_good_one(cause):
+    simulation, workers = create_cluster(0, 3)
+    for worker in workers:
+        worker.failure = lambda _: (cause, "a local defect")
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(10)
+    assert not job.committed
+    [reason] = get_wait_reasons(simulation)
+    assert "a local defect" in reason
+    simulation.add_machine(2, is_worker=True)
+    simulation.run(5)
+    assert job.finished_at
+
+
+@pytest.mark.parametrize(("host_count", "worker_count"), [(1, 0), (1, 20), (0, 20), (0, 1)])
 @pytest.mark.parametrize("cause", ["failed", "refused"])
 def test_a_configuration_that_fails_everywhere_ends(host_count, worker_count, cause):
     simulation, _ = create_cluster(host_count, worker_count)

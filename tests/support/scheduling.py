@@ -94,11 +94,19 @@ class Simulation:
         for _ in range(machine_count):
             self.add_machine(core_count, hosts_per_machine)
 
-    def add_machine(self, core_count, count=1, is_worker=False, memory_bytes=100, decoders=()):
+    def add_machine(
+        self, core_count, count=1, is_worker=False, memory_bytes=100, decoders=(), is_computing=True
+    ):
         machine = str(len(self._executors))
         self.machines[machine] = []
         for index in range(count):
-            values = core_count, core_count // count, memory_bytes, frozenset(decoders)
+            values = (
+                core_count,
+                core_count // count,
+                memory_bytes,
+                frozenset(decoders),
+                is_computing,
+            )
             executor = Executor(ExecutorInfo(f"{machine}-{index}", machine, *values), is_worker)
             self._executors[executor.info.name] = executor
             self.connect(executor)

@@ -20,7 +20,7 @@ from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.leases.reports import ExecutorInfo, Report
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.worker_credentials import WorkerCredential
-from qpunet.network.concurrency import TaskSet, run_first
+from qpunet.network.concurrency import IterationLimiter, TaskSet, run_first
 from qpunet.network.streams import MessageStream
 from qpunet.network.transfer import receive_file, split_chunks
 from qpunet.replication.host import LedgerHost
@@ -36,6 +36,9 @@ _logger = logging.getLogger(__name__)
 _HANDSHAKE_TIMEOUT_S = 20.0
 _MAX_UNREADY_S = 5.0
 """A host without a leader for this long sends its workers to the others. Elections end sooner."""
+
+_MESSAGES_PER_ITERATION = 16
+"""More would delay the heartbeats between hosts, each of which takes several iterations."""
 
 _MAX_NAME_LENGTH = 128
 _MAX_DECODER_COUNT = 64
@@ -92,6 +95,7 @@ class WorkerEndpoint:
         """By session secret."""
         self._streams: set[MessageStream] = set()
         self._tasks = TaskSet()
+        self._limiter = IterationLimiter(_MESSAGES_PER_ITERATION)
 
     def list_workers(self) -> list[WorkerStatus]:
         """Return the workers that are connected to this host."""
@@ -256,6 +260,7 @@ class WorkerEndpoint:
     async def _forward_reports(self, worker: _Worker) -> NoReturn:
         while True:
             reports = await worker.messages.receive(_REPORTS)
+            await self._limiter.wait_for_turn()
             self._require_credential(worker.credential.token_hash)
             worker.session.send_reports(reports)
 
@@ -272,6 +277,7 @@ class WorkerEndpoint:
         with contextlib.closing(worker), contextlib.suppress(RefusalError):
             while True:
                 request = await stream.receive(_FILE_REQUEST)
+                await self._limiter.wait_for_turn()
                 is_upload = isinstance(request, protocol.StoreFile)
                 content = await receive_file(stream) if is_upload else b""
                 self._require_credential(worker.credential.token_hash)

@@ -23,6 +23,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
         compile_slot_count: how many compilations this executor runs at once.
         memory_bytes: the most that one compilation or batch may use.
         decoders: the installed ones among the values of `decoder` that need another package.
+        is_computing: if false, the host only compiles what workers have failed or refused.
     """
 
     name: str
@@ -31,6 +32,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
     compile_slot_count: _PositiveCount
     memory_bytes: _Count
     decoders: frozenset[str] = frozenset()
+    is_computing: bool = True
 
 
 class _Report(msgspec.Struct, frozen=True, tag=True, array_like=True):

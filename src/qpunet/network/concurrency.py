@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -48,6 +49,35 @@ class Notifier:
                 while not predicate():
                     await self._event.wait()
         return bool(predicate())
+
+
+class IterationLimiter:
+    """Lets at most `count` callers continue in each iteration of the event loop, in order.
+
+    However many of them are ready, other tasks then wait only for a few.
+    """
+
+    def __init__(self, count: int) -> None:
+        self._free_count = count
+        self._turns: deque[asyncio.Future[None]] = deque()
+
+    async def wait_for_turn(self) -> None:
+        """Return at once, or in a later iteration."""
+        loop = asyncio.get_running_loop()
+        if self._free_count:
+            self._free_count -= 1
+            loop.call_soon(self._pass_turn, loop)
+        else:
+            self._turns.append(turn := loop.create_future())
+            await turn
+
+    def _pass_turn(self, loop: asyncio.AbstractEventLoop) -> None:
+        while self._turns:
+            if not (turn := self._turns.popleft()).cancelled():
+                turn.set_result(None)
+                loop.call_soon(self._pass_turn, loop)
+                return
+        self._free_count += 1
 
 
 class TaskSet:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import resource
+import select
 import socket
 import ssl
 from collections.abc import Callable
@@ -17,6 +18,7 @@ _MAX_ANONYMOUS_FRACTION = 1 / 4
 _ANONYMOUS_TIMEOUT_S = 60.0
 _ACCEPT_BATCH_SIZE = 16
 _ACCEPT_RETRY_DELAY_S = 0.1
+_HANDSHAKE_BATCH_SIZE = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -86,6 +88,47 @@ class AcceptedConnection:
         else:
             with suppress(OSError):
                 self.socket.shutdown(socket.SHUT_RDWR)
+            if self._listener.handshakes:
+                self._listener.handshakes.end_wait(self)
+
+
+class _HandshakeQueue:
+    """Starts at most `rate` TLS handshakes a second, which run on the event loop.
+
+    The newest connection goes first, so in a burst some peers succeed before their timeouts.
+    """
+
+    def __init__(self, rate: float) -> None:
+        self._interval_s = _HANDSHAKE_BATCH_SIZE / rate
+        self._free_count = _HANDSHAKE_BATCH_SIZE
+        self._turns: dict[AcceptedConnection, asyncio.Event] = {}
+
+    async def wait_for_turn(self, connection: "AcceptedConnection") -> None:
+        """Return once `connection` may start its handshake, or has been closed by either end."""
+        self._turns[connection] = turn = asyncio.Event()
+        self._start_turns()
+        await turn.wait()
+
+    def end_wait(self, connection: "AcceptedConnection") -> None:
+        """End `wait_for_turn` of `connection`, if it waits."""
+        if turn := self._turns.pop(connection, None):
+            turn.set()
+
+    def _start_turns(self, freed_count: int = 0) -> None:
+        self._free_count += freed_count
+        while self._free_count and self._turns:
+            self.end_wait(connection := next(reversed(self._turns)))
+            if not _is_shut_down(connection.socket):
+                self._free_count -= 1
+                asyncio.get_running_loop().call_later(self._interval_s, self._start_turns, 1)
+
+
+def _is_shut_down(stream: socket.socket) -> bool:
+    if stream.fileno() < 0:
+        return True
+    poller = select.poll()
+    poller.register(stream, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 class Listener:
@@ -94,6 +137,7 @@ class Listener:
     Args:
         create_protocol: its protocol must `release` the connection, at the latest when that closes.
         file_fraction: the capacity, as a part of this process's limit on open files.
+        handshake_rate: the most TLS handshakes a second, or None for no limit.
     """
 
     def __init__(
@@ -102,9 +146,13 @@ class Listener:
         create_protocol: Callable[[AcceptedConnection], asyncio.Protocol],
         tls_context: ssl.SSLContext | None,
         file_fraction: float,
+        handshake_rate: float | None = None,
     ) -> None:
         self.anonymous = _ConnectionTable()
         self.authenticated = _ConnectionTable()
+        self.handshakes = (
+            _HandshakeQueue(handshake_rate) if tls_context and handshake_rate else None
+        )
         self._create_protocol = create_protocol
         self._tls_context = tls_context
         self._capacity = min(file_fraction * get_limit(resource.RLIMIT_NOFILE), _MAX_CAPACITY)
@@ -148,6 +196,12 @@ class Listener:
         self._loop.add_reader(self._socket, self._accept_connections)
 
     async def _open_transport(self, connection: AcceptedConnection) -> None:
+        if self.handshakes:
+            await self.handshakes.wait_for_turn(connection)
+            if _is_shut_down(connection.socket):
+                connection.release()
+                connection.socket.close()
+                return
         try:
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             connection.transport, _ = await self._loop.connect_accepted_socket(

@@ -8,7 +8,7 @@ import shutil
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from types import MappingProxyType
 from typing import BinaryIO, Literal
@@ -31,8 +31,8 @@ SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _AVOIDANCE_PERIOD_S = 30.0
 _CONCURRENT_FETCH_COUNT = 8
-_CONCURRENT_DISTRIBUTION_COUNT = 2
-"""A distribution makes a call to every host, and all hosts may have several plans at once."""
+_CONCURRENT_OFFER_COUNT = 64
+"""A distribution makes a call to every host, so a large cluster runs only two at once on each."""
 
 
 async def _download(
@@ -84,7 +84,7 @@ class FileTransfer:
         self._blobs = blobs
         self._tasks = tasks
         self._fetch_semaphore = asyncio.Semaphore(_CONCURRENT_FETCH_COUNT)
-        self._distribution_semaphore = asyncio.Semaphore(_CONCURRENT_DISTRIBUTION_COUNT)
+        self._get_distribution_semaphore = cache(asyncio.Semaphore)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
         self._avoidance_deadlines: dict[str, float] = {}
@@ -199,7 +199,9 @@ class FileTransfer:
                 await self._rpc.call(peer, messages.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S)
                 holder_names.add(peer.name)
 
-        async with self._distribution_semaphore:
+        async with self._get_distribution_semaphore(
+            max(_CONCURRENT_OFFER_COUNT // (len(members) or 1), 2)
+        ):
             offers = [self._tasks.start(offer(member)) for member in members.values()]
             for offered in asyncio.as_completed(offers):
                 await offered

@@ -1,18 +1,32 @@
 """Commits the results of all of a host's sessions, many in one entry."""
 
 import asyncio
+import contextlib
 import logging
+import time
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
 from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.entries import CommitBatch, CommitEstimateRun, CommitResults, Entry, Outcome
+from qpunet.ledger.entries import (
+    CommitBatch,
+    CommitEstimateRun,
+    CommitPlan,
+    CommitResults,
+    Entry,
+    Outcome,
+)
 from qpunet.replication.host import LedgerHost
+from qpunet.replication.storage import StorageSettings
 
 _logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.1
+_PLAN_TIMEOUT_S = StorageSettings().blob_retention_s - 5
+_CONCURRENT_STORE_COUNT, _CONCURRENT_PLAN_COUNT = 4, 24
+"""Of ordinary plans, and as many of urgent ones. Each store takes one of the ledger's threads."""
+
 _MAX_ENTRY_BYTES = 2 << 20
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each QPU record or outcome count."""
@@ -39,6 +53,8 @@ class Committer:
         self._host = host
         self._results: deque[_Result] = deque()
         self._has_results = asyncio.Event()
+        self._store_limits = [asyncio.Semaphore(_CONCURRENT_STORE_COUNT) for _ in range(2)]
+        self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
 
     def add_result(
         self,
@@ -72,11 +88,27 @@ class Committer:
                 result.handle_commit()
 
     async def append_entry(self, entry: Entry) -> Outcome:
-        """Retry until the outcome is known."""
+        """Retry an entry without blobs until its outcome is known."""
         while True:
-            try:
+            with contextlib.suppress(UnavailableError):
                 return await self._host.append(entry)
-            except UnavailableError as error:
-                if entry.blob_digests and isinstance(error, StorageFullError):
-                    raise  # Another host may have space for the blobs.
-                await asyncio.sleep(_RETRY_DELAY_S)
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def store_model(self, digest: str, content: bytes, is_urgent: bool) -> None:
+        """Store a compressed decoder model for `commit_plan`."""
+        # Waiting behind the commits keeps stored models from outrunning them.
+        async with self._store_limits[is_urgent], self._plan_limits[is_urgent]:
+            await self._host.put_compressed_blob(digest, content)
+
+    async def commit_plan(self, entry: CommitPlan, is_urgent: bool) -> Outcome:
+        """Commit a plan, or raise `UnavailableError` before its model may have been deleted."""
+        deadline = time.monotonic() + _PLAN_TIMEOUT_S
+        async with self._plan_limits[is_urgent]:
+            while time.monotonic() < deadline:
+                try:
+                    return await self._host.append(entry)
+                except StorageFullError:  # Another host may have space.
+                    raise
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_S)
+        raise UnavailableError(f"the plan was not committed within {_PLAN_TIMEOUT_S:g} s")

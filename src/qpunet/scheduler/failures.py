@@ -12,8 +12,8 @@ from qpunet.leases.reports import MemberFailed
 from qpunet.scheduler.machines import Machine
 
 _WORKER_ATTEMPT_COUNT = 2
-_CONFIRMATION_COUNTS = {"refused": 3, "failed": 8}
-"""How many workers must give the same reason if no host can check it, as far as there are any."""
+_UNDELAYED_ATTEMPT_COUNT = 8
+"""After more machines have failed, each further worker's attempt waits for longer."""
 
 _FIRST_DELAY_S, _MAX_DELAY_S = 0.5, 60.0
 
@@ -39,6 +39,7 @@ class Restriction:
         exclusions: until when each machine does not get the work.
         failures: the last one of each machine that is excluded for good.
         repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
+        retry_time: no worker gets the work before it.
         needs_host: workers have failed, and a host is to check that.
         reason: that of the last failure.
         verdict: a host's. No machine gets the work after it.
@@ -50,6 +51,7 @@ class Restriction:
     failures: dict[str, MemberFailed] = field(default_factory=dict)
     repeated_indices: set[int] = field(default_factory=set)
     transient_count: int = 0
+    retry_time: float = -math.inf
     needs_host: bool = False
     reason: str | None = None
     verdict: Verdict | None = None
@@ -58,8 +60,9 @@ class Restriction:
         """Return whether `machine` may get the work at the time `now`."""
         lacks_decoder = self.decoder is not None and self.decoder not in machine.decoders
         lacks_memory = machine.memory_bytes < self.memory_bytes
+        is_withheld = self.needs_host or now < self.retry_time
         return (
-            not (machine.is_worker and (self.needs_host or lacks_decoder or lacks_memory))
+            not (machine.is_worker and (is_withheld or lacks_decoder or lacks_memory))
             and self.verdict is None
             and machine.name not in self.failures
             and now >= self.exclusions.get(machine.name, now)
@@ -74,6 +77,8 @@ class Restriction:
             self.exclusions[machine.name] = now + get_retry_delay(count)
             return
         self.failures[machine.name] = failure
+        if (excess_count := len(self.failures) - _UNDELAYED_ATTEMPT_COUNT) > 0:
+            self.retry_time = now + get_retry_delay(excess_count)
         required_bytes = failure.required_memory_bytes
         if machine.is_worker:  # Its claim may exclude only machines that are no larger.
             required_bytes = min(required_bytes, machine.memory_bytes + 1)
@@ -81,24 +86,12 @@ class Restriction:
         if not machine.is_worker and failure.cause != "unsupported":
             self.verdict = self.verdict or Verdict(failure.cause, failure.reason)
 
-    def review(self, machines: Collection[Machine], hosts: Collection[Machine]) -> Verdict | None:
-        """Update `needs_host`, and return a verdict if the failures suffice for one.
-
-        Args:
-            hosts: the part of `machines` that is no worker.
-        """
-        failures = [item for item in self.failures.values() if item.cause != "unsupported"]
-        has_host = any(self.allows(host, math.inf) for host in hosts)
-        self.needs_host = has_host and len(failures) >= _WORKER_ATTEMPT_COUNT
-        if self.verdict or has_host or not failures:
-            return self.verdict
-        last = failures[-1]
-        assert last.cause in ("refused", "failed")
-        count = sum((item.cause, item.reason) == (last.cause, last.reason) for item in failures)
-        is_unanimous = (count > 1 or last.cause == "refused") and not self.has_machine(machines)
-        if is_unanimous or count >= _CONFIRMATION_COUNTS[last.cause]:
-            return Verdict("refused" if last.cause == "refused" else "failed", last.reason)
-        return None
+    def update_needs_host(self, machines: Collection[Machine], hosts: Collection[Machine]) -> None:
+        """Decide whether one of `hosts` is to check the failures of workers among `machines`."""
+        count = sum(failure.cause != "unsupported" for failure in self.failures.values())
+        self.needs_host = False
+        if count and self.has_machine(hosts):
+            self.needs_host = count >= _WORKER_ATTEMPT_COUNT or not self.has_machine(machines)
 
     def record_host_success(self) -> None:
         """Keep the workers that failed excluded, but let the others run the work again."""

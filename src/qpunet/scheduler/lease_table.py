@@ -1,5 +1,7 @@
 """The leader's leases: the work that each withholds, its load, and what its user is charged."""
 
+import math
+
 from qpunet.leases.cpu_costs import update_cost_estimate
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.scheduler.protocol import Assignment, LeaseUsage
@@ -12,6 +14,9 @@ PRIORITY_SECONDS = 2.0
 
 _COMPILE_LOAD = 0.75
 """Of a machine whose every core compiles. The rest covers the pauses between compilations."""
+
+_SHORT_COMPILE_SECONDS = 0.6
+"""A worker gets up to four shorter compilations for each slot, to cover their round trips."""
 
 _OVERRUN_FACTOR = 4
 """A first batch that exceeds its prediction by this factor is expected to do so again."""
@@ -51,7 +56,7 @@ class LeaseTable:
     ) -> ActiveLease:
         """Record a new lease, and charge its expected CPU time."""
         machine, sweep = executor.machine, works[0].sweep
-        load, memory_bytes, seconds = 0.0, 0, 0.0
+        load, memory_bytes, seconds, fraction = 0.0, 0, 0.0, 1.0
         has_search = assignment.kind == "plan" and self._searches.needs_search(works[0])
         if assignment.kind == "run":
             seconds = works[0].link_seconds
@@ -62,11 +67,14 @@ class LeaseTable:
             memory_bytes = machine.held[works[0]].memory_bytes if works[0] in machine.held else 0
         elif assignment.kind != "reuse":
             seconds = sweep.estimate_compile_seconds(has_search)
-            load = _COMPILE_LOAD * (1 + assignment.thread_count) / 2 / machine.core_count
+            if machine.is_worker:
+                fraction = min(math.ceil(4 * seconds / _SHORT_COMPILE_SECONDS) / 4, 1.0)
+            load = fraction * _COMPILE_LOAD * (1 + assignment.thread_count) / 2 / machine.core_count
         user_count = len(self._queue.users)
         lease = ActiveLease(
             assignment, executor, sweep, works, load, memory_bytes, seconds, user_count, now, now
         )
+        lease.slot_fraction = fraction
         executor.leases[assignment.lease_id] = lease
         self._count_lease(lease, 1)
         if lease.is_compilation:

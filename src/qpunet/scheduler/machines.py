@@ -17,7 +17,7 @@ from qpunet.spec.plans import ConfigurationKey
 FULL_LOAD = 0.999
 """A load of 1, less any rounding error."""
 
-_LEASES_PER_SLOT = 3
+_LEASES_PER_SLOT = 8
 """Bounds the plans that await their commits."""
 
 _MIN_LEASE_LIMIT, _LEASES_PER_CORE = 16, 8
@@ -48,7 +48,7 @@ class Executor:
     accepts_runs: bool = False
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     prepared: dict[Work, Prepared] = field(default_factory=dict)
-    compile_count: int = 0
+    compile_count: float = 0
 
 
 @dataclass(eq=False, slots=True)
@@ -60,6 +60,7 @@ class ActiveLease:
         member_load, member_bytes: what each running member takes of the machine.
         expected_seconds: its estimated CPU time.
         user_count: the number of users at the start.
+        slot_fraction: the part of a compile slot that a compilation takes.
         charged_seconds: what its user has been charged for it.
         is_claiming: whether its work is withheld from other leases.
         is_cached: it only opens programs that its machine has just compiled.
@@ -76,6 +77,7 @@ class ActiveLease:
     user_count: int
     started_at: float
     progressed_at: float
+    slot_fraction: float = 1.0
     running_count: int = 0
     cpu_seconds: float = 0.0
     charged_seconds: float = 0.0
@@ -111,7 +113,7 @@ class Machine:
         families: those of which it holds or compiles any work, the oldest first.
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
-        compile_count: the part of `compilations` that uses cores.
+        compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
         failure_count: the leases that have failed on it since the last result.
         suspended_until: it gets no lease before this time.
     """
@@ -131,7 +133,7 @@ class Machine:
     families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
-    compile_count: int = 0
+    compile_count: float = 0
     failure_count: int = 0
     suspended_until: float = -math.inf
     next_priority_time: float = -math.inf
@@ -215,6 +217,7 @@ class MachineTable:
 
     Attributes:
         hosts: the machines that are no workers.
+        standby_hosts: the hosts that do no computing. They are in no other index.
         changed: those that may get a lease because of a change of their own.
         idle, underloaded: those without a load, or with one below 1, after their last offer.
     """
@@ -222,6 +225,7 @@ class MachineTable:
     def __init__(self) -> None:
         self.by_name: OrderedDict[str, Machine] = OrderedDict()
         self.hosts: dict[Machine, None] = {}
+        self.standby_hosts: dict[Machine, None] = {}
         self.core_count = 0
         self.changed: dict[Machine, None] = {}
         self.idle: OrderedDict[Machine, None] = OrderedDict()
@@ -230,14 +234,16 @@ class MachineTable:
     def add_executor(self, host: str, session_id: int, event: SessionOpened) -> Executor:
         """Add a session. A worker's is a machine of its own, whatever it claims."""
         info = event.info
-        name = f"{host}/{session_id}" if event.is_worker else info.machine
+        name = f"{host}/{session_id}" if event.is_worker or not info.is_computing else info.machine
         if (machine := self.by_name.get(name)) is None:
-            machine = self.by_name[name] = Machine(
+            machine = Machine(
                 name, event.is_worker, info.core_count, info.memory_bytes, info.decoders
             )
-            self.core_count += machine.core_count
+            if info.is_computing or machine.is_worker:
+                self.by_name[name] = machine
+                self.core_count += machine.core_count
             if not machine.is_worker:
-                self.hosts[machine] = None
+                (self.hosts if info.is_computing else self.standby_hosts)[machine] = None
         machine.executors.append(Executor(host, session_id, info, machine))
         return machine.executors[-1]
 
@@ -247,9 +253,15 @@ class MachineTable:
         machine.executors.remove(executor)
         machine.update_capacity()
         if not machine.executors:
-            del self.by_name[machine.name]
-            self.core_count -= machine.core_count
-            for index in (self.hosts, self.changed, self.idle, self.underloaded):
+            if self.by_name.pop(machine.name, None):
+                self.core_count -= machine.core_count
+            for index in (
+                self.hosts,
+                self.standby_hosts,
+                self.changed,
+                self.idle,
+                self.underloaded,
+            ):
                 index.pop(machine, None)
 
     def wake_holders(self, work: Work) -> None:

@@ -135,8 +135,8 @@ class Scheduler:
                     executor.prepared[work] = event
                 machine.update_held(work)
         elif isinstance(event, Availability):
-            executor.accepts_compilations = event.accepts_compilations and event.accepts_runs
-            executor.accepts_runs = event.accepts_runs
+            executor.accepts_runs = event.accepts_runs and executor.info.is_computing
+            executor.accepts_compilations = event.accepts_compilations and executor.accepts_runs
             machine.update_capacity()
         elif isinstance(event, Assignment):
             self._adopt_lease(executor, event, now)
@@ -151,8 +151,9 @@ class Scheduler:
         for work, restriction in self._restrictions.items():
             if hosts and not restriction.failures:
                 continue
-            if restriction.failures and (verdict := restriction.review(machines, hosts)):
-                self.verdicts[work] = verdict
+            self._review_failures(work, restriction)
+            if restriction.needs_host or restriction.verdict:
+                continue
             needs = restriction.decoder, restriction.memory_bytes, *restriction.failures
             if needs not in runnable:
                 runnable[needs] = restriction.has_machine(hosts) or restriction.has_machine(
@@ -163,7 +164,7 @@ class Scheduler:
             self._wait_reasons[work.key] = restriction.describe_wait()
             if not may_gain_machines and restriction.reason:
                 is_refused = restriction.decoder and not restriction.memory_bytes
-                self.verdicts[work] = restriction.verdict or Verdict(
+                self.verdicts[work] = Verdict(
                     "refused" if is_refused else "failed", restriction.reason
                 )
 
@@ -232,7 +233,7 @@ class Scheduler:
         machine = lease.executor.machine
         if lease.is_compilation and not lease.works[0].has_ended:
             self._leases.record_compilation(lease)
-        if lease.assignment.kind == "prepare":
+        if lease.assignment.kind == "prepare" and machine not in self._machines.standby_hosts:
             return
         if lease.assignment.kind == "run":
             machine.failure_count = 0
@@ -244,16 +245,29 @@ class Scheduler:
         work.restriction = self._restrictions.setdefault(work, Restriction())
         return work.restriction
 
+    def _review_failures(self, work: Work, restriction: Restriction) -> None:
+        """Adopt a host's verdict, or ask for one. Without a computing host, another compiles."""
+        table = self._machines
+        restriction.update_needs_host(table.by_name.values(), [*table.hosts, *table.standby_hosts])
+        if restriction.verdict:
+            self.verdicts[work] = restriction.verdict
+        if not restriction.needs_host or work.machines or restriction.has_machine(table.hosts):
+            return
+        for host in table.standby_hosts:
+            if not host.compilations and restriction.has_machine([host]):
+                task = Task("prepare" if work.batch_size else "plan", (work,))
+                self._granter.add_lease(host.executors[0], task)
+                return
+
     def _handle_failure(
         self, lease: ActiveLease, work: Work, failure: MemberFailed, now: float
     ) -> None:
         machine, restriction = lease.executor.machine, self._restrict_work(work)
         is_first = restriction.reason is None
         restriction.record_failure(machine, failure, now)
-        if verdict := restriction.review(self._machines.by_name.values(), self._machines.hosts):
-            self.verdicts[work] = verdict
+        self._review_failures(work, restriction)
         for holder in list(work.machines):
-            if not holder.can_run(work, now):
+            if not holder.can_run(work, now if holder is machine else math.inf):
                 holder.forget_programs(work)
         if machine.is_worker and is_first and failure.cause in ("failed", "transient"):
             machine.failure_count += 1

@@ -106,8 +106,9 @@ class Session:
             self._gateway.queue_event(self.session_id, event, is_urgent)
 
     def queue_availability(self) -> None:
-        """Tell the leader which leases the executor may get. A draining host's gets none."""
-        self.queue_event(self._availability if self._gateway.is_in_service else _UNAVAILABLE)
+        """Tell the leader which leases the executor may get. A draining host's own gets none."""
+        is_in_service = self.is_worker or self._gateway.is_in_service
+        self.queue_event(self._availability if is_in_service else _UNAVAILABLE)
 
     def queue_prepared(self, key: ConfigurationKey) -> None:
         """Tell the leader again of the programs of `key`, if they are open."""

@@ -22,6 +22,9 @@ from qpunet.server.metrics import Metrics
 
 _logger = logging.getLogger(__name__)
 
+_HANDSHAKE_RATE = 125
+"""A new connection takes the event loop about 2 ms, and 1,000 workers may connect at once."""
+
 _KEEP_ALIVE_S = 75
 _DRAIN_TIMEOUT_S = 0.5
 _BODY_CHUNK_SIZE = 1 << 19
@@ -87,10 +90,12 @@ async def serve_http(agent: Agent) -> None:
         ssl_keyfile=credentials.key_path if credentials else None,
     )
     config.load()
+    if config.ssl:
+        config.ssl.num_tickets = 0  # No client resumes a session, and tickets slow a handshake.
     server = _Server(config)
     address = settings.address, settings.ports[name]
     create_protocol = functools.partial(HttpConnection, server, agent.workers)
-    listener = Listener(address, create_protocol, config.ssl, CLIENT_FILE_FRACTION)
+    listener = Listener(address, create_protocol, config.ssl, CLIENT_FILE_FRACTION, _HANDSHAKE_RATE)
     _logger.info("agent started", extra={"endpoint": settings.get_endpoint(name)})
     try:
         async with asyncio.TaskGroup() as tasks:

@@ -18,6 +18,9 @@ from qpunet.logs import configure_logging
 from qpunet.processes.linux import exit_with_parent
 from qpunet.server.http_server import serve_http
 
+_GC_THRESHOLDS = 20_000, 5, 50
+"""A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
+
 _logger = logging.getLogger("qpunet.server.main")
 
 
@@ -42,6 +45,7 @@ def main() -> None:
     exit_with_parent(int(sys.argv[3]))
     configure_logging()
     gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
     try:
         uvloop.run(_run_agent(directory, name))
     except* Exception as errors:
