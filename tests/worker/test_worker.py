@@ -184,21 +184,16 @@ def test_a_worker_that_differs_is_refused(worker_file, site_module, reason):
     assert reason in worker.read_log()
 
 
-@pytest.mark.parametrize(
-    ("keys", "options", "site_module", "reason"),
-    [
-        ({"decoder": "tesseract", "shots": 100}, (), NO_TESSERACT, "tesseract"),
-        ({"seed": 78}, ("--memory-limit-mib", 500), FAULTY_COMPILER, "memory limit of 500 MiB"),
-        ({"seed": 77}, (), FAULTY_COMPILER, "planted fault"),
-    ],
-    ids=["decoder", "memory", "fault"],
-)
-def test_work_that_a_worker_cannot_run_waits_for_another(
-    client, worker_file, keys, options, site_module, reason
-):
-    with RunningWorker(worker_file, *options, site_module=site_module) as limited:
+def test_work_that_a_worker_cannot_run_waits_for_another(client, worker_file):
+    sweeps_by_reason = {
+        "tesseract": create_sweep(decoder="tesseract", shots=100),
+        "memory limit of 500 MiB": create_sweep(seed=78),
+        "planted fault": create_sweep(seed=77),
+    }
+    site_module = NO_TESSERACT + FAULTY_COMPILER
+    with RunningWorker(worker_file, "--memory-limit-mib", 500, site_module=site_module) as limited:
         limited.wait_until_connected(client)
-        sweep_id = client.submit(create_sweep(**keys))
-        wait_until(lambda: reason in get_reason(client, sweep_id))
+        reasons = {client.submit(sweep): reason for reason, sweep in sweeps_by_reason.items()}
+        wait_until(lambda: all(reasons[key] in get_reason(client, key) for key in reasons))
         with RunningWorker(worker_file):
-            assert get_outcomes(client.wait_for_results(sweep_id))[0]["state"] == "completed"
+            assert {client.wait_for_results(key).state for key in reasons} == {"completed"}
