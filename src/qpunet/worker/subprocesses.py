@@ -87,8 +87,9 @@ class _Subprocess:
 
     def lower_priority(self) -> None:
         self.keeps_priority = False
-        with contextlib.suppress(psutil.Error):
-            psutil.Process(self.pid).nice(os.nice(0) + _BACKGROUND_NICENESS)
+        with contextlib.suppress(psutil.Error, OSError):
+            for thread in psutil.Process(self.pid).threads():  # Each has its own niceness.
+                os.setpriority(os.PRIO_PROCESS, thread.id, os.nice(0) + _BACKGROUND_NICENESS)
 
     def lower_group_priority(self) -> None:
         """Linux allows one such change in 100 ms, so the monitor repeats this until it succeeds."""
