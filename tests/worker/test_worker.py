@@ -195,5 +195,7 @@ def test_work_that_a_worker_cannot_run_waits_for_another(client, worker_file):
         limited.wait_until_connected(client)
         reasons = {client.submit(sweep): reason for reason, sweep in sweeps_by_reason.items()}
         wait_until(lambda: all(reasons[key] in get_reason(client, key) for key in reasons))
+        over_budget = create_sweep(link={"fidelity": 0.9}, budget={"min_pair_fidelity": 0.95})
+        assert client.run(over_budget).configurations[0]["state"] == "refused"  # A host decides.
         with RunningWorker(worker_file):
             assert {client.wait_for_results(key).state for key in reasons} == {"completed"}

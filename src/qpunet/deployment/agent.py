@@ -115,7 +115,7 @@ class Agent:
 
     async def _run_executor(self) -> None:
         executor = self.runtime.executor
-        while self.runtime.has_nodes:
+        while True:
             with contextlib.suppress(UnavailableError):
                 session = self._gateway.open_session(executor.info, is_worker=False)
                 await executor.serve_session(session)

@@ -48,8 +48,9 @@ _REPORTS = msgspec.msgpack.Decoder(list[Report])
 _FILE_REQUEST = msgspec.msgpack.Decoder(protocol.FetchFile | protocol.StoreFile)
 
 
-class WorkerStatus(msgspec.Struct, frozen=True):
-    """A row of `workers` in the cluster's status."""
+@dataclass(frozen=True)
+class WorkerStatus:
+    """A worker that is connected to `host` with the ID `worker_file` since a Unix time."""
 
     name: str
     host: str
@@ -239,6 +240,7 @@ class WorkerEndpoint:
         info = replace(
             request.info,
             name=request.info.name[:_MAX_NAME_LENGTH],
+            is_computing=True,
             machine=secrets.token_hex(8),
             decoders=frozenset(decoders[:_MAX_DECODER_COUNT]),
         )

@@ -138,7 +138,7 @@ async def get_cluster_status(
         reason=None if _is_serving(reason) else reason,
         hosts=[silent.get(name) or _summarize_host(agent, name, statuses[name]) for name in names],
         processes=msgspec.to_builtins(processes),
-        workers=msgspec.to_builtins(workers if detail else []),
+        workers=workers if detail else [],
         worker_groups=_group_workers(workers),
         users=_list_user_shares(agent, scheduler_status),
         events=msgspec.to_builtins(events[::-1][:MAX_EVENT_COUNT]),

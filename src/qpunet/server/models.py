@@ -4,6 +4,7 @@ from typing import Annotated
 
 from pydantic import BaseModel, Field, StrictBool
 
+from qpunet.deployment.worker_endpoint import WorkerStatus
 from qpunet.ledger.model import ConfigurationState
 from qpunet.spec.validation import FrozenModel, Label
 
@@ -155,19 +156,6 @@ class HostSummary(BaseModel):
     worker_count: int = 0
 
 
-class WorkerSummary(BaseModel):
-    """A worker that is connected to `host` with the ID `worker_file` since a Unix time."""
-
-    name: str
-    host: str
-    worker_file: str
-    cores: int
-    memory_limit_bytes: int
-    decoders: list[str]
-    connected_at: float
-    lease_count: int
-
-
 class WorkerGroup(BaseModel):
     """Workers with equal cores and optional decoders, and up to twice `memory_limit_bytes`."""
 
@@ -198,7 +186,7 @@ class ClusterStatus(BaseModel):
     reason: str | None
     hosts: list[HostSummary]
     processes: list[ProcessSummary]
-    workers: list[WorkerSummary]
+    workers: list[WorkerStatus]
     worker_groups: list[WorkerGroup]
     users: list[UserShare]
     events: list[ProcessEventSummary]

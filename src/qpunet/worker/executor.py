@@ -142,7 +142,7 @@ class Executor:
         """Wait for one report interval, or until processes that are starting become ready."""
 
         def get_readiness() -> tuple[bool, bool]:
-            return self._resources.subprocesses.is_ready, self._resources.nodes.can_run_batches
+            return self._resources.subprocesses.is_ready, self._are_nodes_usable()
 
         readiness = get_readiness()
         interval_s = REPORT_INTERVAL_S if all(readiness) else _STARTUP_POLL_INTERVAL_S
@@ -157,9 +157,12 @@ class Executor:
             or get_available_memory_fraction() >= _MIN_MEMORY_FRACTION_TO_COMPILE
         )
 
+    def _are_nodes_usable(self) -> bool:
+        return not self.info.is_computing or self._resources.nodes.can_run_batches
+
     def _check_nodes(self) -> bool:
         """Return whether batches can run. If not, return their leases for other machines to run."""
-        if self._resources.nodes.can_run_batches:
+        if self._are_nodes_usable():
             self._nodes_usable_at = time.monotonic()
         elif time.monotonic() > self._nodes_usable_at + _NODE_OUTAGE_TIMEOUT_S:
             for runner in self._runners.values():

@@ -47,6 +47,7 @@ class ComputeRuntime:
             math.ceil(max(machine_slot_count, 1) / executor_count),
             options.get_memory_limit(),
             list_optional_decoders(),
+            is_computing=any(options.counts.to_dict().values()),
         )
         self.nodes = nodes
         self.cache = ProgramCache(cache_directory)
@@ -58,7 +59,6 @@ class ComputeRuntime:
         )
         self.programs = ProgramBuilder(self.subprocesses, self.cache)
         self.executor = Executor(info, nodes, self.subprocesses, self.programs)
-        self.has_nodes = any(options.counts.to_dict().values())
         self._are_nodes_ready = False
 
     @property
@@ -76,7 +76,7 @@ class ComputeRuntime:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.subprocesses.serve())
-                if self.has_nodes:
+                if self.executor.info.is_computing:
                     await self.nodes.start()
                     await self.nodes.wait_until_ready()
                 self._are_nodes_ready = True
