@@ -134,7 +134,7 @@ def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limit
         shot_count += batch_size
         value = max(error_count, 0.5) / shot_count
         rate = Rate(value, math.sqrt(value * (1 - value) / shot_count))
-        is_beaten = limits.rival and rate.exceeds_multiple(limits.rival, 2)
+        is_beaten = error_count and limits.rival and rate.exceeds_multiple(limits.rival, 2)
         if is_beaten or max(rate.deviation, 3 / shot_count) < limits.negligible_deviation:
             return rate
         times.append(time.process_time())

@@ -97,3 +97,13 @@ def test_plan_refuses_a_random_observable_unless_nothing_decodes_it(write_sweep,
     decoded, raw = read_json_output("plan", write_sweep(text), expected_code=3)["configurations"]
     assert "observable 0 is not deterministic" in decoded["reason"]
     assert raw["state"] == "completed"
+
+
+def test_explain_suggests_alternating_rounds(write_sweep):
+    path = write_sweep(
+        'circuit = { generator = "surface_code:rotated_memory_x", distance = 15, rounds = 6, '
+        "noise = 0.001 }\nnetwork.qpu_count = 12\nlink.purification_rounds = 0\n"
+        'plan = { partition = "graph", remote_gate = "gate", packing = "full", effort = 0.1 }'
+    )
+    text = run_qpunet("plan", path, "--explain").stdout
+    assert re.findall(r"Suggestion +(.*) predicts", text) == ["circuit.alternate_rounds = true"]

@@ -1,5 +1,7 @@
 """The terms of refinement's estimate, against closed forms and piloted trials."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -14,6 +16,8 @@ from qpunet.planner.planning_circuit import build_planning_circuit
 from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.search import search_candidates
+from qpunet.planner.threads import ThreadPool
 from tests.support.simulation import build_configuration
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 8, 0.001)
@@ -33,7 +37,8 @@ def run_modes(*arguments):
         if generator.mode not in trials:
             candidate = builder.start_candidate(generator)
             trials[generator.mode] = builder.run_trial(candidate, [False])
-            estimates[generator.mode] = builder.estimate_objective(candidate)
+            calibrated = dataclasses.replace(candidate, timing=next(iter(trials.values())).timing)
+            estimates[generator.mode] = builder.estimate_objective(calibrated)
     return trials, estimates
 
 
@@ -136,3 +141,53 @@ def test_undetectable_fault_adds_its_probability_to_objective_and_estimate(code)
         return np.array([trials[UNSHARED].objective, estimates[UNSHARED]])
 
     assert run_unprotected(0.25) - run_unprotected(0.05) == pytest.approx([0.2, 0.2], rel=0.01)
+
+
+def test_each_purification_value_is_calibrated_by_its_own_pilot():
+    sections = {"network": {"qpu_count": 3}, "link": {"purification_rounds": "auto"}}
+    builder = create_builder(
+        MEMORY, "graph", sections, {"plan": {"objective": "duration", "effort": 0.1}}
+    )
+    finalists, _ = search_candidates([builder], ThreadPool())
+    assert {item.generator.purification_rounds for item in finalists} == {0, 1}
+    for item in finalists:
+        start = builder.run_trial(builder.start_candidate(item.generator), [True])
+        assert item.timing.duration_s == pytest.approx(start.mean_duration_s, rel=0.3)
+
+
+def test_honeycomb_code_of_two_periods_is_estimated_from_all_its_gates():
+    text = generate_circuit_text("honeycomb_code:memory_x", 4, 2, 0.001)
+    trials, estimates = run_modes(text, "graph", {"network": {"qpu_count": 3}})
+    assert 0.3 < estimates[UNSHARED] / trials[UNSHARED].objective < 3
+
+
+@pytest.mark.parametrize(
+    ("generator", "rounds", "alternates"),
+    [("lattice_surgery_x", 3, False), ("rotated_memory_x", 8, True)],
+)
+def test_coarsest_level_prices_a_solution_as_the_whole_circuit_does(generator, rounds, alternates):
+    text = generate_circuit_text(
+        f"surface_code:{generator}", 5, rounds, 0.001, alternate_rounds=alternates
+    )
+    builder = create_builder(text, "graph", {"network": {"qpu_count": 4}})
+    candidate = builder.start_candidate(list_generators(builder.configuration)[0])
+    costs, usage = builder.charge_candidate(candidate)
+    phases = builder.placer.get_phases("graph")
+    (level,) = builder.problem.list_levels(phases, is_fixed=False, may_move=False, is_fine=False)
+    merged = costs.create_usage(
+        level.nets.entries, level.nets.nets, level.encode_solution(candidate.solution)
+    )
+    assert costs.linearize(merged.resources) == pytest.approx(costs.linearize(usage.resources))
+
+
+def test_alternating_rounds_let_one_copy_serve_two_rounds():
+    text = generate_circuit_text(
+        "surface_code:rotated_memory_x", 5, 20, 0.001, alternate_rounds=True
+    )
+    builder = create_builder(text, "graph", {"network": {"qpu_count": 4}})
+    assert builder.problem.planning.skipped_gate_count == (20 - 8) * 80
+    standard, alternating = (
+        run_modes(x, "graph", {"network": {"qpu_count": 4}})[0] for x in (MEMORY, text)
+    )
+    assert alternating[UNSHARED].pair_count / 20 == standard[UNSHARED].pair_count / 8
+    assert alternating[SHARED].pair_count / 20 < 0.9 * standard[SHARED].pair_count / 8

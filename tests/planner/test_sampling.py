@@ -5,6 +5,8 @@ import pytest
 from qpunet.circuit import codes
 from qpunet.circuit.parser import parse_circuit
 from qpunet.planner import candidates
+from qpunet.planner.generators import Generator
+from qpunet.planner.refinement.nets import UNSHARED
 from qpunet.planner.sampling import find_best_sample, sample_errors
 from tests.support.plans import compute_optimal_failure_rate
 from tests.support.simulation import compile_text
@@ -36,3 +38,19 @@ def test_sampling_overrules_an_objective_that_ranks_backwards(monkeypatch):
     sampled_rate = compute_rate()
     monkeypatch.setattr("qpunet.planner.selection.find_best_sample", lambda _: 0)
     assert 1.5 * sampled_rate < compute_rate()
+
+
+def test_further_effort_samples_the_finalists_of_a_graph(monkeypatch):
+    compute_objective = candidates.compute_objective
+    monkeypatch.setattr(candidates, "compute_objective", lambda *args: -compute_objective(*args))
+    generators = [Generator(None, name, UNSHARED) for name in ("graph", "random")]
+    monkeypatch.setattr(
+        "qpunet.planner.selection.search_candidates",
+        lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
+    )
+    text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)
+    plans = [
+        compile_text(text, {"network": {"qpu_count": 2}, "plan": {"effort": x}}).plan
+        for x in (1, 2)
+    ]
+    assert [plan.alternatives[0]["partition"] for plan in plans] == ["random", "graph"]

@@ -1,5 +1,6 @@
 """Explains plans in the terminal: cost, load, bottleneck and the alternatives considered."""
 
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
@@ -48,6 +49,12 @@ def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
         "Error rate",
         "no reliable prediction" if rate is None else f"{format_rate(rate)} (predicted)",
     )
+    for item in plan.get("suggestions", ()):
+        setting = f"{item['key']} = {json.dumps(item['value'])}"
+        yield (
+            "Suggestion",
+            f"{setting} predicts {format_number(item['predicted_gain'])} times fewer errors",
+        )
     yield "Decoder", result["decoder"]
     if seconds := predict_cpu_seconds(result):
         yield (

@@ -1,4 +1,4 @@
-"""Qubit positions, for drawing a partition. Planning and simulation never read them."""
+"""Qubit positions, for cutting strips and tiles and for drawing a partition."""
 
 import re
 

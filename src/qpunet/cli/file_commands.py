@@ -27,7 +27,7 @@ def plan_sweep(
     sweep_file: SweepFileArgument,
     index: Annotated[int | None, typer.Option(help="Plan only this configuration.")] = None,
     explain: Annotated[
-        bool, typer.Option("--explain", help="Explain every plan, as is done for a single one.")
+        bool, typer.Option("--explain", help="Explain every plan, and suggest better settings.")
     ] = False,
     distance: Annotated[
         bool, typer.Option("--distance", help="Find the circuit distance before and after the cut.")
@@ -57,6 +57,7 @@ def plan_sweep(
     plans = sweep.plan(
         index=index,
         with_distance=distance,
+        with_suggestions=explain,
         write_plan=write_plan,
         worker_count=workers,
         show_progress=True,

@@ -13,6 +13,7 @@ from qpunet.decoding.models import get_decoder_name
 from qpunet.error_model.distance import compute_graphlike_distance
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
+from qpunet.pipeline.suggestions import list_suggestions
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -35,6 +36,7 @@ def _plan_configuration(
     *,
     cache_directory: Path,
     with_distance: bool,
+    with_suggestions: bool,
     write_plan: Path | None,
 ) -> Document:
     """Return a result in which the pilot run's predictions stand in for measured figures."""
@@ -50,6 +52,8 @@ def _plan_configuration(
     if write_plan:
         write_output_file(write_plan, compiled.export_plan())
     plan = dict(compiled.summary)
+    if with_suggestions:
+        plan["suggestions"] = list_suggestions(compiled, cache_directory)
     if with_distance:
         plan["circuit_distance"] = {
             "before": _find_distance(compiled.circuit),
@@ -66,6 +70,7 @@ def plan_sweep(
     indices: Sequence[int],
     *,
     with_distance: bool,
+    with_suggestions: bool,
     write_plan: Path | None,
     process_count: int | None,
     show_progress: bool,
@@ -81,6 +86,7 @@ def plan_sweep(
                 submission.get_plan_file_text(submission.configurations[index]),
                 cache_directory=Path(cache_directory),
                 with_distance=with_distance,
+                with_suggestions=with_suggestions,
                 write_plan=write_plan,
             )
             for index in indices

@@ -125,6 +125,7 @@ class Sweep:
         *,
         index: int | None = None,
         with_distance: bool = False,
+        with_suggestions: bool = False,
         write_plan: str | os.PathLike[str] | None = None,
         worker_count: int | None = None,
         show_progress: bool = False,
@@ -134,6 +135,8 @@ class Sweep:
         Args:
             index: the only configuration to plan.
             with_distance: also search for the circuit distance before and after the cut.
+            with_suggestions: also plan with alternating rounds and with purification, and list in
+                the plan's `suggestions` those that more than halve the predicted error rate.
             write_plan: where to save the plan file of the only configuration that is planned.
             worker_count: processes to plan in. By default, one per core.
             show_progress: draw a progress bar on stderr.
@@ -147,6 +150,7 @@ class Sweep:
             self.submission,
             indices,
             with_distance=with_distance,
+            with_suggestions=with_suggestions,
             write_plan=Path(write_plan).absolute() if write_plan else None,
             process_count=worker_count,
             show_progress=show_progress,

@@ -55,6 +55,7 @@ class CompiledConfiguration:
 
     Attributes:
         search_result: as from `run_search`; None if a serialized plan or a plan file was given.
+        thread_count: the most threads that `build_outputs` uses.
     """
 
     configuration: Configuration
@@ -62,6 +63,7 @@ class CompiledConfiguration:
     plan: SelectedPlan
     circuit_text: str | bytes
     search_result: bytes | None = None
+    thread_count: int = 1
     engine_version: int = ENGINE_VERSION
 
     @property
@@ -80,7 +82,7 @@ class CompiledConfiguration:
     def summary(self) -> dict[str, Any]:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
-        return summarize_plan(self.circuit, evaluation) | {
+        return self._plan_summary | {
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
@@ -112,6 +114,11 @@ class CompiledConfiguration:
         """Equal for configurations whose shots have the same waits."""
         digest = hash_timeline(self.plan.evaluation.pilot)
         return xxhash.xxh3_128_hexdigest(digest + self._seed_parameters)
+
+    def build_outputs(self) -> None:
+        """Build the programs, the decoder model and the summary concurrently, for later use."""
+        names = ("program_digest", "_decoder_cost", "_plan_summary", "serialized_plan")
+        ThreadPool(self.thread_count).map_items(lambda name: getattr(self, name), names)
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
@@ -159,6 +166,10 @@ class CompiledConfiguration:
         """Return one noiseless result of every measurement, which records are flips against."""
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
         return sample
+
+    @cached_property
+    def _plan_summary(self) -> dict[str, Any]:
+        return summarize_plan(self.circuit, self.plan.evaluation)
 
     @cached_property
     def _decoder_cost(self) -> DecoderCost | None:
@@ -227,7 +238,9 @@ def run_search(
     """
     circuit_text = _get_circuit_text(configuration, circuit_text)
     cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
-    planner = Planner(parse_circuit(circuit_text), cache, ThreadPool(thread_count), None)
+    planner = Planner(
+        parse_circuit(circuit_text), circuit_text, cache, ThreadPool(thread_count), None
+    )
     planner.run_search(configuration)
     return planner.search_results.serialize()
 
@@ -266,7 +279,7 @@ def compile_configuration(
         plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
     elif serialized_plan is None:
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
-        planner = Planner(circuit, cache, ThreadPool(thread_count), search_result)
+        planner = Planner(circuit, circuit_text, cache, ThreadPool(thread_count), search_result)
         plan = planner.choose_plan(configuration)
         used_search_result = planner.search_results.serialize()
     else:
@@ -276,4 +289,6 @@ def compile_configuration(
             routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
         )
     verify_plan(plan.evaluation)
-    return CompiledConfiguration(configuration, circuit, plan, circuit_text, used_search_result)
+    return CompiledConfiguration(
+        configuration, circuit, plan, circuit_text, used_search_result, thread_count
+    )

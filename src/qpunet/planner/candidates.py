@@ -1,7 +1,10 @@
 """Builds, refines and pilots the candidates of one planning circuit on one network."""
 
 import dataclasses
+import operator
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,8 +17,9 @@ from qpunet.compiler.evaluation import Evaluation, change_options, evaluate_rout
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.planner.generators import MODES, Generator, Placer, create_solution, list_modes
+from qpunet.planner.generators import MODES, PHASES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
+from qpunet.planner.layers import describe_gates, mix_bits
 from qpunet.planner.network import PlanningNetwork, build_network
 from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
 from qpunet.planner.placement.partitions import enforce_load_limits
@@ -27,17 +31,19 @@ from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
 
 
 @dataclass(frozen=True, eq=False)
 class Candidate:
-    """A solution, the `Routing.purification` that it runs with, and its origin."""
+    """A solution, its `Routing.purification`, its origin, and the calibration of its estimate."""
 
     generator: Generator
     solution: Solution
     purification: Array
     refinement_count: int = 0
+    timing: Timing = dataclasses.field(default_factory=Timing)
 
     def compute_digest(self) -> bytes:
         """Return a hash that ignores the origin and the choices of local gates."""
@@ -53,6 +59,7 @@ class Trial:
     Attributes:
         links: shape (n, 2): the QPUs of each link that it uses.
         violation: why the trial exceeds the budget, or None.
+        timing: the calibration for the candidate's refinements.
     """
 
     candidate: Candidate
@@ -64,6 +71,7 @@ class Trial:
     expected_faults: float
     links: Array
     violation: str | None
+    timing: Timing
 
     @property
     def rank(self) -> tuple[float, ...]:
@@ -72,12 +80,46 @@ class Trial:
         return self.violation is not None, objective, self.ebits_per_shot, self.mean_duration_s
 
 
+class Refinement(NamedTuple):
+    """One annealing run over all levels. See `anneal_level` for the first three attributes.
+
+    Attributes:
+        is_final: whether it mixes gate and state teleportation. Where gates repeat, only a final
+            one moves qubits within a phase, because the coarser levels cannot start from that.
+        mixes_modes: whether choices may differ from the generator's mode.
+    """
+
+    temperature: float
+    work: int
+    seed: int
+    is_final: bool
+    mixes_modes: bool
+
+
 class _Links(NamedTuple):
     """The network under one choice of purification."""
 
     hardware: Hardware
     network: PlanningNetwork
     routes: Array
+
+
+def _transfer_solution(
+    solution: Solution, source: Interactions, target: Interactions, phases: Phases, mode: int
+) -> Solution:
+    """Return `solution` after sorting products again. A gate that remains keeps its choice."""
+    placements = phases.placements.copy()
+    placements[np.repeat(phases.gate_phases, 2), source.qubits] = solution.qpus
+    result = create_solution(
+        target, Phases(phases.gate_phases, placements), solution.placement, mode
+    )
+    old_keys, new_keys = (
+        mix_bits(describe_gates(x)) + x.groups.astype(np.uint64) for x in (source, target)
+    )
+    order = np.argsort(old_keys, kind="stable")
+    gates = order[np.searchsorted(old_keys, new_keys, sorter=order).clip(max=len(order) - 1)]
+    choices = np.where(old_keys[gates] == new_keys, solution.choices[gates], result.choices)
+    return result._replace(choices=choices)
 
 
 class CandidateBuilder:
@@ -92,9 +134,16 @@ class CandidateBuilder:
         self._options = configuration.plan
         self.hardware = Hardware.from_configuration(configuration)
         self._links: dict[bytes, _Links] = {}
-        self._timing = Timing()
         network = self._get_links(np.zeros((0, 3), np.int32)).network
         self.placer = Placer(problem, configuration, network, cache)
+
+    def prepare_generators(self, generators: list[Generator], pool: ThreadPool) -> None:
+        """Build the fault model and the placements of `generators` concurrently."""
+        names = dict.fromkeys(item.partition for item in generators if item.partition != PHASES)
+        tasks: list[Callable[[], object]] = (
+            [] if self.problem.has_products else [lambda: self.problem.pin_nets]
+        )
+        pool.map_items(operator.call, tasks + [partial(self.placer.get_phases, x) for x in names])
 
     def start_candidate(self, generator: Generator) -> Candidate:
         """Return the unrefined candidate of `generator`."""
@@ -112,31 +161,41 @@ class CandidateBuilder:
             purification,
         )
 
-    def refine_candidate(
-        self, candidate: Candidate, temperature: float, work: int, *, is_final: bool
-    ) -> Candidate:
-        """Anneal at each level, with `work` for all together.
+    def refine_candidate(self, candidate: Candidate, refinement: Refinement) -> Candidate:
+        """Anneal at each level.
 
-        The first refinement keeps the generator's mode, and only the final one mixes gate and state
-        teleportation. Until then, a generator's candidates are those of restricted options.
-        Where gates repeat, the final one is also the first to move qubits within a phase, because
-        the coarser levels gain more and cannot start from such a solution.
+        Another initial placement sorts Pauli products anew, which annealing cannot foresee. With
+        products, it is therefore kept only if it pays after that, and then annealed as a fixed one.
         """
+        problem, is_fixed = self.problem, self._options.partition != "auto"
+        if (
+            problem.has_products
+            and problem.has_repetitions
+            and not (is_fixed or refinement.is_final)
+        ):
+            refinement = refinement._replace(work=refinement.work // 2)
+            moved = self._anneal_levels(candidate, refinement, False)
+            candidate = min(candidate, moved, key=self.estimate_objective)
+        candidate = self._anneal_levels(candidate, refinement, is_fixed or problem.has_products)
+        return dataclasses.replace(candidate, refinement_count=candidate.refinement_count + 1)
+
+    def _anneal_levels(
+        self, candidate: Candidate, refinement: Refinement, is_fixed: bool
+    ) -> Candidate:
+        temperature, work, seed, is_final, mixes_modes = refinement
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
         problem = self.problem.sort_products(solution.placement)
         is_fine = is_final or not problem.has_repetitions
-        # Another placement gives the products other gates, so it is settled before their choices.
-        has_products = problem is not self.problem
-        is_fixed = options.partition != "auto" or (has_products and is_fine)
-        may_move = is_fine or candidate.refinement_count > 0 or len(phases.placements) > 1
+        may_move = is_fine or len(phases.placements) > 1
+        may_move |= is_fixed and (candidate.refinement_count > 0 or problem.has_products)
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
         costs = self._build_costs(problem, candidate)
-        limits = self.placer.compute_limits(solution.placement, guest_count=int(is_fine))
+        limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
-        seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode())
+        seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
         for level in levels[:1]:
             solution = exchange_qpus(level, solution, costs, limits, work // 4, seed)
         for level in levels:
@@ -145,21 +204,18 @@ class CandidateBuilder:
                 solution,
                 costs,
                 limits,
-                modes=modes if candidate.refinement_count or is_final else (mode,),
+                modes=modes if mixes_modes else (mode,),
                 temperature=temperature,
                 work=work // len(levels),
                 seed=seed,
             )
         placement = enforce_load_limits(solution.placement, limits.initial_maximum)
         if (resorted := self.problem.sort_products(placement)) is not problem:
-            placements = phases.placements.copy()
-            placements[np.repeat(phases.gate_phases, 2), problem.interactions.qubits] = (
-                solution.qpus
+            solution = solution._replace(placement=placement)
+            solution = _transfer_solution(
+                solution, problem.interactions, resorted.interactions, phases, mode
             )
-            phases = Phases(phases.gate_phases, placements)
-            solution = create_solution(resorted.interactions, phases, placement, mode)
-        solution, count = solution._replace(placement=placement), candidate.refinement_count + 1
-        return dataclasses.replace(candidate, solution=solution, refinement_count=count)
+        return dataclasses.replace(candidate, solution=solution._replace(placement=placement))
 
     def estimate_objective(self, candidate: Candidate) -> float:
         """Return the objective as refinement sees it, without a pilot run."""
@@ -209,8 +265,6 @@ class CandidateBuilder:
         """
         options = [ScheduleOptions(prefetch=value) for value in prefetch_values]
         evaluation = self.evaluate_candidate(candidate, options[0])
-        if self._timing == Timing():
-            self._measure_timing(candidate, evaluation)
         trials = [self._create_trial(candidate, options[0], evaluation)]
         trials += [
             self._create_trial(candidate, x, change_options(evaluation, x)) for x in options[1:]
@@ -233,14 +287,15 @@ class CandidateBuilder:
             sum(evaluation.expected_faults.values()) * factor,
             evaluation.routes.links,
             check_budget(ebits, duration_s, self.configuration.budget),
+            self._measure_timing(candidate, evaluation),
         )
 
-    def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> None:
+    def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> Timing:
         (costs, usage), pilot = self.charge_candidate(candidate), evaluation.pilot
         local_s = min(float(pilot.busy_times.max()) * pilot.tick_s, pilot.mean_duration_s)
         load = costs.compute_load(usage.resources)
         factor = (pilot.mean_duration_s - local_s) / load if load else 1.0
-        self._timing = Timing(pilot.mean_duration_s, local_s, factor)
+        return Timing(pilot.mean_duration_s, local_s, factor)
 
     def _get_links(self, purification: Array) -> _Links:
         if (key := purification.tobytes()) not in self._links:
@@ -258,7 +313,7 @@ class CandidateBuilder:
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            faults, hardware, routes, self._options.objective, self._timing, qubit_count, weight
+            faults, hardware, routes, self._options.objective, candidate.timing, qubit_count, weight
         )
 
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:

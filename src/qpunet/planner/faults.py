@@ -143,6 +143,17 @@ def describe_faults(model: ErrorModel) -> Array:
     return faults
 
 
+def _hash_gates(interactions: Interactions, period: int) -> Array:
+    """Return equal keys for a gate's repetitions. Its occurrences within one `period` differ."""
+    offsets = np.arange(len(interactions.groups)) - interactions.groups
+    keys = mix_bits(mix_bits(describe_gates(interactions)) + offsets.astype(np.uint64))
+    if not period:
+        return keys
+    order, occurrences = np.argsort(keys[:period], kind="stable"), np.empty(period, np.uint64)
+    occurrences[order] = np.arange(period) - np.searchsorted(keys[order], keys[order])
+    return mix_bits(keys + np.resize(occurrences, len(keys)))
+
+
 def _substitute_gates(gate_keys: Array, is_inside: Array) -> Array:
     """Return, for each gate outside the window, the nearest equal one inside, if there is one."""
     gates, inside = np.arange(len(gate_keys)), np.flatnonzero(is_inside)
@@ -273,8 +284,7 @@ def build_fault_model(
         model, pin_indices, has_graph = _list_faults(planning, interactions.positions, max_share)
     except RefusalError:
         return alike
-    offsets = np.arange(pin_count // 2) - interactions.groups
-    gate_keys = mix_bits(mix_bits(describe_gates(interactions)) + offsets.astype(np.uint64))
+    gate_keys = _hash_gates(interactions, planning.period)
     pin_keys = mix_bits(gate_keys[:, None] + np.arange(4, dtype=np.uint64)).reshape(-1, 2)
     is_inside = mark_window(circuit, planning.window)[interactions.positions]
     substitutes, faults = _substitute_gates(gate_keys, is_inside), describe_faults(model)

@@ -14,14 +14,20 @@ from qpunet.planner.network import PlanningNetwork, QubitLimits, compute_load_li
 from qpunet.planner.placement import partitions
 from qpunet.planner.placement.mapping import map_onto_network
 from qpunet.planner.placement.phases import Phases, find_phases
-from qpunet.planner.placement.tiles import compute_coordinates, partition_into_tiles
+from qpunet.planner.placement.tiles import (
+    AXIS_COUNT,
+    DIRECTION_COUNT,
+    compute_coordinates,
+    partition_into_tiles,
+)
+from qpunet.planner.qubit_order import get_input_indices
 from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.routing.assignment import choose_copied_sides, choose_teleported_sides
 from qpunet.spec.configuration import Configuration, PlanOptions
 
-PARTITIONS = ("graph", "hypergraph", "contiguous", "tiles")
+PARTITIONS = ("graph", "hypergraph", "contiguous", "tiles", "strips")
 PHASES = "phases"
 """The partition that changes between phases. It starts from the first of the others."""
 MODES = {
@@ -33,6 +39,8 @@ MODES = {
 """The values of `plan.remote_gate` and `plan.packing` that each mode stands for."""
 PURIFICATION_ROUNDS = (0, 1, 2)
 
+_GUEST_SLOT_COUNT = 6
+"""With more free data slots than this, a QPU's guests hardly wait for one."""
 _WINDOW_COUNTS = (4, 16, 64)
 _CUT_OVERHEAD = 2_000
 _PHASE_WORK = 150_000
@@ -116,18 +124,28 @@ class Placer:
         if isinstance(options.partition, tuple):
             labels = self._problem.planning.circuit.qubit_labels
             return partitions.read_partition(options.partition, labels, self._network.data_slots)
+        indices = get_input_indices(self._problem.planning.circuit)
         if partition == "random":
-            return partitions.partition_randomly(*self._shape, self._configuration.seed)
+            return partitions.partition_randomly(*self._shape, self._configuration.seed).take(
+                indices
+            )
+        slot_qpus = partitions.partition_contiguously(*self._shape)
         if partition == "contiguous" or not len(interactions.qubits):
-            return partitions.partition_contiguously(*self._shape)
+            return slot_qpus.take(indices)
 
         def cut_circuit() -> dict[str, Array]:
             edges = self._gate_edges if partition == "graph" else self._segment_edges
-            if partition != "tiles":
+            if partition not in ("tiles", "strips"):
                 return {"blocks": partitions.partition_hypergraph(edges, *self._shape)}
-            coordinates = compute_coordinates(self._gate_edges, len(interactions.first_pins))
-            slot_qpus = partitions.partition_contiguously(*self._shape)
-            return {"blocks": partition_into_tiles(coordinates, edges, slot_qpus)}
+            coordinates, count = self._problem.planning.coordinates, AXIS_COUNT
+            if coordinates is None:
+                coordinates, count = self._spectral_coordinates, DIRECTION_COUNT
+            as_strips = partition == "strips"
+            return {
+                "blocks": partition_into_tiles(
+                    coordinates, edges, slot_qpus, count, as_strips=as_strips
+                )
+            }
 
         def map_blocks() -> dict[str, Array]:
             return {"placement": map_onto_network(blocks, interactions.qubits, *network)}
@@ -145,8 +163,8 @@ class Placer:
         edge_count = len(self._gate_edges)
         sizes = np.minimum(np.multiply(_WINDOW_COUNTS, edge_count), len(problem.layers.indices))
         sizes += np.multiply(_WINDOW_COUNTS, _CUT_OVERHEAD)
-        is_affordable = np.cumsum(sizes) <= _PHASE_WORK * self._configuration.plan.effort
-        counts = list(itertools.compress(_WINDOW_COUNTS, is_affordable))
+        is_within_budget = np.cumsum(sizes) <= _PHASE_WORK * self._configuration.plan.effort
+        counts = list(itertools.compress(_WINDOW_COUNTS, is_within_budget))
         arguments = (problem.interactions, problem.layers, placement, self._load_limits)
         return Phases(
             **self._cache.get_arrays(
@@ -155,9 +173,18 @@ class Placer:
             )
         )
 
-    def compute_limits(self, placement: Array, guest_count: int) -> QubitLimits:
-        """Return refinement's limits: guests may exceed the load limit, and no QPU is emptied."""
-        (load_limits, _, is_spread), data_slots = self._shape, self._network.data_slots
+    def compute_limits(self, placement: Array, guest_count: int, mode: int) -> QubitLimits:
+        """Return refinement's limits: guests may exceed the load limit, and no QPU is emptied.
+
+        Moved qubits and shared copies wait for the slots of a full QPU, in chains across the
+        network. Each QPU therefore keeps its share of the free slots, as estimates assume.
+        """
+        (load_limits, qubit_count, is_spread), data_slots = self._shape, self._network.data_slots
+        if mode != UNSHARED and is_spread and self._configuration.plan.objective != "ebits":
+            shares = compute_load_limits(data_slots, qubit_count, 0)
+            load_limits = np.minimum(
+                load_limits, np.maximum(shares, data_slots - _GUEST_SLOT_COUNT)
+            )
         loads = np.bincount(placement, minlength=len(data_slots))
         initial_maximum = np.maximum(load_limits, loads)
         minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
@@ -172,6 +199,10 @@ class Placer:
     @cached_property
     def _segment_edges(self) -> partitions.Hyperedges:
         return partitions.build_segment_edges(self._problem.interactions)
+
+    @cached_property
+    def _spectral_coordinates(self) -> Array:
+        return compute_coordinates(self._gate_edges, self._problem.planning.circuit.qubit_count)
 
     def _cut_gates(self, pin_qubits: Array) -> Array:
         return partitions.partition_hypergraph(

@@ -144,7 +144,9 @@ def _encode_records(circuit: Circuit) -> tuple[Array, list[int]]:
 
 def _select_records(records: Array, bits: int) -> Array:
     octets = np.frombuffer(bits.to_bytes(bits.bit_length() // 8 + 1, "little"), np.uint8)
-    return records[np.flatnonzero(np.unpackbits(octets, count=len(records), bitorder="little"))]
+    return records[
+        np.flatnonzero(np.unpackbits(octets, count=len(records), bitorder="little").view(bool))
+    ]
 
 
 class FlowFinder:
@@ -156,28 +158,32 @@ class FlowFinder:
         self._flow_bit_count = len(self._free_records) + probe_count
         records = np.flatnonzero([vector != 0 for vector in self._vectors])
         # A flow after the window has no Pauli on the inputs.
-        self._sides = (
+        sides = (
             (records[records <= window[0]], self._flow_bit_count),
             (records[records > window[1]][::-1], len(self._free_records)),
         )
+        self._stabilizers = [
+            (vector, _select_records(side[0], bits))
+            for side in sides
+            for vector, bits in self._list_flows(*side)
+        ]
 
-    def _list_flows(self, records: Array, bit_count: int) -> Iterator[tuple[int, Array]]:
-        """Yield the vector and the records of each sum of `records` with only the low bits."""
+    def _list_flows(self, records: Array, bit_count: int) -> Iterator[tuple[int, int]]:
+        """Yield the vector and the record mask of each sum of `records` with only the low bits."""
         count = len(records)
         tagged = (self._vectors[record] << count | 1 << i for i, record in enumerate(records))
         for item in _reduce_vectors(tagged, {}, count + bit_count):
-            if 0 < (item >> count).bit_length() <= bit_count:
-                yield item >> count, _select_records(records, item)
+            if 0 < item.bit_length() - count <= bit_count:
+                yield item >> count, item & (1 << count) - 1
 
     def list_stabilizers(self) -> list[Array]:
         """Return the detectors that compare the first and the last round with perfect ones."""
-        return [records for side in self._sides for _, records in self._list_flows(*side)]
+        return [records for _, records in self._stabilizers]
 
     def list_logical_flows(self) -> Iterator[Array]:
         """Yield the records of independent flows through the window."""
         pivots: dict[int, int] = {}
-        for side in self._sides:
-            list(_reduce_vectors((vector for vector, _ in self._list_flows(*side)), pivots))
-        for vector, records in self._list_flows(self._free_records, self._flow_bit_count):
+        list(_reduce_vectors((vector for vector, _ in self._stabilizers), pivots))
+        for vector, bits in self._list_flows(self._free_records, self._flow_bit_count):
             if list(_reduce_vectors([vector], pivots)):
-                yield records
+                yield _select_records(self._free_records, bits)

@@ -17,18 +17,20 @@ from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions, extract_interactions
-from qpunet.planner.layers import find_period
+from qpunet.planner.layers import describe_gates, find_period, number_distinct, sort_distinct
 from qpunet.planner.logical_classes import (
     FlowFinder,
     Window,
     create_parities,
     find_window,
+    mark_window,
     propagate_to_inputs,
 )
 from qpunet.planner.routing.assignment import Assignment
 
-_MAX_PERIOD_COUNT = 8
-"""A circuit that repeats more often is planned on its last repetitions."""
+_ROUND_COUNT, _MIN_PERIOD_COUNT = 8, 4
+"""A circuit that repeats more often is planned on its last repetitions. A period in which each
+gate occurs twice, as with alternating rounds, counts as two rounds."""
 _MAX_CLASS_COUNT = 256
 """More flows than this are checks without detectors, not logical qubits."""
 
@@ -41,12 +43,14 @@ class PlanningCircuit:
         period: the number of gates after which they repeat, or 0.
         skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
         window: the rounds that refinement takes as typical; None for all.
+        coordinates: shape (qubit_count, 2): the input's `QUBIT_COORDS`, if every qubit has them.
     """
 
     circuit: Circuit
     period: int
     skipped_gate_count: int
     window: Window | None = None
+    coordinates: Array | None = None
 
     def compute_digest(self) -> str:
         """Return a hash of everything that a plan depends on."""
@@ -57,6 +61,7 @@ class PlanningCircuit:
             *dataclasses.astuple(circuit.detectors),
             *dataclasses.astuple(circuit.observables),
             circuit.correlated_probabilities,
+            np.zeros(0) if self.coordinates is None else self.coordinates,
         ):
             digest.update(b"%d %b" % (array.nbytes, array.tobytes()))
         return f"{digest.hexdigest()} {self.period} {self.skipped_gate_count} {self.window}"
@@ -171,6 +176,16 @@ def _find_targets(circuit: Circuit, window: Window) -> dict[str, Array]:
     return {str(index): array for index, array in enumerate(arrays)}
 
 
+def _is_typical(circuit: Circuit, window: Window) -> bool:
+    """Return whether `window` has every gate that `circuit` repeats."""
+    if window[0] >= window[1]:
+        return False
+    interactions = extract_interactions(circuit)
+    gates = number_distinct(describe_gates(interactions))
+    inner_counts = np.bincount(gates, mark_window(circuit, window)[interactions.positions])
+    return bool(inner_counts[np.bincount(gates) > 1].all())
+
+
 def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Window | None]:
     """Return `circuit` with an observable for every logical class, and its window.
 
@@ -183,7 +198,7 @@ def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Window 
     if not len(observables):
         return circuit, None
     opened = dataclasses.replace(opened, detectors=detectors, observables=observables)
-    return opened, window if window[0] < window[1] else None
+    return opened, window if _is_typical(opened, window) else None
 
 
 def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:
@@ -191,7 +206,9 @@ def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) 
     interactions = extract_interactions(circuit)
     period, skipped_count = find_period(interactions), 0
     if period:
-        skipped_count = max(len(interactions.positions) // period - _MAX_PERIOD_COUNT, 0) * period
+        gates = describe_gates(interactions)[np.unique(interactions.groups[:period])]
+        count = max(_ROUND_COUNT * len(sort_distinct(gates)) // len(gates), _MIN_PERIOD_COUNT)
+        skipped_count = max(len(interactions.positions) // period - count, 0) * period
     if skipped_count:
         start = interactions.positions[skipped_count - 1] + 1
         start += np.argmin(circuit.operations["flags"][start:] & model.CONTINUES)

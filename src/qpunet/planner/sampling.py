@@ -1,4 +1,4 @@
-"""Settles finalists by fixed-seed sampling, for the circuits whose errors walks cannot predict."""
+"""Settles finalists by fixed-seed sampling, where walks predict no errors or the effort is high."""
 
 import dataclasses
 import math
@@ -9,7 +9,7 @@ from qpunet.arrays import Array
 from qpunet.circuit.model import NOISE1, OPERATION, PAULI_X, PROBE, Circuit, Parities
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.error_model.detector_model import build_error_model
 from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.kernels.set_table import SetTable
@@ -50,10 +50,12 @@ def _probe_inputs(circuit: Circuit) -> Circuit:
     )
 
 
-def sample_errors(circuit: Circuit, effort: float) -> tuple[int, int]:
+def sample_errors(
+    circuit: Circuit, effort: float, decoder_name: str = "bp-ensemble"
+) -> tuple[int, int]:
     """Return the errors and the shots of a distributed planning circuit under its mean noise."""
     circuit = _probe_inputs(circuit)
-    decoder = build_decoder_model("bp-ensemble", circuit)
+    decoder = add_lookup_tables(build_decoder_model(decoder_name, circuit))
     model = build_error_model(circuit, should_decompose=False)
     if not (predict := load_decoder(decoder, model.observable_count)):
         return 0, 1
@@ -66,7 +68,7 @@ def sample_errors(circuit: Circuit, effort: float) -> tuple[int, int]:
     shot_s = estimate_decoder_cost(decoder).shot_s + _SAMPLER_SHOT_S
     chunk_size = math.ceil(_DECODER_SECONDS * effort / shot_s / _CHUNK_COUNT)
     generator, error_count, shot_count = np.random.PCG64(0), 0, 0
-    while error_count < _ENOUGH_ERRORS and shot_count < chunk_size * _CHUNK_COUNT:
+    while error_count < _ENOUGH_ERRORS * max(effort, 1) and shot_count < chunk_size * _CHUNK_COUNT:
         draws = generator.random_raw((2, round(bounds[-1] * chunk_size)))
         faults = np.searchsorted(bounds, draws[0] / 2.0**64 * bounds[-1])
         totals: Array = np.zeros((len(effects), chunk_size), np.uint64)

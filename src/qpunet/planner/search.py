@@ -1,20 +1,20 @@
 """Successive halving over the table of generators.
 
-Each rung refines the better half of the last one's candidates with an equal share of the work. Work
-is counted in evaluated entries and piloted operations, never in time.
+Each rung refines the best of the last one's candidates. Work is counted in evaluated entries and
+piloted operations, never in time.
 """
 
 import dataclasses
 import functools
 import itertools
 import math
-import operator
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.compiler.cache import StageCache
 from qpunet.errors import RefusalError
-from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
+from qpunet.planner.candidates import Candidate, CandidateBuilder, Refinement, Trial
 from qpunet.planner.generators import (
     MODES,
     PURIFICATION_ROUNDS,
@@ -22,59 +22,81 @@ from qpunet.planner.generators import (
     list_generators,
     list_modes,
 )
-from qpunet.planner.refinement.nets import SHARED, UNSHARED
-from qpunet.planner.refinement.problem import Problem
+from qpunet.planner.refinement.nets import SHARED, TELEPORTED, UNSHARED
 from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
 
-_RUNG_SIZES = (8, 4, 2, 1)
-_TEMPERATURES = (0.3, 0.1)
-"""Each survivor is refined from each of these: one rearranges the cut, and one polishes it."""
-_RUNG_WORK_PER_PIN = 8_000
-_MAX_RUNG_WORK = 40_000_000
-_MAX_RUNG_WORK_PER_QUBIT = 15_000
+
+class _Rung(NamedTuple):
+    """`size` candidates share `work_share` of a run. Replicas take turns at `temperatures`."""
+
+    size: int
+    work_share: float
+    temperatures: tuple[float, ...]
+    is_final: bool = False
+
+
+_RUNGS = (
+    _Rung(8, 0.12, (0.2, 0.3)),
+    _Rung(3, 0.5, (0.26, 0.45)),
+    _Rung(2, 0.23, (0.14, 0.3), True),
+)
+_LAST_RUNG = _Rung(1, 0.05, (0.08, 0.2), True)
+"""It runs once for each fidelity."""
+_WORK_PER_PIN = 32_000
+_MIN_WORK, _MAX_WORK = 20_000_000, 160_000_000
+_MAX_WORK_PER_QUBIT = 50_000
+_MAX_WORK_PER_PIN = 200_000
+_REPLICA_WORK_PER_PIN = 4_000
+"""Beyond this, independent refinements of one candidate gain more than a longer one."""
+_MAX_REPLICA_COUNT = 4
 _MIN_WORK_PER_PIN = 200
-"""A rung is skipped if a survivor would get less, which cannot recover from the heating."""
+"""A rung has fewer candidates if each would get less, which cannot recover from the heating."""
 _RUNG_OPERATION_COUNT = 200_000
 """The operations that one rung pilots. Candidates with better estimates come first."""
-_FINAL_WORK_SHARE = 1.5
-"""The last rung's work over all configurations, relative to another rung's."""
 _LINK_GROUP_COUNT = 32
 
 
 class Search:
-    """The trials on one network.
+    """One run on one network.
+
+    Args:
+        effort: the factor on its work.
+        run_index: runs with different indices are independent.
 
     Attributes:
         refusals: why candidates could not run.
     """
 
-    def __init__(self, builder: CandidateBuilder, pool: ThreadPool) -> None:
-        self.builder, self._pool = builder, pool
-        problem, configuration = builder.problem, builder.configuration
+    def __init__(
+        self, builder: CandidateBuilder, pool: ThreadPool, effort: float = 1, run_index: int = 0
+    ) -> None:
+        self.builder, self._pool, self._effort, self._run_index = builder, pool, effort, run_index
         self.trials: dict[Candidate, Trial] = {}
         self.refusals: dict[Generator, str] = {}
-        self._effort, planning = configuration.plan.effort, problem.planning
-        pin_count = 2 * planning.period or len(problem.interactions.qubits)
-        max_work = max(_MAX_RUNG_WORK, _MAX_RUNG_WORK_PER_QUBIT * planning.circuit.qubit_count)
-        self._rung_work = int(min(_RUNG_WORK_PER_PIN * pin_count, max_work) * self._effort)
-        max_size = max(self._rung_work // (_MIN_WORK_PER_PIN * pin_count), 1)
-        self.rung_sizes = tuple(size for size in _RUNG_SIZES if size <= max_size)
+        planning = builder.problem.planning
+        self._pin_count = pin_count = 2 * planning.period or len(
+            builder.problem.interactions.qubits
+        )
+        self._work = min(
+            max(_WORK_PER_PIN * pin_count, min(_MIN_WORK, _MAX_WORK_PER_PIN * pin_count)),
+            max(_MAX_WORK, _MAX_WORK_PER_QUBIT * planning.circuit.qubit_count),
+        )
+        self._estimate_objective = functools.cache(builder.estimate_objective)
         operation_count = len(planning.circuit.operations)
-        self._estimate_objective = functools.cache(self.builder.estimate_objective)
-        self.max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * self._effort / operation_count)
+        self.max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * effort / operation_count)
 
     def list_trials(self) -> list[Trial]:
         """Return every trial, from the best."""
         return sorted(self.trials.values(), key=lambda trial: trial.rank)
 
-    def run_trials(self, candidates: list[Candidate], *, is_final: bool = False) -> None:
-        """Pilot `candidates`. They prefetch if the best one so far does; final ones try both."""
-        values = [trial.options.prefetch for trial in self.list_trials()[: not is_final]]
+    def run_trials(self, candidates: Sequence[Candidate]) -> None:
+        """Pilot `candidates`. They prefetch if the best trial so far does; the first try both."""
+        values = [trial.options.prefetch for trial in self.list_trials()[:1]] or [False, True]
 
         def run_trial(candidate: Candidate) -> Trial | str:
             try:
-                return self.builder.run_trial(candidate, values or [False, True])
+                return self.builder.run_trial(candidate, values)
             except RefusalError as error:
                 return str(error)
 
@@ -88,56 +110,111 @@ class Search:
     def rank_candidates(self, candidates: list[Candidate], trial_count: int) -> list[Candidate]:
         """Return the distinct ones that can run: by their trials, and then by their estimates.
 
-        Up to `trial_count` more are piloted.
+        The `trial_count` best estimates are piloted, and then the best of the other protocol,
+        because estimates of gate and of state teleportation do not compare well.
         """
         distinct = _remove_duplicates(candidates)
         pending = [item for item in distinct if item not in self.trials]
         pending.sort(key=self._estimate_objective)
-        stop_count = len(self.trials) + min(trial_count, self.max_trial_count)
-        while pending and len(self.trials) < stop_count:
-            count = stop_count - len(self.trials) if self.trials else 1
+        leaders = {MODES[item.generator.mode][0]: item for item in reversed(pending)}
+        chosen = dict.fromkeys([*pending[:trial_count], *leaders.values()])
+        pending = list(chosen | dict.fromkeys(pending))
+        stop_count = len(self.trials) + min(len(chosen), self.max_trial_count)
+        while pending and (count := stop_count - len(self.trials)):
             self.run_trials(pending[:count])
             del pending[:count]
         piloted = [item for item in distinct if item in self.trials]
         return sorted(piloted, key=lambda item: self.trials[item].rank) + pending
 
-    def start_candidates(self) -> list[Candidate]:
-        """Return the ranked candidates of every generator."""
-        builder = self.builder
-        candidates = [
-            builder.start_candidate(item) for item in list_generators(builder.configuration)
+    def start_candidates(self, generators: list[Generator]) -> list[Candidate]:
+        """Return the unrefined candidates, ranked, or none if none can run.
+
+        The first that can run is piloted, which calibrates the estimates. So are those of state
+        teleportation, whose estimates count returns that the router may not need.
+        """
+        candidates = _remove_duplicates([*map(self.builder.start_candidate, generators)])
+        candidates.sort(key=self._estimate_objective)
+        while candidates and not self.trials:
+            self.run_trials([candidates.pop(0)])
+        for trial in self.list_trials():
+            candidates = [dataclasses.replace(item, timing=trial.timing) for item in candidates]
+        candidates.sort(key=self._estimate_objective)
+        teleported = [item for item in candidates if item.generator.mode == TELEPORTED]
+        self.run_trials(teleported := teleported[: self.max_trial_count // 3])
+        return [trial.candidate for trial in self.list_trials()] + [
+            x for x in candidates if x not in teleported
         ]
-        self.run_trials(candidates[:1])  # The first pilot run calibrates the estimates.
-        return self.rank_candidates(candidates, len(candidates))
 
-    def run_rungs(
-        self, ranked: list[Candidate], sizes: tuple[int, ...], work_share: float = 1
-    ) -> list[Candidate]:
-        """Refine the best generators' candidates, and return all candidates, ranked."""
-        for size in sizes:
-            if not ranked or any(not trial.pair_count for trial in self.list_trials()[:1]):
-                break
-            survivors = list_best_of_generators(ranked)[:size]
-            if not any(candidate.refinement_count for candidate in ranked):
-                # Unrefined ranks say little about how much refinement gains with each mode.
-                survivors = _alternate_modes(ranked)[:size]
-            work = int(self._rung_work * work_share) // (size * len(_TEMPERATURES))
-            refine = functools.partial(self.builder.refine_candidate, work=work, is_final=size == 1)
-            tasks = [functools.partial(refine, x, y) for x in survivors for y in _TEMPERATURES]
-            refined: list[Candidate] = self._pool.map_items(operator.call, tasks)
-            refined = (
-                list_best_of_generators(sorted(refined, key=self._estimate_objective))
-                if size > 2
-                else refined
+    def refine_candidates(self, ranked: list[Candidate], rung: _Rung) -> list[Candidate]:
+        """Return the refinements of the first of `ranked`, by their estimates."""
+        work = self._work * rung.work_share
+        max_size = max(int(work * self._effort) // (_MIN_WORK_PER_PIN * self._pin_count), 1)
+        survivors = ranked[: min(rung.size, max_size)]
+        work /= len(survivors)
+        replica_count = int(work) // (_REPLICA_WORK_PER_PIN * self._pin_count)
+        replica_count = min(max(replica_count, 1), _MAX_REPLICA_COUNT)
+
+        def refine_candidate(task: tuple[Candidate, int]) -> Candidate:
+            candidate, replica = task
+            if trial := self.trials.get(candidate):
+                candidate = dataclasses.replace(candidate, timing=trial.timing)
+            refinement = Refinement(
+                temperature=rung.temperatures[replica % len(rung.temperatures)],
+                work=int(work * self._effort / replica_count),
+                seed=self._run_index * _MAX_REPLICA_COUNT + replica,
+                is_final=rung.is_final,
+                mixes_modes=rung.is_final or (replica % 2 == 1 and candidate.refinement_count > 0),
             )
-            ranked = self.rank_candidates(list_best_of_generators(ranked) + refined, len(refined))
-        return ranked
+            return self.builder.refine_candidate(candidate, refinement)
 
-    def choose_purification(self, trial: Trial) -> Candidate:
+        tasks = itertools.product(survivors, range(replica_count))
+        return sorted(self._pool.map_items(refine_candidate, tasks), key=self._estimate_objective)
+
+    def find_finalists(
+        self, start: "Search", unrefined: list[Candidate], others: list[CandidateBuilder]
+    ) -> list[Candidate]:
+        """Run every rung from the candidates and trials of `start`, and the last for `others`."""
+        self.trials, ranked = dict(start.trials), unrefined
+        if not self.list_trials()[0].pair_count or not _has_choices(self.builder.configuration):
+            return ranked[:1]
+        for rung in _RUNGS:
+            # Unrefined ranks say little about how much refinement gains with each mode.
+            select = _alternate_modes if ranked is unrefined else _list_best_of_generators
+            refined = self.refine_candidates(select(ranked), rung)
+            if not rung.is_final:
+                refined = _list_best_of_generators(refined)
+            ranked = self.rank_candidates([*self.trials, *refined], 3)
+
+        def run_last_rung(builder: CandidateBuilder) -> Candidate:
+            if builder is self.builder:
+                refined = self.refine_candidates(ranked, _LAST_RUNG)
+                return self._choose_purification(self.rank_candidates(ranked[:1] + refined, 1)[0])
+            best = min(factors, key=lambda item: builder.estimate_objective(item) * factors[item])
+            search = Search(builder, self._pool, self._effort, self._run_index)
+            return search.refine_candidates([best], _LAST_RUNG)[0]
+
+        leaders = _list_best_of_generators(ranked)
+        factors = {
+            item: self.trials[item].objective / (self._estimate_objective(item) or 1)
+            for item in leaders
+            if item in self.trials
+        }
+        finalists = self._pool.map_items(
+            run_last_rung, [self.builder, *others[: self.max_trial_count - 1]]
+        )
+        if self.builder.problem.needs_sampling:
+            # Without a reliable objective, refinement may have made a plan worse.
+            finalists += _alternate_modes(leaders)[: len(MODES)] + _alternate_modes(unrefined)[:2]
+        return finalists
+
+    def _choose_purification(self, candidate: Candidate) -> Candidate:
         """Change the rounds of one group of links at a time, wherever the estimate falls."""
-        best, estimate = trial.candidate, self.builder.estimate_objective(trial.candidate)
-        group_count = min(len(trial.links), math.ceil(_LINK_GROUP_COUNT * self._effort))
-        groups = np.array_split(trial.links, group_count) if group_count else []
+        used_links = self.trials[candidate].links
+        if candidate.generator.purification_rounds is None or not len(used_links):
+            return candidate
+        best, estimate = candidate, self._estimate_objective(candidate)
+        group_count = min(len(used_links), math.ceil(_LINK_GROUP_COUNT * self._effort))
+        groups = np.array_split(used_links, group_count)
         for links, rounds in itertools.product(groups, PURIFICATION_ROUNDS):
             rows = np.vstack(
                 [np.insert(links, 2, rounds, axis=1), best.purification], dtype=np.int32
@@ -146,11 +223,10 @@ class Search:
             changed = dataclasses.replace(best, purification=rows[rows[:, 2] > 0])
             if (value := self.builder.estimate_objective(changed)) < estimate:
                 best, estimate = changed, value
-        return best
+        return self.rank_candidates([candidate, best], 1)[0]
 
 
-def list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
-    """Return the first candidate of each generator."""
+def _list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
     best: dict[Generator, Candidate] = {}
     return [item for item in ranked if best.setdefault(item.generator, item) is item]
 
@@ -178,35 +254,40 @@ def _has_choices(configuration: Configuration) -> bool:
     return is_biased or not is_fixed
 
 
-def search_candidates(
-    problem: Problem, configurations: list[Configuration], cache: StageCache, pool: ThreadPool
-) -> tuple[list[Candidate], dict[Generator, str]]:
-    """Return the finalists for similar `configurations`, and the first one's refusals.
+def split_effort(effort: float) -> list[float]:
+    """Return the effort of each independent run. Above 1, the first is still that of effort 1."""
+    count = math.ceil(math.sqrt(max(effort - 1, 0)))
+    return [min(effort, 1)] + [(effort - 1) / count for _ in range(count)]
 
-    The first gets the whole search. The others rerank its candidates and repeat the last rung.
+
+def search_candidates(
+    builders: list[CandidateBuilder], pool: ThreadPool
+) -> tuple[list[Candidate], dict[Generator, str]]:
+    """Return the finalists for `builders` of similar configurations, and the first one's refusals.
+
+    The first gets the whole search, and the others only the last rung.
     """
-    first = Search(CandidateBuilder(problem, configurations[0], cache), pool)
-    others = configurations[1 : first.max_trial_count]
-    searches = [first, *(Search(CandidateBuilder(problem, item, cache), pool) for item in others)]
-    ranked = unrefined = first.start_candidates()
-    finalists: list[Candidate] = []
-    sizes = first.rung_sizes if _has_choices(configurations[0]) else ()
-    # Purification changes which cut is best, so the two best values have rungs of their own.
-    starts: list[Candidate] = []
-    for rounds in list(dict.fromkeys(item.generator.purification_rounds for item in ranked))[:2]:
-        group = [item for item in ranked if item.generator.purification_rounds == rounds]
-        starts += list_best_of_generators(first.run_rungs(group, sizes[:-1]))
-    for search in searches:
-        if starts and not search.trials:
-            search.run_trials(starts[:1])
-        ranked = search.run_rungs(
-            search.rank_candidates(starts, 2), sizes[-1:], _FINAL_WORK_SHARE / len(searches)
+    builder, *others = builders
+    generators, efforts = (
+        list_generators(builder.configuration),
+        split_effort(builder.configuration.plan.effort),
+    )
+    builder.prepare_generators(generators, pool)
+    starts = {item.purification_rounds: Search(builder, pool) for item in generators}
+
+    def start_candidates(rounds: int | None) -> list[Candidate]:
+        return starts[rounds].start_candidates(
+            [x for x in generators if x.purification_rounds == rounds]
         )
-        if ranked and ranked[0].generator.purification_rounds is not None:
-            mixed = search.choose_purification(search.trials[ranked[0]])
-            ranked = search.rank_candidates([ranked[0], mixed], 1)
-        finalists += ranked[:1]
-    if problem.needs_sampling:
-        # Without a reliable objective, refinement may have made a plan worse.
-        finalists += _alternate_modes(starts)[: len(MODES)] + _alternate_modes(unrefined)[:2]
-    return _remove_duplicates(finalists + starts[:2])[: first.max_trial_count], first.refusals
+
+    def find_finalists(task: tuple[int, int | None]) -> list[Candidate]:
+        run_index, rounds = task
+        search = Search(builder, pool, efforts[run_index], run_index)
+        return search.find_finalists(starts[rounds], unrefined[rounds], others)
+
+    unrefined = dict(zip(starts, pool.map_items(start_candidates, starts), strict=True))
+    # Purification changes which cut is best, so the two best values have runs of their own.
+    values = sorted(filter(unrefined.get, starts), key=lambda x: starts[x].list_trials()[0].rank)
+    runs = pool.map_items(find_finalists, itertools.product(range(len(efforts)), values[:2]))
+    refusals = {key: text for start in starts.values() for key, text in start.refusals.items()}
+    return _remove_duplicates(list(itertools.chain(*runs))), refusals

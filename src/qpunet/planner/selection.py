@@ -1,11 +1,12 @@
 """Chooses a configuration's plan: the best of the search's finalists on its real links."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.model import GATE2, Circuit
 from qpunet.circuit.products import sort_products
 from qpunet.compiler.budget import check_budget
@@ -18,6 +19,7 @@ from qpunet.planner.candidates import CandidateBuilder, Trial
 from qpunet.planner.generators import MODES, Generator
 from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
+from qpunet.planner.qubit_order import renumber_qubits, restore_routing
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
@@ -31,6 +33,7 @@ _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
 the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
 _MIN_SAMPLED_ERRORS = 8
+_RACE_SIZE = 4
 
 
 @dataclass(frozen=True)
@@ -60,23 +63,46 @@ def _describe_outcome(generator: Generator, outcome: str, trial: Trial | None = 
     }
 
 
-def _update_section(configuration: Configuration, name: str, **values: object) -> Configuration:
+def update_section(configuration: Configuration, name: str, **values: object) -> Configuration:
+    """Return `configuration` with other `values` in its section `name`."""
     section = getattr(configuration, name).model_copy(update=values)
     return configuration.model_copy(update={name: section})
 
 
-def _sample_trials(builder: CandidateBuilder, trials: list[Trial]) -> int:
-    """Return the index of the trial to select. If the first has few errors, none can beat it."""
-    counts: list[tuple[int, int]] = []
-    for trial in trials:
-        if counts and (trial.violation or counts[0][0] < _MIN_SAMPLED_ERRORS):
-            break
+def _sample_trials(
+    builder: CandidateBuilder, trials: list[Trial], effort: float, pool: ThreadPool
+) -> list[Trial]:
+    """Return the trial to select, and then the others by their sampled rates.
+
+    If the first has few errors, none can beat it.
+    """
+    decoder_name = "matching" if builder.problem.faults.has_graph else "bp-ensemble"
+
+    def sample_trial(trial: Trial) -> tuple[int, int]:
         circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
-        try:
-            counts.append(sample_errors(circuit, builder.configuration.plan.effort))
-        except RefusalError:
-            return 0  # No decoder takes the circuit, which can still be planned and sampled.
-    return find_best_sample(counts)
+        return sample_errors(circuit, effort, decoder_name)
+
+    if not (rivals := [trial for trial in trials[1:] if not trial.violation]):
+        return trials
+    try:
+        if (first := sample_trial(trials[0]))[0] < _MIN_SAMPLED_ERRORS:
+            return trials
+        counts = [first, *pool.map_items(sample_trial, rivals)]
+    except RefusalError:
+        return trials  # No decoder takes the circuit, which can still be planned and sampled.
+    best = find_best_sample(counts)
+    order = sorted(range(len(counts)), key=lambda i: (i != best, counts[i][0] / counts[i][1]))
+    return [trials[index] for index in order] + trials[len(order) :]
+
+
+def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPool) -> list[Trial]:
+    """Sample all `trials` if the objective is unreliable, and the best with any further effort."""
+    effort = builder.configuration.plan.effort
+    if builder.problem.needs_sampling:
+        trials = _sample_trials(builder, trials, min(effort, 1), pool)
+    if builder.problem.can_sample and effort > 1:
+        trials = _sample_trials(builder, trials[:_RACE_SIZE], effort, pool) + trials[_RACE_SIZE:]
+    return trials
 
 
 class Planner:
@@ -87,9 +113,17 @@ class Planner:
     """
 
     def __init__(
-        self, circuit: Circuit, cache: StageCache, pool: ThreadPool, search_result: bytes | None
+        self,
+        circuit: Circuit,
+        circuit_text: str | bytes,
+        cache: StageCache,
+        pool: ThreadPool,
+        search_result: bytes | None,
     ) -> None:
-        self._circuit, self._cache, self._pool = circuit, cache, pool
+        self._circuit, self._cache, self._pool = renumber_qubits(circuit), cache, pool
+        self._input_circuit = circuit
+        coordinates = find_qubit_coordinates(circuit_text, self._circuit.qubit_labels)
+        self._coordinates = None if coordinates is None else np.array(coordinates, np.float64).T
         self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
         self.search_results = SearchResults(search_result)
 
@@ -112,7 +146,7 @@ class Planner:
         limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
         fallbacks = [name for name, limit in limits.items() if limit is not None]
         for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
-            variant = _update_section(configuration, "plan", objective=objective)
+            variant = update_section(configuration, "plan", objective=objective)
             for plan in self._list_plans(variant):
                 ebits = plan.evaluation.pilot.ebits_per_shot
                 duration_s = plan.evaluation.pilot.mean_duration_s
@@ -127,6 +161,7 @@ class Planner:
         if self._has_gates:
             objective = configuration.plan.objective
             planning = build_planning_circuit(self._circuit, objective, self._cache)
+        planning = replace(planning, coordinates=self._coordinates)
         cache = self._cache.select_circuit(planning.compute_digest())
         return CandidateBuilder(Problem(planning), configuration, cache)
 
@@ -137,12 +172,11 @@ class Planner:
         if inputs["link"]["fidelity"] is None:
             count = None if configuration.plan.objective in ("accuracy", "measured") else 1
             fidelities = _SEARCH_FIDELITIES[:count]
-            variants = [_update_section(configuration, "link", fidelity=x) for x in fidelities]
+            variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
 
         def search_finalists() -> Ranking:
-            candidates, refusals = search_candidates(
-                builder.problem, variants, builder.cache, self._pool
-            )
+            builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
+            candidates, refusals = search_candidates(builders, self._pool)
             return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
         return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
@@ -153,10 +187,8 @@ class Planner:
 
         def build_arrays() -> dict[str, Array]:
             search = Search(builder, self._pool)
-            search.run_trials(finalists, is_final=True)
-            trials = search.list_trials()
-            if len(trials) > 1 and builder.problem.needs_sampling:
-                trials.insert(0, trials.pop(_sample_trials(builder, trials)))
+            search.run_trials(finalists)
+            trials = _race_trials(builder, search.list_trials(), self._pool)
             rows = [
                 _describe_outcome(x.candidate.generator, x.violation or "piloted", x)
                 for x in trials
@@ -176,9 +208,9 @@ class Planner:
         circuit, builder = self._circuit, self._create_builder(configuration)
         if not self._has_gates:
             placement = builder.placer.get_placement(builder.placer.first_partition)
-            routing = Routing(placement, np.zeros(0, ACTION))
-            evaluation = evaluate_routing(circuit, routing, builder.hardware)
-            yield SelectedPlan(routing, ScheduleOptions(), evaluation, [])
+            yield self._create_plan(
+                Routing(placement, np.zeros(0, ACTION)), builder, ScheduleOptions(), []
+            )
             return
         candidates, rows = self._rank_finalists(builder)
         if not candidates:
@@ -192,6 +224,18 @@ class Planner:
                 candidate, extract_interactions(sorted_circuit), assignment
             )
             options = ScheduleOptions(prefetch=row["prefetch"])
-            evaluation = evaluate_routing(sorted_circuit, routing, builder.hardware, options)
             selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
-            yield SelectedPlan(routing, options, evaluation, selected)
+            yield self._create_plan(routing, builder, options, selected)
+
+    def _create_plan(
+        self,
+        routing: Routing,
+        builder: CandidateBuilder,
+        options: ScheduleOptions,
+        rows: list[Document],
+    ) -> SelectedPlan:
+        routing = restore_routing(routing, self._circuit)
+        circuit = sort_products(self._input_circuit, routing.placement)
+        return SelectedPlan(
+            routing, options, evaluate_routing(circuit, routing, builder.hardware, options), rows
+        )

@@ -125,6 +125,8 @@ def _compile_programs(task: CompileTask) -> Compilation:
         search_result=task.search_result,
         thread_count=task.thread_count,
     )
+    if not task.is_committed:
+        compiled.build_outputs()
     compiled.write_programs(directory)
     manifest = build_manifest(directory, compiled.qpu_count)
     (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))

@@ -20,7 +20,7 @@ from qpunet.kernels.jit import inline_int64_kernel, kernel
 from qpunet.kernels.simd import Vector, broadcast, convert, load, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
 
-_URGENCY_WEIGHT = 1 / 3
+_PRIORITY_WEIGHT = 1 / 3
 """How much a request's depth in the circuit counts against its start time; see
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
@@ -85,7 +85,7 @@ def _list_schedule(
     successors: tuple[Array, Array],
     slots: _Slots,
     pair_times: Array,
-    urgencies: Array,
+    priorities: Array,
 ) -> RequestOrder:
     tasks, (successor_rows, successor_offsets) = graph.tasks, successors
     times, order = np.zeros(len(tasks)), np.empty(len(pair_times), np.int64)
@@ -102,15 +102,15 @@ def _list_schedule(
             finished_count -= 1
             task = finished[finished_count]
             if tasks[task].pair >= 0:
-                heapq.heappush(queue, (times[task] - urgencies[task], task, 0))
+                heapq.heappush(queue, (times[task] - priorities[task], task, 0))
                 continue
         else:
             rank, task, deferral_count = heapq.heappop(queue)
             pair = tasks[task].pair
             starts = _find_start(slots, pair, times[task])
             start = sum_lanes(starts) / LANE_COUNT
-            if start - urgencies[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
-                heapq.heappush(queue, (start - urgencies[task], task, deferral_count + 1))
+            if start - priorities[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
+                heapq.heappush(queue, (start - priorities[task], task, deferral_count + 1))
                 continue
             queueing_time += start - times[task]
             times[task], order[request_count] = start + pair_times[pair], task
@@ -143,5 +143,5 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
         routes.slot_counts,
     )
     successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
-    urgencies = layer_counts * (layer_time * _URGENCY_WEIGHT)
-    return _list_schedule(graph, successors, slots, pair_times, urgencies)
+    priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
+    return _list_schedule(graph, successors, slots, pair_times, priorities)

@@ -88,14 +88,10 @@ def build_segment_edges(interactions: Interactions) -> Hyperedges:
     keys = sort_distinct(np.repeat(owners, 2) << 32 | interactions.qubits)
     members = SetTable.from_sizes(np.unique(keys >> 32, return_counts=True)[1], keys & 0xFFFFFFFF)
     hashes = np.add.reduceat(mix_bits(members.elements), members.offsets[:-1])
-    # Equal sets merge, in the order of their first gates, on which Mt-KaHyPar's cut depends.
-    first_gates = np.unique(owners, return_index=True)[1]
-    order = np.argsort(first_gates)
-    _, firsts, counts = np.unique(hashes[order], return_index=True, return_counts=True)
-    return {
-        tuple(members.get_set(order[first])): count
-        for first, count in sorted(zip(firsts.tolist(), counts.tolist(), strict=True))
-    }
+    # Mt-KaHyPar's cut depends on the order of the sets, which must not follow that of the gates.
+    _, firsts, counts = np.unique(hashes, return_index=True, return_counts=True)
+    sets = (tuple(members.get_set(first)) for first in firsts.tolist())
+    return dict(sorted(zip(sets, counts.tolist(), strict=True)))
 
 
 def _sample_edges(edges: Hyperedges, max_pin_count: int) -> Hyperedges:
@@ -120,13 +116,13 @@ def _select_qpus(load_limits: Array, qubit_count: int, is_spread: bool) -> Array
 
 
 def enforce_load_limits(placement: Array, load_limits: Array) -> Array:
-    """Move the qubits beyond a QPU's limit to QPUs with room. Optimizers only aim at the limits."""
+    """Move the qubits beyond a QPU's limit to free slots. Optimizers only aim at the limits."""
     placement = placement.copy()
-    room = load_limits - np.bincount(placement, minlength=len(load_limits))
-    for qpu in np.flatnonzero(room < 0):
-        for qubit in np.flatnonzero(placement == qpu)[room[qpu] :]:
-            placement[qubit] = np.argmax(room)
-            room[placement[qubit]] -= 1
+    free_counts = load_limits - np.bincount(placement, minlength=len(load_limits))
+    for qpu in np.flatnonzero(free_counts < 0):
+        for qubit in np.flatnonzero(placement == qpu)[free_counts[qpu] :]:
+            placement[qubit] = np.argmax(free_counts)
+            free_counts[placement[qubit]] -= 1
     return placement
 
 

@@ -1,7 +1,7 @@
-"""Cuts a circuit into rows of tiles along its two smoothest coordinates.
+"""Cuts a circuit into strips or rows of tiles, along its qubits' coordinates.
 
 On a lattice, multilevel partitioning leaves irregular blocks whose arrangement annealing cannot
-change. The coordinates come from the gates alone, by operations that IEEE 754 defines exactly.
+change. Missing coordinates come from the gates, by operations that IEEE 754 defines exactly.
 """
 
 import itertools
@@ -16,7 +16,7 @@ from qpunet.planner.placement.partitions import Hyperedges
 
 _MAX_SMOOTHING_WORK = 400_000_000
 _STEPS_PER_ROUND = 32
-_DIRECTION_COUNT = 64
+AXIS_COUNT, DIRECTION_COUNT = 2, 64
 
 
 @leaf_kernel
@@ -49,11 +49,20 @@ def compute_coordinates(gate_edges: Hyperedges, qubit_count: int) -> Array:
     return coordinates
 
 
-def partition_into_tiles(coordinates: Array, edges: Hyperedges, slot_qpus: Array) -> Array:
+def partition_into_tiles(
+    coordinates: Array,
+    edges: Hyperedges,
+    slot_qpus: Array,
+    direction_count: int,
+    *,
+    as_strips: bool,
+) -> Array:
     """Return the tiling with the lowest connectivity of `edges`, over directions and row counts.
 
     Args:
         slot_qpus: a placement in ascending order, whose loads the result has too.
+        direction_count: over half a turn; `AXIS_COUNT` keeps to the axes of `coordinates`.
+        as_strips: whether each row is a single tile.
     """
     members, weights = np.concatenate(list(edges)), np.array(list(edges.values()))
     owners = np.repeat(np.arange(len(edges)), [*map(len, edges)])
@@ -61,17 +70,18 @@ def partition_into_tiles(coordinates: Array, edges: Hyperedges, slot_qpus: Array
     (x, y), block_count = coordinates.T, int(blocks[-1]) + 1
 
     def cut_tiles(direction: int, row_count: int) -> Array:
-        cosine = _DIRECTION_COUNT // 2 - direction
-        sine = _DIRECTION_COUNT // 2 - abs(cosine)
-        order = np.argsort(cosine * x + sine * y, kind="stable")
-        order = order[
-            np.lexsort(((cosine * y - sine * x)[order], blocks * row_count // block_count))
-        ]
+        cosine = direction_count // 2 - direction
+        sine = direction_count // 2 - abs(cosine)
+        along, across = cosine * x + sine * y, cosine * y - sine * x
+        order = np.lexsort((across, along))
+        order = order[np.lexsort((across[order], blocks * row_count // block_count))]
         return slot_qpus.take(np.argsort(order))
 
     def compute_connectivity(placement: Array) -> int:
         return int(weights[sort_distinct(owners << 32 | placement[members]) >> 32].sum())
 
-    row_counts = math.isqrt(block_count), math.isqrt(block_count) + 1
-    tilings = itertools.starmap(cut_tiles, itertools.product(range(_DIRECTION_COUNT), row_counts))
+    row_counts = (
+        [block_count] if as_strips else [math.isqrt(block_count), math.isqrt(block_count - 1) + 1]
+    )
+    tilings = itertools.starmap(cut_tiles, itertools.product(range(direction_count), row_counts))
     return min(tilings, key=compute_connectivity)

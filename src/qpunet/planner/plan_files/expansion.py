@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Hashable, Iterator
 
 import numpy as np
+import xxhash
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import Circuit
@@ -28,9 +29,9 @@ from qpunet.planner.interactions import (
     Interactions,
     extract_interactions,
 )
-from qpunet.planner.plan_files.occupancy import RELEASED, Occupancy
 from qpunet.planner.plan_files.repetition import find_cycle, find_period, repeat_entries
 from qpunet.planner.plan_files.schema import ACTION_KINDS, Action, GateEntry, PlanFile
+from qpunet.planner.routing.slots import NO_QPU, apply_action, create_slots
 from qpunet.spec.validation import format_value
 
 
@@ -69,7 +70,7 @@ class _Expander:
         self.labels: list[int] = circuit.qubit_labels.tolist()
         self.qubits_by_label = {label: qubit for qubit, label in enumerate(self.labels)}
         self.capacities = {"data": hardware.data_qubits, "comm": hardware.comm_qubits}
-        self.state = Occupancy(placement.tolist())
+        self.state = create_slots(hardware.data_qubits, placement)
         self.actions: list[tuple[int, int, int, int, int]] = []
         self.sources: list[str] = []
         self.entry_name = ""
@@ -118,10 +119,12 @@ class _Expander:
                 f"{self.entry_name}: QPU {qpu} is outside network.qpu_count = "
                 f"{self.hardware.qpu_count}"
             )
-        return int(self.capacities[slot][qpu]) - self.state.counts[qpu, slot]
+        if slot == "data":
+            return int(self.state.free_counts[qpu])
+        return int(self.hardware.comm_qubits[qpu] - self.state.held_counts[qpu])
 
     def _add_action(self, kind: int, qubit: int, qpu: int, basis: int = 0) -> None:
-        if kind == TELEPORT and qpu in self.state.slots[qubit]:
+        if kind == TELEPORT and self.state.get_slot_kind(qubit, qpu):
             kind = PROMOTE_COPY
         demands = [(qpu, "data")] if kind in (STORE, PLACE) else []
         if kind in (OPEN_COPY, TELEPORT):
@@ -132,27 +135,27 @@ class _Expander:
                     f"{self.entry_name}: qubit {self.labels[qubit]} needs a slot of QPU {end}, but "
                     f"all of its network.{slot}_qubits = {self.capacities[slot][end]} are occupied"
                 )
-        self.state.apply_action(kind, qubit, qpu)
+        apply_action(self.state, kind, qubit, int(qpu), 0)
         self.actions.append((self.position, kind, basis, qubit, qpu))
         self.sources.append(self.entry_name)
 
     def _find_problem(self, kind: int, qubit: int, qpu: int, bases: dict[int, int]) -> str | None:
         """Return why an explicit action is impossible. It may copy the qubits of `bases`."""
-        location, slots = self.state.locations[qubit], self.state.slots[qubit]
+        location, slot = self.state.locations[qubit], self.state.get_slot_kind(qubit, qpu)
         pin = self.last_pins[qubit]
         is_idle = pin != NO_PIN and self.interactions.release_positions[pin] <= self.position
         problems = (
-            (location == RELEASED, "is released"),
+            (location == NO_QPU, "is released"),
             (kind == OPEN_COPY and qubit not in bases, "can be copied only before its own gate"),
-            (kind == OPEN_COPY and qpu in slots, f"or its copy is already on QPU {qpu}"),
+            (kind == OPEN_COPY and slot, f"or its copy is already on QPU {qpu}"),
             (kind == TELEPORT and qpu == location, f"is already on QPU {qpu}"),
             (
                 kind == CLOSE_COPY and qpu not in self.state.list_copies(qubit),
                 f"has no copy on QPU {qpu}",
             ),
-            (kind == STORE and slots.get(qpu) != "comm", f"is in no comm slot of QPU {qpu}"),
+            (kind == STORE and slot != "comm", f"is in no comm slot of QPU {qpu}"),
             (kind == RELEASE and qpu != location, f"is on QPU {location}, not on QPU {qpu}"),
-            (kind == RELEASE and len(slots) > 1, "has an open copy"),
+            (kind == RELEASE and self.state.copy_counts[qubit], "has an open copy"),
             (kind == RELEASE and not is_idle, "has another operation before its next reset"),
         )
         return next((problem for applies, problem in problems if applies), None)
@@ -173,7 +176,7 @@ class _Expander:
 
     def _choose_slot(self, entry: GateEntry, qubit: int, qpu: int, stays: bool) -> None:
         is_default = entry.slot is None and stays and self._count_free_slots(qpu, "data") > 0
-        if (is_default or entry.slot == "data") and self.state.slots[qubit][qpu] == "comm":
+        if (is_default or entry.slot == "data") and self.state.get_slot_kind(qubit, qpu) == "comm":
             self._add_action(STORE, qubit, qpu)
 
     def _copy_operand(self, entry: GateEntry, pin: int, qpu: int) -> None:
@@ -191,7 +194,7 @@ class _Expander:
         if entry.pair is not None:
             self.opened_pairs.add(entry.pair)
         self.position += 1
-        if not stays and qpu in self.state.slots[qubit]:
+        if not stays and self.state.get_slot_kind(qubit, qpu):
             self._add_action(CLOSE_COPY, qubit, qpu)
 
     def _move_operand(self, entry: GateEntry, pin: int, qpu: int) -> None:
@@ -225,7 +228,7 @@ class _Expander:
         if index is not None:
             self._add_explicit_actions("after", self.plan_file.gates[index].after, range(0))
         for pin, qubit in zip(pins, qubits, strict=True):
-            if len(self.state.slots[qubit]) > 1 and self.interactions.relations[pin] < SAME_SEGMENT:
+            if self.state.copy_counts[qubit] and self.interactions.relations[pin] < SAME_SEGMENT:
                 for qpu in self.state.list_copies(qubit):
                     self._add_action(CLOSE_COPY, qubit, qpu)
 
@@ -236,18 +239,17 @@ class _Expander:
         if index is not None:
             self.entry_name, qpu = f"resets[{index}]", self.plan_file.resets[index].qpu
             self._add_explicit_actions("before", self.plan_file.resets[index].before, range(0))
-        elif qpu == RELEASED:
+        elif qpu == NO_QPU:
             raise self._build_error('the qubit is released, so it needs an entry in "resets"')
         if (location := self.state.locations[qubit]) != qpu:
-            if location != RELEASED:
+            if location != NO_QPU:
                 self._add_action(RELEASE, qubit, location)
             self._add_action(PLACE, qubit, qpu)
         self.last_pins[qubit] = NO_PIN
 
     def describe_state(self) -> Hashable:
         """Return everything on which the expansion of later entries depends."""
-        slots = tuple(frozenset(by_qpu.items()) for by_qpu in self.state.slots)
-        return tuple(self.state.locations), slots, frozenset(self.return_qpus.items())
+        return xxhash.xxh3_128_digest(self.state.contents.data), frozenset(self.return_qpus.items())
 
     def expand_gates(self) -> Iterator[int]:
         """Expand the entries in order, and yield the number of finished gates after each gate."""

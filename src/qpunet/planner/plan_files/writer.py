@@ -7,6 +7,8 @@ import dataclasses
 from collections import defaultdict
 from typing import NamedTuple
 
+import numpy as np
+
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.products import sort_products
 from qpunet.compiler.routing_actions import (
@@ -23,7 +25,6 @@ from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import QpunetError
 from qpunet.planner.interactions import NO_PIN, extract_interactions
 from qpunet.planner.plan_files.expansion import iterate_events
-from qpunet.planner.plan_files.occupancy import Occupancy
 from qpunet.planner.plan_files.schema import (
     ACTION_KINDS,
     PLAN_FILE_VERSION,
@@ -34,6 +35,7 @@ from qpunet.planner.plan_files.schema import (
     ResetEntry,
     format_plan_file,
 )
+from qpunet.planner.routing.slots import apply_action, create_slots
 
 _ACTION_NAMES = {kind: name for name, kind in ACTION_KINDS.items()} | {PROMOTE_COPY: "move"}
 
@@ -49,7 +51,8 @@ class _PlanFileWriter:
 
     def __init__(self, circuit: Circuit, routing: Routing) -> None:
         self.labels: list[int] = circuit.qubit_labels.tolist()
-        self.state = Occupancy(routing.placement.tolist())
+        qpu_count = np.append(routing.placement, routing.actions["qpu"]).max(initial=0) + 1
+        self.state = create_slots(np.zeros(qpu_count), routing.placement)
         self.gates: list[GateEntry] = []
         self.resets: list[ResetEntry] = []
         self.last_entries: dict[tuple[int, int], GateEntry] = {}
@@ -59,7 +62,7 @@ class _PlanFileWriter:
 
     def _apply_rows(self, rows: list[_Row]) -> None:
         for row in rows:
-            self.state.apply_action(*row)
+            apply_action(self.state, *row, 0)
             if row.kind in (CLOSE_COPY, PROMOTE_COPY):
                 self.last_entries.pop((row.qubit, row.qpu), None)
 
@@ -100,7 +103,7 @@ class _PlanFileWriter:
         """Name the copy that serves the gate, and remove from `after` a close that this implies."""
         locations = [self.state.locations[qubit] for qubit in qubits]
         for qubit, qpu in zip(qubits, reversed(locations), strict=True):
-            if locations[0] != locations[1] and qpu in self.state.slots[qubit]:
+            if locations[0] != locations[1] and self.state.get_slot_kind(qubit, qpu):
                 entry.operand = self.labels[qubit]
                 if previous := self.last_entries.get((qubit, qpu)):
                     previous.pair = previous.gate if previous.pair is None else previous.pair
@@ -135,7 +138,7 @@ class _PlanFileWriter:
         start = self._split_protocol(before, qubits)
         if start < len(before):
             kind, qubit, qpu = before[start]
-            entry.slot = "data" if self.state.slots[qubit][qpu] == "data" else "comm"
+            entry.slot = self.state.get_slot_kind(qubit, qpu)
             if kind != OPEN_COPY:
                 moves = (row for row in before[:start] if row.kind in (TELEPORT, PROMOTE_COPY))
                 sources |= {row.qubit: row.qpu for row in moves}
@@ -152,7 +155,7 @@ class _PlanFileWriter:
             for kind in (PLACE, RELEASE):
                 if rows and rows[-1][:2] == (kind, qubit):
                     rows.pop()
-            qpu, before = self.state.locations[qubit], self._convert_rows(rows)
+            qpu, before = int(self.state.locations[qubit]), self._convert_rows(rows)
             self.resets.append(ResetEntry(self.labels[qubit], next_gate, qpu, before))
 
 

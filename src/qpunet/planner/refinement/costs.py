@@ -81,6 +81,7 @@ class CostModel:
         slots = hardware.data_qubits.astype(np.int64)
         self._qpus = qpus = np.zeros(len(slots), QPU)
         qpus["scarcity"] = np.ldexp(1.0, -(slots * (slots.sum() - qubit_count) // slots.sum()))
+        qpus["stall_count"] = hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
         hold_rates = rates[1] + qpus["scarcity"] * (0.5 / hardware.link.memory_t2 - rates[1])
         qpus["hold_phase"] = hold_rates * timing.duration_s
         qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
@@ -93,7 +94,7 @@ class CostModel:
         scales, curves = self._resources["scale"], self._resources["curve"]
         scales[:], curves[self._edges], curves[self._loads] = 1, EDGE_WEIGHT, EIGHTH_POWER
         scales[self._edges] = edges.shares if edges else 0
-        scales[self._loads] = 1 / hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
+        scales[self._loads] = 1 / qpus["stall_count"]
 
     def create_usage(self, entries: Array, nets: Array, values: Array) -> NetUsage:
         """Return the resources that `nets` use under `values`."""
@@ -101,7 +102,8 @@ class CostModel:
         changed = np.zeros(len(resources) + 2, np.int32)
         has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
         table = self._faults.table
-        entries = entries.copy()  # Charging writes to them, and threads share the levels.
+        # Charging writes to the entries, which threads share. `copy` would go field by field.
+        entries = entries.view(np.uint8).copy().view(entries.dtype)
         usage = NetUsage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
         charge_nets(usage, nets)
         return usage

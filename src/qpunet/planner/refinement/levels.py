@@ -118,12 +118,16 @@ def list_nets(
 
 
 def _merge_nets(listed: Nets) -> Nets:
-    """Replace the nets over the same variables by their median one, with their count as weight."""
+    """Replace the nets with equal variables and fault classes by one, weighted by their count."""
     nets, entries, pins = listed
     sizes = nets["stop"] - nets["start"]
     offsets = np.arange(len(entries)) - np.repeat(nets["start"], sizes)
     keys = mix_bits(entries["own"].astype(np.int64) << 32 | entries["choice"])
     hashes = mix_bits(keys ^ mix_bits(offsets << 32 | entries["partner"]))
+    hashes = mix_bits(
+        hashes ^ mix_bits(entries["x_class"].astype(np.int64) << 32 | entries["z_class"])
+    )
+    hashes = mix_bits(hashes + entries["flip_class"].astype(np.uint64))
     medians, weights = find_medians(np.add.reduceat(hashes, nets["start"]))
     order = np.argsort(medians)
     merged, sizes = np.zeros(len(order), NET), sizes[medians[order]]

@@ -53,9 +53,12 @@ ROUTE = np.dtype(
 """A pair between two QPUs: its cost, its load at each end, the probabilities of its error's parts,
 and the last QPU before the second on a shortest route."""
 
-QPU = np.dtype([(name, "f8") for name in ("scarcity", "hold_phase", "x_excess", "z_excess")])
-"""The probability that a QPU has no data slot for a guest, the phase errors of a copy that stays
-there for a whole shot, and how many more errors a qubit has in a shot than on the best QPU."""
+QPU = np.dtype(
+    [(name, "f8") for name in ("scarcity", "stall_count", "hold_phase", "x_excess", "z_excess")]
+)
+"""The probability that a QPU has no data slot for a guest, the communication qubits that stall
+while it frees one, the phase errors of a copy that stays there for a whole shot, and how many more
+errors a qubit has in a shot than on the best QPU."""
 
 
 class NetUsage(NamedTuple):
@@ -199,9 +202,17 @@ def charge_net(usage: NetUsage, start: int, stop: int, weight: float) -> bool:
         entry = usage.entries[np.uint32(index)]
         target, qpu = entry.state_qpu, usage.qpus[np.uint32(entry.state_qpu)]
         if source != target and not entry.is_served & 2:
-            # A guest on a full QPU makes the router move another qubit.
-            count = weight * (1 + qpu.scarcity * (target != usage.values[entry.own]))
-            _charge_pair(usage, source, target, previous.x_class, previous.z_class, count)
+            # A guest on a full QPU makes the router move another qubit, and the QPU's other moves
+            # wait for the slot that this frees.
+            scarcity = qpu.scarcity * (target != usage.values[entry.own])
+            _charge_pair(
+                usage, source, target, previous.x_class, previous.z_class, weight * (1 + scarcity)
+            )
+            _charge_load(
+                usage,
+                target,
+                usage.routes[source, target].load * qpu.stall_count * scarcity * weight,
+            )
         if index + 1 == stop:
             break
         if usage.has_excess:

@@ -40,31 +40,32 @@ class Problem:
         self._levels: dict[tuple[object, ...], Level] = {}
         cached_count = 2 + _MAX_CACHED_OPERATION_COUNT // (len(planning.circuit.operations) + 1)
         self._sort_products = lru_cache(cached_count)(self._build_sorted)
-        self._has_products = True
+        placement = np.zeros(planning.circuit.qubit_count, np.int32)
+        self.has_products = sort_products(planning.circuit, placement) is not planning.circuit
 
     def sort_products(self, placement: Array) -> "Problem":
         """Return the problem whose Pauli products are sorted for `placement`, or itself."""
-        return self._sort_products(placement.tobytes()) if self._has_products else self
+        return self._sort_products(placement.tobytes()) if self.has_products else self
 
     def _build_sorted(self, placement: bytes) -> "Problem":
         circuit = sort_products(self.planning.circuit, np.frombuffer(placement, np.int32))
-        self._has_products = circuit is not self.planning.circuit
-        return Problem(replace(self.planning, circuit=circuit)) if self._has_products else self
+        return Problem(replace(self.planning, circuit=circuit))
 
     @cached_property
     def faults(self) -> PairFaultModel:
         return build_fault_model(self.planning, self.interactions, self.layers)
 
     @property
-    def needs_sampling(self) -> bool:
-        """Whether the finalists are sampled: the circuit is small, and its errors are no graph."""
+    def can_sample(self) -> bool:
+        """Whether the circuit has logical errors, and is small enough to sample finalists."""
         circuit = self.planning.circuit
         is_decodable = min(len(circuit.detectors), len(circuit.observables)) > 0
-        return (
-            is_decodable
-            and len(circuit.operations) <= MAX_OPERATION_COUNT
-            and not self.faults.has_graph
-        )
+        return is_decodable and len(circuit.operations) <= MAX_OPERATION_COUNT
+
+    @property
+    def needs_sampling(self) -> bool:
+        """Whether the finalists are sampled at any effort, because the errors are no graph."""
+        return self.can_sample and not self.faults.has_graph
 
     @cached_property
     def has_repetitions(self) -> bool:

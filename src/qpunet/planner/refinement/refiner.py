@@ -16,11 +16,11 @@ from qpunet.planner.refinement.levels import Level, Solution
 from qpunet.planner.refinement.nets import charge_nets
 
 _CALL_WORK = 5_000
-_MIN_STAGE_WORK = 30_000
-_MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 64
-_PRICE_MEMORY = 4
+_MIN_STAGE_WORK = 10_000
+_MIN_STAGE_COUNT, _MAX_STAGE_COUNT = 8, 256
+_PRICE_MEMORY = 2
 """Prices are averaged over this many stages; otherwise faults oscillate between walks."""
-_LAST_TEMPERATURE = 1 / 4
+_LAST_TEMPERATURE = 1 / 32
 """As a share of the first."""
 _VIOLATION_SHARE = 1 / 3
 """The qubits that may be beyond their limits at the first stage, per QPU and bin."""
@@ -51,19 +51,19 @@ def exchange_qpus(
         return solution
     usage, qpus = costs.create_usage(entries, nets, values), values[: level.variables.choices.min()]
 
-    def rate_values() -> tuple[int, float]:
+    def compute_rank() -> tuple[int, float]:
         charge_nets(usage, nets)
         return _count_violations(_count_qubits(level, values, limits)), costs.linearize(
             usage.resources
         )
 
     order = np.argsort(np.random.PCG64(seed).random_raw(len(pairs)), kind="stable")
-    best_rating, count = rate_values(), work // (_CALL_WORK + len(entries) + costs.walk_work)
+    best_rank, count = compute_rank(), work // (_CALL_WORK + len(entries) + costs.walk_work)
     for first, second in pairs[order[:count]]:
         is_first, is_second = qpus == first, qpus == second
         qpus[is_first], qpus[is_second] = second, first
-        if (rating := rate_values()) < best_rating:
-            best_rating = rating
+        if (rank := compute_rank()) < best_rank:
+            best_rank = rank
         else:
             qpus[is_first], qpus[is_second] = first, second
     return level.decode_solution(values)
@@ -110,7 +110,7 @@ def anneal_level(
         changed_nets=np.zeros((len(nets), 2), np.int32),
         search=np.array([(seed << 30, 0, 0, 0)], SEARCH),
     )
-    best_rating = _count_violations(occupancies), costs.linearize(usage.resources)
+    best_rank = _count_violations(occupancies), costs.linearize(usage.resources)
     best_values, prices = None, usage.resources["price"]
     stage_count = work // (_MIN_STAGE_WORK + 4 * costs.walk_work)
     stage_count = min(max(stage_count, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
@@ -133,8 +133,8 @@ def anneal_level(
             violation_cost *= 2
             continue
         previous_prices = prices.copy()
-        if (rating := (violation_count, costs.linearize(usage.resources))) < best_rating:
-            best_rating, best_values = rating, values.copy()
+        if (rank := (violation_count, costs.linearize(usage.resources))) < best_rank:
+            best_rank, best_values = rank, values.copy()
         if not remaining:
             break
         prices[:] = previous_prices + (prices - previous_prices) / _PRICE_MEMORY

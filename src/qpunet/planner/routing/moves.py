@@ -26,7 +26,7 @@ from qpunet.planner.routing.slots import (
     NO_QUBIT,
     POSITION,
     PRIMARY_QUBIT,
-    RouterSlots,
+    SlotState,
     apply_action,
 )
 
@@ -51,7 +51,7 @@ class Lookahead(NamedTuple):
 
 
 @int64_kernel
-def close_any_copy(slots: RouterSlots, qpu: int, content: int) -> bool:
+def close_any_copy(slots: SlotState, qpu: int, content: int) -> bool:
     """Close one copy on `qpu` whose slot content is `content`. Return whether there was one."""
     if slots.qpu_copy_counts[qpu]:
         for qubit in range(len(slots.locations)):
@@ -62,7 +62,7 @@ def close_any_copy(slots: RouterSlots, qpu: int, content: int) -> bool:
 
 
 @int64_kernel
-def ensure_data_slot(slots: RouterSlots, lookahead: Lookahead, qpu: int) -> bool:
+def ensure_data_slot(slots: SlotState, lookahead: Lookahead, qpu: int) -> bool:
     """Return whether `qpu` has a free data slot, after releasing an idle qubit if necessary."""
     if slots.free_counts[qpu]:
         return True
@@ -79,7 +79,7 @@ def ensure_data_slot(slots: RouterSlots, lookahead: Lookahead, qpu: int) -> bool
 
 @int64_kernel
 def relocate_at_reset(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, qubit: int
 ) -> None:
     """Give `qubit`, which is about to be reset, the free data slot nearest to its next QPU."""
     target, best = lookahead.next_qpus[qubit], slots.locations[qubit]
@@ -93,10 +93,10 @@ def relocate_at_reset(
         # A slot exists: the circuit fits, and this qubit has none.
         costs = network.pair_costs[target]
         for qpu in range(len(costs)):
-            has_room = slots.free_counts[qpu] > 0 or (
+            has_free_slot = slots.free_counts[qpu] > 0 or (
                 slots.qpu_copy_counts[qpu] > slots.held_counts[qpu]
             )
-            if has_room and (best == NO_QPU or costs[qpu] < costs[best]):
+            if has_free_slot and (best == NO_QPU or costs[qpu] < costs[best]):
                 best = qpu
         if not slots.free_counts[best]:
             close_any_copy(slots, best, COPY)
@@ -106,14 +106,14 @@ def relocate_at_reset(
 
 
 @int64_kernel
-def teleport_primary_qubit(slots: RouterSlots, qubit: int, qpu: int) -> None:
+def teleport_primary_qubit(slots: SlotState, qubit: int, qpu: int) -> None:
     """Move the primary qubit of `qubit` to `qpu`: into its copy there, or else a communication
     slot."""
     apply_action(slots, PROMOTE_COPY if slots.contents[qpu, qubit] else TELEPORT, qubit, qpu, 0)
 
 
 @int64_kernel
-def store_primary_qubit(slots: RouterSlots, qubit: int) -> None:
+def store_primary_qubit(slots: SlotState, qubit: int) -> None:
     """Move the primary qubit of `qubit` to a free data slot, unless it is in a data slot."""
     if slots.contents[slots.locations[qubit], qubit] & HELD:
         apply_action(slots, STORE, qubit, slots.locations[qubit], 0)
@@ -121,7 +121,7 @@ def store_primary_qubit(slots: RouterSlots, qubit: int) -> None:
 
 @int64_kernel
 def _find_leaving_qubit(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, length: int, source: int
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, length: int, source: int
 ) -> int:
     """Return the primary qubit at the chain's end that must leave soonest anyway, or `NO_QUBIT`.
 
@@ -130,7 +130,7 @@ def _find_leaving_qubit(
     qpu = lookahead.chain[length - 1, 1]
     can_extend = length + 1 < MAX_CHAIN_LENGTH and network.hold_limits[lookahead.chain[0, 1]] > 0
     qubit_count = len(slots.locations)
-    best, best_urgency = NO_QUBIT, 0
+    best, best_priority = NO_QUBIT, 0
     for qubit in range(qubit_count):
         if slots.contents[qpu, qubit] != PRIMARY_QUBIT:
             continue
@@ -141,15 +141,15 @@ def _find_leaving_qubit(
         is_allowed = ends_chain or can_extend
         for index in range(length):
             is_allowed &= lookahead.chain[index, 1] != target
-        urgency = qubit_count * ends_chain - lookahead.next_pins[qubit]
-        if is_allowed and (best == NO_QUBIT or urgency > best_urgency):
-            best, best_urgency = qubit, urgency
+        priority = qubit_count * ends_chain - lookahead.next_pins[qubit]
+        if is_allowed and (best == NO_QUBIT or priority > best_priority):
+            best, best_priority = qubit, priority
     return best
 
 
 @int64_kernel
-def _find_idlest_qubit(
-    slots: RouterSlots, lookahead: Lookahead, costs: Array, qpu: int, pin: int
+def _find_eviction_candidate(
+    slots: SlotState, lookahead: Lookahead, costs: Array, qpu: int, pin: int
 ) -> int:
     """Return the primary qubit on `qpu` to evict, which is no operand of the gate of `pin`, or
     `NO_QUBIT`.
@@ -172,7 +172,7 @@ def _find_idlest_qubit(
 
 @int64_kernel
 def _build_chain(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
 ) -> int:
     """List moves that each free the slot of the one before, and return their number, or 0.
 
@@ -195,7 +195,7 @@ def _build_chain(
         if close_any_copy(slots, qpu, COPY):
             return length
         if may_evict:
-            qubit = _find_idlest_qubit(slots, lookahead, network.pair_costs[source], qpu, pin)
+            qubit = _find_eviction_candidate(slots, lookahead, network.pair_costs[source], qpu, pin)
         if qubit == NO_QUBIT:
             break
         qpu = source
@@ -203,7 +203,7 @@ def _build_chain(
 
 
 @int64_kernel
-def reserve_comm_slot(slots: RouterSlots, network: PlanningNetwork, qpu: int, peer: int) -> bool:
+def reserve_comm_slot(slots: SlotState, network: PlanningNetwork, qpu: int, peer: int) -> bool:
     """Make `qpu` able to hold a primary qubit while it uses another pair with `peer`, if it can
     be."""
     if network.spare_slots[qpu, peer] < 1:
@@ -216,7 +216,7 @@ def reserve_comm_slot(slots: RouterSlots, network: PlanningNetwork, qpu: int, pe
 
 @int64_kernel
 def _redirect_to_free_slot(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, index: int
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, index: int
 ) -> bool:
     """Send move `index` of the chain to the nearest QPU with a free data slot, if there is one."""
     qpu = slots.locations[lookahead.chain[index, 0]]
@@ -232,7 +232,7 @@ def _redirect_to_free_slot(
 
 @int64_kernel
 def move_primary_qubit(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, qubit: int, may_evict: bool
 ) -> bool:
     """Move `qubit` to a data slot of its next QPU. Return whether that was possible.
 

@@ -29,7 +29,7 @@ from qpunet.planner.routing.slots import (
     COPY,
     NO_QPU,
     POSITION,
-    RouterSlots,
+    SlotState,
     apply_action,
     create_slots,
 )
@@ -78,7 +78,7 @@ def route_assignment(
     inputs = _Inputs(interactions, assignment, network, policy)
     action_capacity = len(interactions.qubits)
     while True:
-        slots = create_slots(network, assignment.placement, action_capacity)
+        slots = create_slots(network.data_slots, assignment.placement, action_capacity)
         lookahead = _create_lookahead(interactions, assignment)
         gate = _route_gates(inputs, slots, lookahead, reset_pins)
         if gate != _NO_GATE:
@@ -122,7 +122,7 @@ def _set_next_pin(lookahead: Lookahead, assignment: Assignment, qubit: int, pin:
 
 
 @int64_kernel
-def _is_local(slots: RouterSlots, first: int, second: int) -> bool:
+def _is_local(slots: SlotState, first: int, second: int) -> bool:
     return bool(
         slots.contents[slots.locations[first], second]
         or slots.contents[slots.locations[second], first]
@@ -131,7 +131,7 @@ def _is_local(slots: RouterSlots, first: int, second: int) -> bool:
 
 @int64_kernel
 def _open_copy(
-    slots: RouterSlots,
+    slots: SlotState,
     network: PlanningNetwork,
     policy: RoutingPolicy,
     qubit: int,
@@ -150,7 +150,7 @@ def _open_copy(
 
 @int64_kernel
 def _gather_primary_qubits(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, a: int, b: int
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, a: int, b: int
 ) -> bool:
     """Move either qubit to the other's QPU, evicting any primary qubit. Return whether that was
     possible."""
@@ -162,9 +162,7 @@ def _gather_primary_qubits(
 
 
 @int64_kernel
-def _move_temporarily_for_gate(
-    slots: RouterSlots, network: PlanningNetwork, a: int, b: int
-) -> bool:
+def _move_temporarily_for_gate(slots: SlotState, network: PlanningNetwork, a: int, b: int) -> bool:
     """Run the current gate with one operand in a communication slot, and teleport it back."""
     for qubit, partner in ((a, b), (b, a)):
         home, target_qpu = slots.locations[qubit], slots.locations[partner]
@@ -178,7 +176,7 @@ def _move_temporarily_for_gate(
 
 
 @int64_kernel
-def _make_local(inputs: _Inputs, slots: RouterSlots, lookahead: Lookahead, gate: int) -> bool:
+def _make_local(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, gate: int) -> bool:
     """Append the actions of one gate, and return whether it runs."""
     interactions, assignment, network, policy = inputs
     # An eviction costs two extra pairs, a copy one, and a temporary move with its return one.
@@ -209,7 +207,7 @@ def _make_local(inputs: _Inputs, slots: RouterSlots, lookahead: Lookahead, gate:
 
 @int64_kernel
 def _end_segment(
-    slots: RouterSlots, lookahead: Lookahead, network: PlanningNetwork, qubit: int
+    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, qubit: int
 ) -> None:
     """Close the copies of `qubit`, except one that can become its primary qubit for the next
     gate."""
@@ -222,9 +220,7 @@ def _end_segment(
 
 
 @int64_kernel
-def _route_gates(
-    inputs: _Inputs, slots: RouterSlots, lookahead: Lookahead, reset_pins: Array
-) -> int:
+def _route_gates(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_pins: Array) -> int:
     """Append every action. Return the first gate that cannot run, or `_NO_GATE`.
 
     `reset_pins` are the pins that a reset and then another pin follow, in the order of the resets.

@@ -1,6 +1,7 @@
-"""The router's slot state, and the actions that change it."""
+"""What each slot holds as routing actions are applied, by the router or from a plan file."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -15,19 +16,18 @@ from qpunet.compiler.routing_actions import (
     TELEPORT,
 )
 from qpunet.kernels.jit import int64_kernel
-from qpunet.planner.network import PlanningNetwork
 
 NO_QPU = -1
 NO_QUBIT = -1
 
-# Bits of `RouterSlots.contents`.
+# Bits of `SlotState.contents`.
 PRIMARY_QUBIT, COPY, HELD = 1, 2, 4
 
-# Indices of `RouterSlots.counters`.
+# Indices of `SlotState.counters`.
 POSITION, ACTION_COUNT = range(2)
 
 
-class RouterSlots(NamedTuple):
+class SlotState(NamedTuple):
     """What every slot holds at the current position, and the actions so far.
 
     Attributes:
@@ -51,18 +51,35 @@ class RouterSlots(NamedTuple):
     actions: Array
     counters: Array
 
+    def list_copies(self, qubit: int) -> list[int]:
+        """Return the QPUs that have a copy of `qubit`, in ascending order."""
+        return list(map(int, np.flatnonzero(self.contents[:, qubit] & COPY)))
 
-def create_slots(network: PlanningNetwork, placement: Array, action_capacity: int) -> RouterSlots:
+    def can_run_gate(self, qubits: Sequence[int]) -> bool:
+        """Return whether some QPU has the primary qubit or a copy of both `qubits`."""
+        first, second = qubits
+        is_local = self.locations[first] == self.locations[second] != NO_QPU
+        return bool(
+            is_local or np.count_nonzero(self.contents[:, first] * self.contents[:, second])
+        )
+
+    def get_slot_kind(self, qubit: int, qpu: int) -> Literal["data", "comm"] | None:
+        """Return the kind of slot in which `qpu`, which may not exist, holds `qubit` or a copy."""
+        content = self.contents[qpu, qubit] if 0 <= qpu < len(self.contents) else 0
+        return ("comm" if content & HELD else "data") if content else None
+
+
+def create_slots(data_slots: Array, placement: Array, action_capacity: int = 0) -> SlotState:
     """Return the state in which each qubit is in a data slot of its QPU in `placement`."""
-    qpu_count, qubit_count = len(network.data_slots), len(placement)
+    qpu_count, qubit_count = len(data_slots), len(placement)
     contents = np.zeros((qpu_count, qubit_count), np.uint8)
     contents[placement, np.arange(qubit_count)] = PRIMARY_QUBIT
     loads = np.bincount(placement, minlength=qpu_count)
-    return RouterSlots(
+    return SlotState(
         contents=contents,
         locations=placement.copy(),
         copy_counts=np.zeros(qubit_count, np.int32),
-        free_counts=(network.data_slots - loads).astype(np.int32),
+        free_counts=(data_slots - loads).astype(np.int32),
         held_counts=np.zeros(qpu_count, np.int32),
         qpu_copy_counts=np.zeros(qpu_count, np.int32),
         actions=np.zeros(action_capacity, ACTION),
@@ -71,7 +88,7 @@ def create_slots(network: PlanningNetwork, placement: Array, action_capacity: in
 
 
 @int64_kernel
-def _append_action(slots: RouterSlots, kind: int, basis: int, qubit: int, qpu: int) -> None:
+def _append_action(slots: SlotState, kind: int, basis: int, qubit: int, qpu: int) -> None:
     index = slots.counters[ACTION_COUNT]
     slots.counters[ACTION_COUNT] += 1
     if index < len(slots.actions):
@@ -84,7 +101,7 @@ def _append_action(slots: RouterSlots, kind: int, basis: int, qubit: int, qpu: i
 
 
 @int64_kernel
-def _set_content(slots: RouterSlots, qubit: int, qpu: int, content: int) -> None:
+def _set_content(slots: SlotState, qubit: int, qpu: int, content: int) -> None:
     """Replace what `qpu` holds of `qubit`, and keep every count and location consistent."""
     for change in (-1, 1):
         value = content if change > 0 else slots.contents[qpu, qubit]
@@ -101,7 +118,7 @@ def _set_content(slots: RouterSlots, qubit: int, qpu: int, content: int) -> None
 
 
 @int64_kernel
-def apply_action(slots: RouterSlots, kind: int, qubit: int, qpu: int, basis: int) -> None:
+def apply_action(slots: SlotState, kind: int, qubit: int, qpu: int, basis: int) -> None:
     """Append one action, whose preconditions the caller has checked, and update `slots`."""
     _append_action(slots, kind, basis, qubit, qpu)
     content = 0

@@ -1,0 +1,44 @@
+"""Finds the settings that the planner may not change by itself, but that would lower the errors."""
+
+import contextlib
+from pathlib import Path
+
+from qpunet.circuit.alternation import alternate_rounds
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.estimation.prediction import predict_error_rate
+from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
+from qpunet.planner.selection import update_section
+from qpunet.spec.aliases import Document
+
+MIN_GAIN = 2
+_SETTINGS = (("circuit", "alternate_rounds", True), ("link", "purification_rounds", "auto"))
+
+
+def list_suggestions(
+    compiled: CompiledConfiguration, cache_directory: Path | None
+) -> list[Document]:
+    """Plan with each setting that is off, and return those that gain more than `MIN_GAIN`.
+
+    The gain is the ratio of the plans' `predicted_error_rate`.
+    """
+    configuration, rate = compiled.configuration, compiled.summary["predicted_error_rate"]
+    if not rate or configuration.plan.file:
+        return []
+    suggestions = []
+    for section, key, value in _SETTINGS:
+        if getattr(getattr(configuration, section), key):
+            continue
+        # Rounds that cannot be reversed, or a budget that is then missed, give no suggestion.
+        with contextlib.suppress(InvalidInputError, RefusalError):
+            text = compiled.circuit_text
+            variant = compile_configuration(
+                update_section(configuration, section, **{key: value}),
+                alternate_rounds(text) if section == "circuit" else text,
+                cache_directory,
+            )
+            other = predict_error_rate(variant.plan.evaluation.distributed.circuit, variant.circuit)
+            if other and rate > MIN_GAIN * other:
+                suggestions.append(
+                    {"key": f"{section}.{key}", "value": value, "predicted_gain": rate / other}
+                )
+    return suggestions

@@ -1,0 +1,21 @@
+"""Suggested settings, against Stim and PyMatching."""
+
+import pytest
+
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.pipeline.suggestions import list_suggestions
+from tests.support.plans import sample_error_rate
+from tests.support.simulation import compile_text
+
+PLAN = {"plan": {"partition": "graph", "remote_gate": "gate", "packing": "full", "effort": 0.1}}
+
+
+@pytest.mark.parametrize(("fidelity", "t2", "expected"), [(0.85, "inf", True), (0.99, 10, False)])
+def test_purification_is_suggested_where_it_halves_the_sampled_rate(fidelity, t2, expected):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 3, 0.001)
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": fidelity}, "qpu": {"t2": t2}}
+    compiled = compile_text(text, sections, PLAN)
+    purified = compile_text(text, sections, PLAN, {"link": {"purification_rounds": "auto"}})
+    keys = [item["key"] for item in list_suggestions(compiled, None)]
+    assert ("link.purification_rounds" in keys) == expected
+    assert (sample_error_rate(compiled) > 2 * sample_error_rate(purified)) == expected

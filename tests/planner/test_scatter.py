@@ -1,0 +1,78 @@
+"""A plan must not depend on qubit indices, and more effort must not make it worse."""
+
+import random
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.circuit.products import sort_products
+from qpunet.planner.candidates import _transfer_solution
+from qpunet.planner.generators import create_solution
+from qpunet.planner.interactions import extract_interactions
+from qpunet.planner.placement.phases import Phases
+from qpunet.planner.refinement.nets import TELEPORTED, UNSHARED
+from qpunet.planner.search import split_effort
+from tests.support.simulation import compile_text
+
+MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 7, 4, 0.001)
+
+
+def relabel_qubits(text, labels):
+    circuit = stim.Circuit()
+    for item in stim.Circuit(text).flattened():
+        targets = [labels[x.value] if x.is_qubit_target else x for x in item.targets_copy()]
+        if item.name != "QUBIT_COORDS":
+            circuit.append(item.name, targets, item.gate_args_copy())
+    return str(circuit)
+
+
+@pytest.mark.parametrize("partition", ["graph", "hypergraph", "tiles"])
+def test_qubit_indices_do_not_change_the_plan(partition):
+    sections = {"network": {"qpu_count": 5}, "plan": {"partition": partition, "effort": 0.2}}
+    plans = []
+    for seed in range(2):
+        labels = random.Random(seed).sample(range(200), 200)
+        summary = compile_text(relabel_qubits(MEMORY, labels), sections).summary
+        qpus = dict(enumerate(summary["partition"]))
+        plans.append(([qpus.get(label) for label in labels], summary["pairs_by_style"]))
+    assert plans[0] == plans[1]
+
+
+def test_contiguous_partition_follows_the_input_s_indices():
+    text = relabel_qubits(MEMORY, random.Random(0).sample(range(200), 200))
+    plan = {"partition": "contiguous", "remote_gate": "gate", "packing": "none"}
+    placement = compile_text(
+        text, {"network": {"qpu_count": 5}, "plan": plan}
+    ).plan.routing.placement
+    assert placement.tolist() == sorted(placement)
+
+
+def test_higher_effort_keeps_the_finalists_of_effort_1_and_adds_others():
+    default, thorough = (
+        {
+            row["objective"]
+            for row in compile_text(
+                MEMORY, {"network": {"qpu_count": 5}, "plan": {"effort": effort}}
+            ).plan.alternatives
+        }
+        for effort in (1, 2)
+    )
+    assert default < thorough
+
+
+@pytest.mark.parametrize(("effort", "expected"), [(0.5, [0.5]), (1, [1]), (10, [1, 3, 3, 3])])
+def test_runs_share_the_effort(effort, expected):
+    assert split_effort(effort) == expected
+
+
+def test_sorting_products_again_keeps_the_choices_of_unchanged_gates():
+    circuit = parse_circuit("MPP X0*X1 Z2*Z3")
+    placements = np.array([[0, 1, 0, 1], [0, 1, 1, 0]], np.int32)
+    source, target = (extract_interactions(sort_products(circuit, x)) for x in placements)
+    phases = Phases(np.zeros(4, np.int32), placements[1:])
+    solution = create_solution(source, phases, placements[1], TELEPORTED)
+    modes = _transfer_solution(solution, source, target, phases, UNSHARED).choices >> 1
+    assert modes.tolist() == [TELEPORTED] * 2 + [UNSHARED] * 2
