@@ -67,7 +67,8 @@ long as its last batch took. Those that start together then wait only for each o
 | Configurations of 0.1 s | 89% | 41% | 7% | 303 MiB |
 
 A new configuration needs several round trips, from its plan to its programs to its batches, and a one-core worker had
-one compilation at a time.
+one compilation at a time. With up to four short compilations a slot, that row became 99% and 88%, and the
+throughput at 80 ms rose from 35,000 to 66,000 shots a second, against 84,000 without delay.
 
 A start costs about 8 CPU seconds on this machine: 0.9 for the main process, 1.8 for the nodes and 5.6 for the
 compiler's imports and examples. Turning the garbage collector off during the fork servers' imports saved 0.9.

@@ -179,7 +179,7 @@ class LeaseTable:
             machine.load = 0.0
         machine.used_bytes += change * lease.member_bytes
         if lease.is_compilation:
-            machine.compile_count += lease_change
+            machine.compile_count += lease_change * lease.slot_fraction
             lease.executor.compile_count += lease_change
         else:
             lease.sweep.run_count += lease_change
