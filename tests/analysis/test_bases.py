@@ -17,12 +17,13 @@ def list_combined(results):
     return [row["index"] for row in results.compare()["combined"]["configurations"]]
 
 
-def test_bases_with_different_plans_are_not_combined_anywhere():
+@pytest.mark.parametrize("change", [{"routing_digest": "0b"}, {"partition": [1, None, 0]}])
+def test_bases_with_different_plans_are_not_combined_anywhere(change):
     axes = {"plan.objective": ["measured", "accuracy", "ebits"], "circuit.generator": BASES}
     results = build_results(build_sweep(axes), [(n,) for n in (10, 10, 100, 100, 500, 500)])
     assert results.compare()["combined"]["groups"][0]["winner"] == "0+1"
 
-    results.configurations[1]["plan"]["routing_digest"] = "0b"
+    results.configurations[1]["plan"].update(change)
     assert results.compare()["combined"]["groups"][0]["winner"] == "2+3"
     assert "0+1" not in str(results.compare())
     assert "different plans: #0 and #1." in str(results)

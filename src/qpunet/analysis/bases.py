@@ -100,6 +100,12 @@ def _list_pairs(
         yield from itertools.product(x_rows, z_rows)
 
 
+def _have_same_plan(x: Row, z: Row) -> bool:
+    """The routing of engine 1 does not cover the partition that the planner chose."""
+    x_partition, z_partition = (row.results[0]["plan"].get("partition") for row in (x, z))
+    return x.routing == z.routing and (x_partition or z_partition) == (z_partition or x_partition)
+
+
 def combine_bases(rows: Sequence[Row]) -> Combination:
     """Pair the rows that have one plan, and differ only in the x and z of their circuits' names."""
     unpaired = dict.fromkeys(row for row in rows if get_basis(row))
@@ -108,7 +114,7 @@ def combine_bases(rows: Sequence[Row]) -> Combination:
     for letter_count, ignored_keys in itertools.product((1, 0), (_CIRCUIT_KEYS, _FILE_KEYS)):
         for x, z in _list_pairs([*unpaired], ignored_keys, letter_count):
             is_planned = x.routing and z.routing
-            is_match = x.routing == z.routing if is_planned else ignored_keys is _CIRCUIT_KEYS
+            is_match = _have_same_plan(x, z) if is_planned else ignored_keys is _CIRCUIT_KEYS
             if is_match and x in unpaired and z in unpaired:
                 del unpaired[x], unpaired[z]
                 pairs.append((x, z))
