@@ -64,3 +64,26 @@ legend, and text is wrapped before Plotly sees it.
 
 A threshold sweep of 3,000 configurations took 28 s to open on a loaded machine, with 600 series in each plot of cost.
 Those plots compare cuts, so such a sweep now draws them only for a chosen group. With empty traces left out too, it takes 6 s.
+
+## Filters
+
+The curves' filters took their options from the rows that earlier filters had left, and their defaults from the number
+of series, so one changed another. There is now one set for the page, with fixed options and "all" as the default. A chart
+with too many series holds keys at their first value by itself, and its caption says so. Making those holds the filters'
+defaults would have hidden rows of the table that nobody had filtered out.
+
+The zoom was lost because Plotly's `uirevision` held the caption and the legend, which change as counts arrive.
+
+Playwright drives an unpatched Firefox through WebDriver BiDi. From 1.65 it sends `emulation.setMediaFeaturesOverride`,
+which Firefox ESR 153 lacks, and turning the emulation off does not stop it. It is pinned to 1.64.
+
+## Time left
+
+Remaining shots over recent shots a second is too low whenever the expensive configurations finish last. The forecast
+now uses CPU time: a configuration's measured cost, else its plan's prediction, else distance squared times rounds.
+Both are scaled by what has been measured. One run of distances 3 to 13 at 2,000,000 shots on a loaded machine:
+
+| Seconds left | 7 | 6 | 5 | 4 | 3 | 2 | 1 |
+|---|---|---|---|---|---|---|---|
+| From shots | 1 | 1 | 1 | 1 | 1 | 1 | 0 |
+| From CPU time | 10 | 6 | 4 | 4 | 4 | 2 | 1 |
