@@ -17,7 +17,8 @@ import stim
 import qpunet
 from qpunet.error_model.decomposition import split_hyperedges
 from qpunet.error_model.detector_model import build_error_model
-from qpunet.estimation.prediction import DetectorGraph, list_edge_ends
+from qpunet.error_model.graphs import list_edge_ends
+from qpunet.estimation.prediction import DetectorGraph
 from qpunet.pipeline.compilation import compile_configuration
 
 PLANS = [

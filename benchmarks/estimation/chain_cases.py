@@ -4,6 +4,7 @@ import random
 import re
 from typing import NamedTuple
 
+from benchmarks.estimation.exact_rates import build_repetition_codes
 from benchmarks.planning.planner_circuits import generate_lattice_surgery
 from qpunet.circuit import codes, css_codes
 
@@ -60,7 +61,7 @@ def draw_chain_case(seed, index):
     """Return a name, and Stim text with all noise, with the common noise and with the rare noise.
 
     chain        2 to 5 rare faults are a logical error
-    burst        one rare fault fails together with one or two common ones
+    burst        one rare fault fails together with one to three common ones
     bursts       up to 400 such faults, in all rounds
     second code  the family's code at low noise, beside a long repetition code
     """
@@ -69,16 +70,16 @@ def draw_chain_case(seed, index):
     common_rate = 10 ** generator.uniform(-13, -9)
     rare_rate = common_rate * 10 ** generator.uniform(0, 2.5)
     if family.exponent > 6:  # Its own rate cannot be sampled, so it must be negligible.
-        common_rate, kind = rare_rate / 1e3, kind.replace("second code", "burst")
+        common_rate, kind = rare_rate / 1e3, "burst" if kind in KINDS[:2] else "bursts"
 
     def choose_noise(rate):
         return float(f"{family.threshold * (10 * rate) ** (1 / family.exponent):.3g}")
 
     if kind == "second code":
-        text = codes.generate_code_memory(build_repetition_code(25), 2, 1e-3)
-        parts = [text, text.replace("0.001", "0")]
+        # The repetition code's own rate is negligible, so only the first text has its noise.
+        parts = [build_repetition_codes((21, noise))[0] + "\n" for noise in (0.01, 1e-30)]
         hidden = [family.generate_text(noise) for noise in (choose_noise(rare_rate), 0)]
-        texts = [parts[0] + hidden[0], parts[0] + hidden[1], parts[1] + hidden[0]]
+        texts = [parts[0] + hidden[0], parts[1] + hidden[1], parts[1] + hidden[0]]
         return f"{name}, {kind}, #{index}", *texts
     noise = choose_noise(common_rate)
     if kind == "chain":
@@ -90,9 +91,14 @@ def draw_chain_case(seed, index):
             faults[-1] ^= fault
         probability = rare_rate ** (1 / ((count + 1) // 2))
     else:
-        missing_count = min(generator.randint(1, 2), family.exponent - 1)
+        missing_count = min(generator.randint(1, 2 + (family.exponent > 6)), family.exponent - 1)
         supports = [draw_logical_operator(family.code, generator) for _ in range(8)]
         size = (len(supports[0]) + 1) // 2 - missing_count
+        if family.exponent > 6:  # Matching needs faults that split into the code's own edges.
+            supports = [
+                range(17 * column + column % 2, 17 * column + 17, 2) for column in range(17)
+            ]
+            size = family.exponent - missing_count
         count = 1 if kind == "burst" else generator.choice((20, 400))
         faults = [generator.sample(generator.choice(supports), max(size, 2)) for _ in range(count)]
         probability = min(rare_rate / (10 * noise) ** missing_count, 1e-4) / count

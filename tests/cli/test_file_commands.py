@@ -45,10 +45,24 @@ def test_plan_explains_itself_and_its_distance_is_stims(write_sweep):
     exported = stim.Circuit(run_qpunet("export", path, "--index", 0).stdout)
     model = exported.detector_error_model(approximate_disjoint_errors=True)
     text = run_qpunet("plan", path, "--distance").stdout
-    assert f"3 before the cut, {len(model.shortest_graphlike_error())} after" in text
+    assert f"3 before the cut, at most {len(model.shortest_graphlike_error())} after" in text
     assert re.search(r"Decoder +matching\nCPU time +about .* core-", text)
     for topic in ("pairs by style", "lower bound", "Bottleneck", "Busiest links", "Alternatives"):
         assert topic in text
+
+
+def test_table_of_plans_gives_each_distance_or_the_reason_for_none(write_sweep):
+    path = write_sweep(
+        """
+        circuit = { generator = "bicycle_code:memory_z", distance = 6, rounds = 1 }
+        network = { qpu_count = 1, data_qubits = 144 }
+        qpu.t2 = "inf"
+        sweep."circuit.noise" = [0.001, 0]
+        """
+    )
+    text = " ".join(run_qpunet("plan", path, "--distance").stdout.split())
+    assert "#0: at most 6 before the cut, at most 6 after it" in text
+    assert "#1: none before the cut, none after it (no fault flips an observable)" in text
 
 
 def test_written_partition_is_used_unchanged(write_sweep, tmp_path):

@@ -5,13 +5,14 @@ import pymatching
 import pytest
 import stim
 
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.graph import WEIGHT_SCALE
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.decoding.tally import Tallier
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.distance import compute_graphlike_distance
+from qpunet.error_model.distance import compute_distance
 from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.kernels import set_pool
@@ -262,7 +263,7 @@ def test_oversized_model_is_refused(monkeypatch):
 def test_distance_of_memories_equals_stims(generator, distance):
     text = generate_memory(generator, distance)
     expected = len(stim.Circuit(text).shortest_graphlike_error())
-    assert compute_graphlike_distance(parse_circuit(text)) == expected
+    assert compute_distance(parse_circuit(text)) == expected
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -278,10 +279,33 @@ def test_distance_of_random_graphs_equals_stims(seed):
     lines += [f"M {node_count + i}\nOBSERVABLE_INCLUDE({i}) rec[-1]" for i in range(2)]
     text = "\n".join(lines)
     expected = len(stim.Circuit(text).shortest_graphlike_error())
-    assert compute_graphlike_distance(parse_circuit(text)) == expected
+    assert compute_distance(parse_circuit(text)) == expected
 
 
 def test_distance_without_detectors_or_noise():
     text = "X_ERROR(0.1) 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]"
-    assert compute_graphlike_distance(parse_circuit(text)) == 1
-    assert compute_graphlike_distance(parse_circuit(generate_repetition_codes([0]))) is None
+    assert compute_distance(parse_circuit(text)) == 1
+    with pytest.raises(RefusalError, match="no fault flips an observable"):
+        compute_distance(parse_circuit(generate_repetition_codes([0])))
+    with pytest.raises(RefusalError, match="found no logical error"):
+        compute_distance(parse_circuit(text + "\nDETECTOR rec[-1]"))
+
+
+@pytest.mark.parametrize(
+    ("generator", "distance"), [("color_code:memory_xyz", 5), ("color_code:memory_z", 7)]
+)
+def test_distance_with_hyperedges_equals_stims(generator, distance):
+    text = generate_circuit_text(generator, distance, 2, 1e-3)
+    errors = stim.Circuit(text).search_for_undetectable_logical_errors(
+        dont_explore_detection_event_sets_with_size_above=4,
+        dont_explore_edges_with_degree_above=4,
+        dont_explore_edges_increasing_symptom_degree=False,
+    )
+    assert compute_distance(parse_circuit(text)) == len(errors)
+
+
+def test_two_rare_hyperedges_shorten_the_distance_of_a_large_code():
+    text = generate_circuit_text("repetition_code:memory", 41, 60, 1e-3)
+    halves = (" X".join(map(str, range(start, 81, 4))) for start in (0, 2))
+    faults = "\n".join(f"E(1e-9) X{qubits}" for qubits in halves)
+    assert compute_distance(parse_circuit(text.replace("TICK", faults, 1))) == 2

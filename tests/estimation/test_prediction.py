@@ -7,6 +7,7 @@ import pytest
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
+from qpunet.error_model.graphs import find_logical_graph
 from qpunet.estimation.prediction import DetectorGraph, measure_distances, predict_error_rate
 from qpunet.estimation.prediction_walks import build_logical_class
 from tests.support.plans import sample_error_rate
@@ -32,14 +33,14 @@ def enumerate_walks(node, last_edge, parity, remaining_length):
 @pytest.mark.parametrize("added_detector", [None, 3])
 def test_walk_sum_equals_the_enumeration_for_any_representative(added_detector):
     is_odd = IS_ODD ^ np.equal(LADDER, added_detector).any(axis=1)
-    logical_class = build_logical_class(LADDER.T, is_odd, 1000)
+    logical_class = build_logical_class(find_logical_graph(LADDER.T, is_odd), 1000)
     assert logical_class.distance == 3
     assert 2 * logical_class.sum_walks(WEIGHTS) == pytest.approx(enumerate_walks(0, None, False, 8))
 
 
 def test_cycle_without_a_boundary_counts_once():
     ring = np.array([[1, 2, 3, 4], [2, 3, 4, 1]])
-    logical_class = build_logical_class(ring, np.array([True, True, True, False]), 1000)
+    logical_class = build_logical_class(find_logical_graph(ring, np.arange(4) < 3), 1000)
     assert logical_class.sum_walks(WEIGHTS[:4]) == pytest.approx(WEIGHTS[:4].prod())
 
 

@@ -9,6 +9,7 @@ from rich.text import Text
 
 from qpunet.analysis.formatting import (
     describe_parameters,
+    format_circuit_distance,
     format_cpu_time,
     format_figure,
     format_number,
@@ -62,8 +63,7 @@ def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
             f"about {format_cpu_time(seconds)} for {result['requested_shots']:,} shots",
         )
     if distance := plan.get("circuit_distance"):
-        before, after = (distance[key] or "undefined" for key in ("before", "after"))
-        yield "Circuit distance", f"{before} before the cut, {after} after it (graph-like faults)"
+        yield "Circuit distance", format_circuit_distance(distance)
 
 
 def _build_section(title: str, entries: Sequence[Mapping[str, Any]]) -> RenderableType:

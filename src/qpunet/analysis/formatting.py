@@ -93,3 +93,12 @@ def format_list(items: Sequence[str], separator: str = ", ") -> str:
     listed = separator.join(items[:_MAX_LISTED_COUNT])
     omitted_count = len(items) - _MAX_LISTED_COUNT
     return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
+
+
+def format_circuit_distance(distance: Mapping[str, Any]) -> str:
+    """Describe a plan's `circuit_distance`, with the reason if a figure is missing."""
+    before, after = (
+        f"at most {distance[key]}" if distance[key] else "none" for key in ("before", "after")
+    )
+    reason = f" ({distance['reason']})" if distance.get("reason") else ""
+    return make_printable(f"{before} before the cut, {after} after it{reason}")

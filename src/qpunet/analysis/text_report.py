@@ -8,7 +8,7 @@ from rich.console import Group, RenderableType
 from rich.text import Text
 
 from qpunet.analysis.curve_tables import build_curve_tables
-from qpunet.analysis.formatting import format_cpu_time, make_printable
+from qpunet.analysis.formatting import format_circuit_distance, format_cpu_time, make_printable
 from qpunet.analysis.identity import Result
 from qpunet.analysis.overview import SweepAnalysis
 from qpunet.analysis.rows import predict_cpu_seconds
@@ -22,7 +22,7 @@ def _describe_origin(results: Mapping[str, Any]) -> str:
 
 
 def _describe_costs(plans: Sequence[Result]) -> Iterator[Text]:
-    """Yield each decoder that `plans` use, and the expected CPU time of their shots."""
+    """Yield each decoder that `plans` use with its expected CPU time, and their distances."""
     costs = defaultdict(list)
     for plan in plans:
         if plan["plan"]:
@@ -32,6 +32,9 @@ def _describe_costs(plans: Sequence[Result]) -> Iterator[Text]:
         yield Text(
             f"Decoder {decoder} for {len(seconds):,} of the plans; expected CPU time: {total}"
         )
+    for plan in plans:
+        if distance := (plan["plan"] or {}).get("circuit_distance"):
+            yield Text(f"Circuit distance of #{plan['index']}: {format_circuit_distance(distance)}")
     yield Text()
 
 

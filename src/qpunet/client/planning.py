@@ -10,7 +10,7 @@ from qpunet.analysis.results import Results
 from qpunet.circuit.model import Circuit
 from qpunet.client.subprocesses import run_in_subprocesses
 from qpunet.decoding.models import get_decoder_name
-from qpunet.error_model.distance import compute_graphlike_distance
+from qpunet.error_model.distance import compute_distance
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
 from qpunet.pipeline.suggestions import list_suggestions
@@ -21,11 +21,15 @@ from qpunet.spec.results import build_configuration_result, build_sweep_results
 from qpunet.spec.submission import Submission
 
 
-def _find_distance(circuit: Circuit) -> int | None:
-    try:
-        return compute_graphlike_distance(circuit)
-    except RefusalError:
-        return None
+def _find_distances(circuits: dict[str, Circuit]) -> Document:
+    """Return each circuit's distance by its key, or None and the `reason` for that."""
+    distances: Document = {"reason": None}
+    for key, circuit in circuits.items():
+        try:
+            distances[key] = compute_distance(circuit)
+        except RefusalError as error:
+            distances |= {key: None, "reason": str(error)}
+    return distances
 
 
 def _plan_configuration(
@@ -55,10 +59,10 @@ def _plan_configuration(
     if with_suggestions:
         plan["suggestions"] = list_suggestions(compiled, cache_directory)
     if with_distance:
-        plan["circuit_distance"] = {
-            "before": _find_distance(compiled.circuit),
-            "after": _find_distance(compiled.plan.evaluation.distributed.circuit),
-        }
+        distributed = compiled.plan.evaluation.distributed.circuit
+        plan["circuit_distance"] = _find_distances(
+            {"before": compiled.circuit, "after": distributed}
+        )
     result = build_configuration_result(
         index, configuration, "completed", plan=plan, decoder=decoder, engine_version=ENGINE_VERSION
     )

@@ -1,8 +1,8 @@
 """Finds short logical errors near a given fault, in a hypergraph of any size.
 
-A *trial* grows shortest paths from the fault's detectors. It takes a *window* of the nearest
-detectors and of the paths that close a cycle, and decodes there by an information set in which
-nearer faults come first.
+Each *trial* decodes by an information set within a *window* of detectors. One kind of window has
+the nearest detectors and the shortest paths that close a cycle, and nearer faults come first. That
+suits geometric codes. The other has consecutive detectors, which are a few rounds of any code.
 """
 
 import heapq
@@ -17,6 +17,7 @@ from qpunet.kernels.set_table import SetTable
 MAX_FAULT_COUNT = 47
 """Longer logical errors are not listed."""
 _WINDOW_SIZE = 1024
+_CONSECUTIVE_WINDOW_SIZES = (64, 128, 256, 512)
 _HYPEREDGE_FACTORS = (16.0, 1.0, 1 / 16)
 """The factor on hyperedges' lengths in each trial. Their errors have few, some or only those."""
 
@@ -31,39 +32,53 @@ class LocalSearch:
     def __init__(self, graph: Hypergraph, lengths: Array) -> None:
         self._graph, self._lengths = graph, np.append(lengths, 0.0)
         self._incident = graph.detectors.transpose(graph.detector_count)
-        self._trial_lengths = [
-            np.where(graph.detectors.sizes > 2, factor, 1) * lengths
-            for factor in _HYPEREDGE_FACTORS
-        ]
+        is_hyperedge = graph.detectors.sizes > 2
+        self._trial_lengths = np.where(is_hyperedge, np.c_[_HYPEREDGE_FACTORS].T, 1) * lengths
         self._generator = np.random.Generator(np.random.PCG64(0))
         self._labels = self._generator.bit_generator.random_raw(graph.detector_count).view(np.int64)
         window_size = min(graph.detector_count, _WINDOW_SIZE)
-        self.search_s = 1e-3 + 3e-7 * len(graph.detectors.elements) + 1e-8 * window_size**2
+        self.search_s = 2e-3 + 4e-7 * len(graph.detectors.elements) + 1e-8 * window_size**2
 
     def find_errors(self, fault: int, count: int) -> tuple[Array, Array]:
         """Return logical errors that start with `fault`, and others near it.
 
         Both have each trial's shortest `count` rows of `InformationSet`. Each call finds new ones.
         """
-        parts = []
-        for lengths in self._trial_lengths:
-            lengths = lengths * (1 + self._generator.random(len(lengths)))
-            arguments = self._graph, self._incident, lengths, self._labels.copy(), int(fault)
-            distances, indices = _choose_window(*arguments)
-            keys = _compute_fault_distances(self._graph.detectors, lengths, distances, indices)
-            keys[fault] = np.finfo(np.float64).max
-            faults = np.flatnonzero(keys < np.inf)
-            faults = faults[np.argsort(keys[faults], kind="stable")]
-            offsets, detectors = self._graph.detectors.select(faults)
-            window = SetTable(offsets, indices[detectors]), self._graph.observables[faults]
-            basis = InformationSet(Hypergraph(*window, int(indices.max()) + 1), MAX_FAULT_COUNT)
-            others = basis.add_faults(order := np.arange(len(faults)))
-            is_own = others[:, 0] == order[-1]
-            own = np.vstack((others[is_own], basis.list_errors_with(len(order) - 1, order)))
-            faults = np.append(faults, NO_FAULT).astype(np.int32)
-            parts.append([self._select_shortest(rows, faults, count) for rows in (own, others)])
+        graph, parts = self._graph, []
+        factors = 1 + self._generator.random(len(graph.observables))
+        for lengths in self._trial_lengths * factors:
+            window = _choose_window(graph, self._incident, lengths, self._labels.copy(), int(fault))
+            parts.append(self._decode_window(fault, count, lengths, *window))
+        lengths, detector = self._lengths[:-1] * factors, graph.detectors.get_set(fault)[0]
+        for max_size in _CONSECUTIVE_WINDOW_SIZES:
+            size, offset = (self._generator.random(2) * max_size / 2 + [max_size / 2, 0]).astype(
+                int
+            )
+            indices = np.arange(graph.detector_count, dtype=np.int32)
+            indices -= max(min(detector - offset, graph.detector_count - size), 0)
+            indices[indices >= size] = -1
+            parts.append(
+                self._decode_window(fault, count, lengths, np.zeros(len(indices)), indices)
+            )
         own, others = map(np.vstack, zip(*parts, strict=True))
         return own, others
+
+    def _decode_window(
+        self, fault: int, count: int, lengths: Array, distances: Array, indices: Array
+    ) -> list[Array]:
+        keys = _compute_fault_distances(self._graph.detectors, lengths, distances, indices)
+        keys[fault] += 1e300
+        faults = np.flatnonzero(keys < np.inf)
+        faults = faults[np.argsort(keys[faults], kind="stable")]
+        offsets, detectors = self._graph.detectors.select(faults)
+        window = SetTable(offsets, indices[detectors]), self._graph.observables[faults]
+        basis = InformationSet(Hypergraph(*window, int(indices.max()) + 1), MAX_FAULT_COUNT)
+        others = basis.add_faults(order := np.arange(len(faults)))
+        own = others[faults[others[:, 0]] == fault]
+        if keys[fault] < np.inf:
+            own = np.vstack((own, basis.list_errors_with(len(order) - 1, order)))
+        faults = np.append(faults, NO_FAULT).astype(np.int32)
+        return [self._select_shortest(rows, faults, count) for rows in (own, others)]
 
     def _select_shortest(self, errors: Array, faults: Array, count: int) -> Array:
         sums = self._lengths[faults].take(errors).sum(axis=1)

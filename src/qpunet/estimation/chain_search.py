@@ -147,7 +147,7 @@ class ChainSearch:
         sizes = np.bincount(classes)
         positions = (np.arange(len(classes)) - np.searchsorted(classes, classes)) / sizes[classes]
         repeat_count = min(max(search_count // len(hyperedges), 1), _MAX_REPEAT_COUNT)
-        error_count = chain_count // (4 * min(search_count, repeat_count * len(hyperedges))) + 1
+        error_count = chain_count // (6 * min(search_count, repeat_count * len(hyperedges))) + 1
         is_searched, priorities = np.zeros(len(hyperedges), np.bool_), np.ones(len(sizes))
         parts, group_classes = [], np.zeros(len(self._lengths), np.int64)
         group_classes[hyperedges] = classes

@@ -1,10 +1,8 @@
 """Builds one acyclic graph whose paths from the first to the last vertex are logical errors.
 
-For one observable, faults with at most two nodes form a graph, and a logical error is a cycle that
-flips the observable. In the *double cover*, which has each node once for each parity, such a cycle
-is a path between the two copies of a node. Arcs point away from one copy and towards the other.
-
-The graph may miss logical errors, or have paths that are none. That costs efficiency, not accuracy.
+A logical error is a path between the two copies of a node in the double cover of
+`error_model.graphs`. Arcs point away from one copy and towards the other. The graph has no faults
+with more than two nodes, which `chain_search` covers.
 """
 
 from collections.abc import Iterator
@@ -12,9 +10,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import scipy.sparse
-from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.sparse.csgraph import dijkstra
 
 from qpunet.arrays import Array
+from qpunet.error_model.graphs import (
+    BOUNDARY,
+    LogicalGraph,
+    compute_lengths,
+    find_logical_graph,
+    label_components,
+    label_nodes,
+    list_edge_ends,
+)
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.kernels.set_table import SetTable
 
@@ -40,22 +47,11 @@ class PathGraph(NamedTuple):
 
 
 class _Edges(NamedTuple):
-    """One observable's graph. Node 0 is the boundary."""
+    """One observable's graph, and the `compute_lengths` and the faults of each of its edges."""
 
-    node_count: int
-    ends: Array  # shape (edge_count, 2)
-    flips: Array
-    lengths: Array  # integers, so that sums are exact
+    graph: LogicalGraph
+    lengths: Array
     faults: SetTable
-
-    def list_cover_arcs(self) -> Array:
-        """Return the rows source, target and edge. Copy p of node n is `2 * n + p`."""
-        first, second = (
-            (2 * self.ends[:, 0, None] + [0, 1]).ravel(),
-            (2 * self.ends[:, 1] + self.flips),
-        )
-        second, edges = (second[:, None] ^ [0, 1]).ravel(), np.arange(len(first)) // 2
-        return np.hstack(([first, second, edges], [second, first, edges]))
 
 
 def build_path_graph(model: FaultModel) -> PathGraph:
@@ -63,12 +59,13 @@ def build_path_graph(model: FaultModel) -> PathGraph:
     nodes = model.list_bits(0, model.node_count)
     observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
     bits, rows = np.unique(observables.elements), observables.list_rows()
-    components = _label_components(_list_ends(nodes)[nodes.sizes == 2] - 1, model.node_count)
+    components = label_components(nodes.select(np.flatnonzero(nodes.sizes == 2)), model.node_count)
     arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [rows[:0]], [rows[:0]]
     vertex_count, edge_count = 1, 0
     for bit in bits:
         flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
-        edges = _list_edges(nodes, components, flips, model.intensities)
+        if not (edges := _list_edges(nodes, components, flips, model.intensities)):
+            continue
         for part in _list_acyclic_parts(edges, 1 / len(bits)):
             inner_count = part[:2].max(initial=0)
             part[:2] += (part[:2] > 0) * (vertex_count - 1)
@@ -77,7 +74,7 @@ def build_path_graph(model: FaultModel) -> PathGraph:
             vertex_count += inner_count
         sizes.append(edges.faults.sizes)
         faults.append(edges.faults.elements)
-        edge_count += len(edges.flips)
+        edge_count += len(edges.lengths)
     sources, targets, arc_edges = np.hstack(arcs)
     order = np.argsort(sources, kind="stable")
     degrees = np.bincount(sources, minlength=vertex_count + 1)
@@ -92,49 +89,39 @@ def build_path_graph(model: FaultModel) -> PathGraph:
     )
 
 
-def _list_ends(nodes: SetTable) -> Array:
-    """Return the first two elements of each set plus 1, padded with 0."""
-    padded = np.append(nodes.elements + 1, [0, 0])
-    ends: Array = padded[nodes.offsets[:-1, None] + [0, 1]] * (nodes.sizes[:, None] > [0, 1])
-    return ends
-
-
-def _label_components(ends: Array, node_count: int) -> Array:
-    matrix = scipy.sparse.coo_matrix((np.ones(len(ends), np.bool_), ends.T), (node_count,) * 2)
-    labels: Array = connected_components(matrix, directed=False)[1]
-    return labels
-
-
-def _list_edges(nodes: SetTable, components: Array, flips: Array, intensities: Array) -> _Edges:
+def _list_edges(
+    nodes: SetTable, components: Array, flips: Array, intensities: Array
+) -> _Edges | None:
     """Ignore the nodes that cannot matter to the observable, so that a Y error acts as an X."""
     is_graphlike = nodes.sizes <= 2
     relevant = components[nodes.select(np.flatnonzero(is_graphlike & (flips > 0))).elements]
     nodes = nodes.keep_elements(np.isin(components, relevant)[nodes.elements])
-    ends = _list_ends(nodes)
-    keys = (ends[:, 0] << 32 | ends[:, 1] << 1 | flips) * (nodes.sizes <= 2)
+    ends = list_edge_ends(nodes)
+    keys = (ends[0] << 32 | ends[1] << 1 | flips) * (nodes.sizes <= 2)
     faults = np.flatnonzero(np.isin(keys, keys[is_graphlike]) & (keys > 0))
     faults = faults[np.argsort(keys[faults], kind="stable")]
     table = SetTable.from_sizes(np.unique(keys[faults], return_counts=True)[1], faults)
-    mantissas, exponents = np.frexp(np.bincount(table.list_rows(), intensities[faults]))
-    lengths = np.maximum(np.floor(32 * (2 - exponents - 2 * mantissas)), 1)  # About -32 log2.
     firsts = faults[table.offsets[:-1]]
-    return _Edges(len(components) + 1, ends[firsts], flips[firsts], lengths, table)
+    if not (graph := find_logical_graph(ends[:, firsts], flips[firsts] > 0)):
+        return None
+    table = table.select(graph.edges)
+    sums = np.bincount(table.list_rows(), intensities[table.elements])
+    return _Edges(graph, compute_lengths(sums), table)
 
 
 def _list_acyclic_parts(edges: _Edges, budget_share: float) -> Iterator[Array]:
     """Yield results of `_orient_arcs`: for the boundary, then for the shortest other cycles."""
-    arcs = edges.list_cover_arcs()
-    yield _orient_arcs(edges, arcs, 0, np.inf)
-    arcs = arcs[:, arcs[:2].min(axis=0) > 1]
-    labels = _label_components(arcs[:2].T, 2 * edges.node_count)
-    sources = np.unique(edges.ends[edges.flips > 0].min(axis=1))
-    sources = sources[labels[2 * sources] == labels[2 * sources + 1]]
+    _, states, _, sources = edges.graph
+    ends = np.hstack((states, states ^ 1, states[::-1], states[::-1] ^ 1))
+    arcs = np.vstack((ends, np.tile(np.arange(len(edges.lengths)), 4)))  # source, target and edge
+    yield _orient_arcs(edges, arcs, BOUNDARY, np.inf)
+    arcs = arcs[:, (ends >> 1 != BOUNDARY).all(axis=0)]
     sources = sources[
-        :: int(len(sources) * len(edges.flips) / (budget_share * _MAX_SEARCHED_EDGE_COUNT)) + 1
+        :: int(len(sources) * len(edges.lengths) / (budget_share * _MAX_SEARCHED_EDGE_COUNT)) + 1
     ]
     cover = _build_cover(edges, arcs)
     lengths = [dijkstra(cover, indices=2 * source)[2 * source + 1] for source in sources]
-    budget = len(edges.flips) + budget_share * _MIN_ARC_BUDGET
+    budget = len(edges.lengths) + budget_share * _MIN_ARC_BUDGET
     for length, source in sorted(zip(lengths, sources, strict=True)):
         part = _orient_arcs(edges, arcs, source, 1.5 * length)
         if (budget := budget - part.shape[1]) < 0:
@@ -143,7 +130,9 @@ def _list_acyclic_parts(edges: _Edges, budget_share: float) -> Iterator[Array]:
 
 
 def _build_cover(edges: _Edges, arcs: Array) -> Any:
-    return scipy.sparse.csr_matrix((edges.lengths[arcs[2]], arcs[:2]), (2 * edges.node_count,) * 2)
+    return scipy.sparse.csr_matrix(
+        (edges.lengths[arcs[2]], arcs[:2]), (2 * edges.graph.node_count,) * 2
+    )
 
 
 def _orient_arcs(edges: _Edges, arcs: Array, source: int, max_length: float) -> Array:
@@ -152,15 +141,15 @@ def _orient_arcs(edges: _Edges, arcs: Array, source: int, max_length: float) -> 
     cycle_lengths = np.repeat(distances.sum(axis=1), 2)
     inner_arcs = arcs[:, (arcs[:2] >> 1 != source).all(axis=0)]
     # Keep one copy of each node: that nearer to the middle of its component's shortest cycle.
-    components = _label_components(inner_arcs[:2].T >> 1, edges.node_count)
+    components = label_nodes(inner_arcs[:2] >> 1, edges.graph.node_count)
     order = np.lexsort((distances.max(axis=1), distances.sum(axis=1)))
     middles = order[np.unique(components[order], return_index=True)[1]]
     offsets = dijkstra(_build_cover(edges, inner_arcs), indices=2 * middles, min_only=True)
-    copies = 2 * np.arange(edges.node_count) + offsets.reshape(-1, 2).argmin(axis=1)
+    copies = 2 * np.arange(edges.graph.node_count) + offsets.reshape(-1, 2).argmin(axis=1)
     copies = copies[(cycle_lengths[copies] < max_length) & (copies >> 1 != source)]
     progress = distances.ravel()[copies] - distances.ravel()[copies ^ 1]
     ordered = np.hstack((2 * source, copies[np.argsort(progress, kind="stable")], 2 * source + 1))
-    vertices = np.full(2 * edges.node_count, -1)
+    vertices = np.full(2 * edges.graph.node_count, -1)
     vertices[ordered] = np.arange(len(ordered))
     part = np.vstack((vertices[arcs[:2]], arcs[2]))
     part = part[:, (part[0] >= 0) & (part[0] < part[1])]

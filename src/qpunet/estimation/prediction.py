@@ -10,17 +10,16 @@ from qpunet.circuit.model import HERALD, NOISE1, NOISE2, Circuit
 from qpunet.error_model.decomposition import split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel, merge_fault_sites, propagate_deterministic
 from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.error_model.graphs import BOUNDARY, find_logical_graphs, list_edge_ends
 from qpunet.error_model.sensitivities import Sensitivities, propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction_walks import (
-    BOUNDARY,
     EXPONENT,
     LogicalClass,
     build_logical_class,
     compute_weight,
     raise_to_exponent,
 )
-from qpunet.kernels.set_table import SetTable
 
 MAX_HYPEREDGE_SHARE = 0.1
 """With a larger share of faults that flip over two detectors, walks miss the likely errors."""
@@ -32,13 +31,6 @@ _MAX_SOURCE_WORK = 2_000_000
 def is_graphlike(detector_counts: Array, max_share: float = MAX_HYPEREDGE_SHARE) -> bool:
     """Return whether walks describe the logical errors of faults with these `detector_counts`."""
     return bool(np.count_nonzero(detector_counts > 2) <= max_share * detector_counts.size)
-
-
-def list_edge_ends(detectors: SetTable) -> Array:
-    """Return shape (2, set_count): the first two detectors of each set plus 1, or `BOUNDARY`."""
-    nodes = np.append(detectors.elements + 1, [BOUNDARY] * 2).astype(np.int64)
-    indices = np.arange(2)[:, None]
-    return np.where(detectors.sizes > indices, nodes[detectors.offsets[:-1] + indices], BOUNDARY)
 
 
 def convert_walk_sum(walk_sum: float, distance: int) -> float:
@@ -66,12 +58,10 @@ class DetectorGraph:
         distances: Mapping[int, int],
         max_source_work: int = _MAX_SOURCE_WORK,
     ) -> None:
-        words = np.bitwise_or.reduce(observables, axis=0)
-        flipped = np.flatnonzero(np.unpackbits(words.view(np.uint8), bitorder="little")).tolist()
+        graphs = find_logical_graphs(ends, observables)
         self.classes: dict[int, LogicalClass] = {}
-        for index in flipped:
-            is_odd = observables[:, index // 64] >> index % 64 & 1 == 1
-            if item := build_logical_class(ends, is_odd, 1 + max_source_work // len(flipped)):
+        for index, graph in graphs.items():
+            if item := build_logical_class(graph, 1 + max_source_work // len(graphs)):
                 self.classes[index] = item._replace(distance=distances.get(index, item.distance))
         self.is_undetectable = (ends == BOUNDARY).all(axis=0) & observables.any(axis=1)
 

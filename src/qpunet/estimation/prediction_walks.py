@@ -10,13 +10,10 @@ Only the four basic operations and square roots are used, which IEEE 754 defines
 from typing import Any, NamedTuple
 
 import numpy as np
-from scipy.sparse import csgraph, csr_array
 
 from qpunet.arrays import Array
+from qpunet.error_model.graphs import BOUNDARY, LogicalGraph
 from qpunet.kernels.jit import kernel, leaf_kernel
-
-BOUNDARY = 0
-"""The node at which the edges of a single detector end."""
 
 EXPONENT = 19 / 32
 """The union bound has 1/2, but counts an error once for each of the walks that it defeats."""
@@ -145,54 +142,18 @@ class LogicalClass(NamedTuple):
         return total
 
 
-def _build_adjacency(ends: Array, node_count: int) -> csr_array:
-    return csr_array((np.ones(ends.shape[1]), tuple(ends)), (node_count, node_count))
-
-
-def _compute_depths(nodes: Array, is_odd: Array, node_count: int, sources: Array) -> Array:
-    """Return the length of the shortest even and odd walk from `sources` to each node."""
-    states = np.stack([2 * nodes[0], 2 * nodes[1] + is_odd])
-    adjacency = _build_adjacency(np.hstack([states, states ^ 1]), 2 * node_count)
-    depths = csgraph.dijkstra(adjacency, False, 2 * sources, unweighted=True, min_only=True)
-    return np.asarray(depths.reshape(-1, 2))
-
-
-def build_logical_class(ends: Array, is_odd: Array, max_source_work: int) -> LogicalClass | None:
+def build_logical_class(graph: LogicalGraph, max_source_work: int) -> LogicalClass | None:
     """Return the class of one observable, or None if no closed walk is odd.
 
     Args:
-        ends: shape (2, edge_count): the nodes of each edge.
-        is_odd: bool per edge: whether it flips the observable.
         max_source_work: the most edges times sources for walks that avoid the boundary, as on a
             torus. Beyond it, the sources are an evenly spaced sample.
     """
-    is_inner = (ends != BOUNDARY).all(axis=0)
-    adjacency = _build_adjacency(ends[:, is_inner], int(ends.max(initial=0)) + 1)
-    components = csgraph.connected_components(adjacency, directed=False)[1]
-    inner_nodes = ends.max(axis=0)
-    odd_components = components[inner_nodes[is_odd & (inner_nodes != BOUNDARY)]]
-    edges = np.flatnonzero(np.isin(components[inner_nodes], odd_components))
-    if not len(edges):
-        return None
-    is_used = np.isin(components, odd_components)
-    is_used[BOUNDARY] = True
-    nodes, node_count = (np.cumsum(is_used) - 1)[ends[:, edges]], int(is_used.sum())
-    is_odd, is_inner = is_odd[edges], is_inner[edges]
-
-    # Adding detectors to the observable leaves inner odd edges only on a thin cut of odd cycles.
-    roots = np.unique(components[is_used], return_index=True)[1]
-    depths = _compute_depths(nodes[:, is_inner], is_odd[is_inner], node_count, roots)
-    is_odd = is_odd ^ np.logical_xor(*(depths[:, 1] < depths[:, 0])[nodes])
-    cut_nodes = np.unique(nodes[:, is_odd & is_inner].min(axis=0))
+    edges, states, node_count, cut_nodes = graph
     sample = cut_nodes[:: 1 + len(cut_nodes) * len(edges) // max_source_work].tolist()
     sources = dict.fromkeys(sample, len(cut_nodes) / max(len(sample), 1))
-    if not is_inner.all():
+    if states.min() >> 1 == BOUNDARY:
         sources[BOUNDARY] = 1.0
-    distance = min(
-        _compute_depths(nodes, is_odd, node_count, np.array([node]))[node, 1]
-        for node in (BOUNDARY, *sample[:1])
-    )
-    if distance == np.inf:
+    if not (distance := graph.measure_distance(sample[:1])):
         return None
-    states = np.column_stack([2 * nodes[0], 2 * nodes[1] + is_odd]).astype(np.uint32)
-    return LogicalClass(edges, states, 2 * node_count, sources, int(distance))
+    return LogicalClass(edges, states.T.astype(np.uint32, "C"), 2 * node_count, sources, distance)

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.error_model.information_sets import NO_FAULT
 from qpunet.estimation.fault_model import INDEPENDENT, FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
@@ -15,8 +16,6 @@ from qpunet.estimation.random_numbers import (
 )
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
 from qpunet.kernels.set_table import SetTable
-
-NO_FAULT = -1
 
 
 class FaultShots(NamedTuple):

@@ -25,6 +25,7 @@ from qpunet.decoding.matching.incremental import (
     update_matching,
 )
 from qpunet.decoding.matching.paths import LABEL_BITS
+from qpunet.error_model.information_sets import NO_FAULT
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
@@ -34,7 +35,6 @@ from qpunet.estimation.random_numbers import (
     draw_uniform,
 )
 from qpunet.estimation.shots import (
-    NO_FAULT,
     FaultShots,
     Noise,
     change_count,

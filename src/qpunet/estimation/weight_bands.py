@@ -82,7 +82,7 @@ def estimate_chain_rates(
     masses = np.minimum(population.weights, limit) / settings.chain_count
     limited_rate = rate = math.fsum(masses)
     while rate and limit < BAND_RANGE * settings.chain_limit:
-        indices = resample_indices(sampler.generator, masses, settings.particle_count)
+        indices = resample_indices(sampler.generator, masses, settings.chain_count // 32 + 32)
         population = _move_population(sampler, moves, population, indices, (0.0, limit))
         masses = rate / len(indices) * np.clip(population.weights / limit, 1, BAND_RATIO)
         limit, rate = limit * BAND_RATIO, math.fsum(masses)

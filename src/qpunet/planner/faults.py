@@ -17,6 +17,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel
+from qpunet.error_model.graphs import BOUNDARY, list_edge_ends
 from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import (
@@ -24,9 +25,7 @@ from qpunet.estimation.prediction import (
     DetectorGraph,
     build_prediction_model,
     is_graphlike,
-    list_edge_ends,
 )
-from qpunet.estimation.prediction_walks import BOUNDARY
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import SAME_SEGMENT, UNRELATED, Interactions

@@ -1,73 +1,21 @@
-"""Sums over the likely logical errors of a model with hyperedges, which are no walks.
-
-A logical error is a set of faults that flips an observable and no detector. Information-set
-decoding lists them: pick a basis of likely faults, and express every other fault in it.
-"""
+"""Sums over the likely logical errors of a model with hyperedges, which are no walks."""
 
 import numpy as np
-from scipy.sparse import csgraph, csr_array
 
 from qpunet.arrays import Array
 from qpunet.error_model.detector_model import ErrorModel
+from qpunet.error_model.graphs import label_components
+from qpunet.error_model.information_sets import Hypergraph, InformationSet
 from qpunet.estimation.prediction import convert_walk_sum
 from qpunet.estimation.prediction_walks import EXPONENT
-from qpunet.kernels.jit import inline_kernel, leaf_kernel
-from qpunet.kernels.set_table import SetTable
-from qpunet.kernels.simd import count_trailing_zeros
-from qpunet.planner.layers import mix_bits, number_distinct
+from qpunet.kernels.jit import leaf_kernel
+from qpunet.planner.layers import mix_bits
 
 _MAX_DETECTOR_COUNT = 256
 """In a larger connected part of a model, the bases find too few of the logical errors."""
 _BASIS_COUNT = 128
-_MAX_FAULT_COUNT = 16
+_MAX_FAULT_COUNT = 15
 _MAX_ERROR_COUNT = 10_000
-
-
-@inline_kernel
-def _find_free_slot(total: Array, is_used: Array) -> int:
-    for word in range(len(total) - 1):
-        if total[word] & ~is_used[word]:
-            return 64 * word + int(count_trailing_zeros(total[word] & ~is_used[word]))
-    return -1
-
-
-@leaf_kernel
-def _list_errors(
-    detectors: SetTable, observables: Array, order: Array, rows: Array, basis: Array, errors: Array
-) -> int:
-    """Write the logical errors of one basis to `errors`, padded with -1, and return their number.
-
-    Args:
-        order: the faults, from the first to enter the basis.
-        rows: int64 bit rows. Row d starts as the unit vector d, and ends as the basis faults that
-            sum to detector d, with their observables in its last word. Two rows of zeros follow.
-    """
-    is_used, total, error_count = rows[-2], rows[-1], 0
-    for fault in order:
-        total[:] = 0
-        total[-1] = observables[fault]
-        for index in range(detectors.offsets[fault], detectors.offsets[fault + 1]):
-            for word in range(len(total)):
-                total[word] ^= rows[detectors.elements[index], word]
-        slot = _find_free_slot(total, is_used)
-        if slot >= 0:
-            basis[slot], bit = fault, 1 << (slot & 63)
-            is_used[slot >> 6] |= bit
-            total[slot >> 6] ^= bit
-            for detector in range(len(basis)):
-                if rows[detector, slot >> 6] & bit:
-                    for word in range(len(total)):
-                        rows[detector, word] ^= total[word]
-        elif total[-1]:
-            errors[error_count, :] = -1
-            errors[error_count, 0], size = fault, 1
-            for word in range(len(total) - 1):
-                while total[word] and size < _MAX_FAULT_COUNT:
-                    errors[error_count, size] = basis[64 * word + count_trailing_zeros(total[word])]
-                    total[word] &= total[word] - 1
-                    size += 1
-            error_count += size < _MAX_FAULT_COUNT
-    return error_count
 
 
 @leaf_kernel
@@ -88,17 +36,10 @@ def _find_errors(model: ErrorModel, weights: Array) -> tuple[Array, float]:
 
     Also return the share of their sum that was found twice or more, which estimates the coverage.
     """
-    offsets, elements = model.list_detectors()
-    detectors = SetTable(offsets, number_distinct(elements))
-    observables = np.bitwise_xor.reduce(model.pack_observables(), axis=1).view(np.int64)
-    slots = np.arange(detectors.elements.max() + 1)
-    units = np.zeros((len(slots) + 2, len(slots) // 64 + 2), np.int64)
-    units[slots, slots // 64] = 1 << slots % 64
-    buffer, found = np.empty((len(weights), _MAX_FAULT_COUNT), np.int32), []
+    graph, found = Hypergraph.from_targets(model.faults, model.detector_count), []
     for draws in np.random.PCG64(0).random_raw((_BASIS_COUNT, len(weights))):
         order = np.argsort(-weights / draws, kind="stable")
-        count = _list_errors(detectors, observables, order, units.copy(), slots, buffer)
-        found.append(buffer[:count].copy())
+        found.append(InformationSet(graph, _MAX_FAULT_COUNT).add_faults(order))
     errors = np.concatenate(found)
     hashes = mix_bits(np.arange(len(weights) + 1)).take(errors).sum(axis=1)
     _, firsts, counts = np.unique(hashes, return_index=True, return_counts=True)
@@ -122,12 +63,7 @@ class LogicalErrors:
         detectors = model.list_detectors()
         self.is_undetectable = (detectors.sizes == 0) & (model.faults.sizes > 0)
         firsts = np.append(detectors.elements, 0)[detectors.offsets[:-1]]
-        links = (
-            np.ones(len(detectors.elements)),
-            (firsts[detectors.list_rows()], detectors.elements),
-        )
-        adjacency = csr_array(links, (model.detector_count + 1,) * 2)
-        labels = csgraph.connected_components(adjacency, directed=False)[1]
+        labels = label_components(detectors, model.detector_count + 1)
         parts = np.where(detectors.sizes > 0, labels[firsts], -1)
         logical_parts = np.unique(parts[(model.faults.sizes > detectors.sizes) & (parts >= 0)])
         self.classes: list[Array] = []
