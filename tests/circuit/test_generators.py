@@ -81,6 +81,13 @@ def test_circuit_distance(experiment, distance, qubit_count, circuit_distance, n
     assert circuit.num_qubits == qubit_count
 
 
+@pytest.mark.parametrize("rounds", [1, 4, 5])
+def test_honeycomb_faults_are_matchable(rounds):
+    text = generate_circuit_text("honeycomb_code:memory_x", 3, rounds, 0.001)
+    model = stim.Circuit(text).detector_error_model(decompose_errors=True)
+    assert len(model.shortest_graphlike_error()) == 3
+
+
 def test_lattice_surgery_observes_its_merge_result():
     text = generate_circuit_text("surface_code:lattice_surgery_x", 5, 2, 0.001)
     assert len(stim.Circuit(text).shortest_graphlike_error()) == 2

@@ -130,11 +130,13 @@ class RequirementSearch:
         return max(self._requirement.precision, COARSE_PRECISION * self._is_coarse)
 
     def _predict_half_width(self) -> float:
-        """Return the logarithmic half-width of an interval near the target."""
+        """Return the logarithmic half-width of an interval near the target.
+
+        Nearly exact rates count as less precise, or the search would go on for needless digits.
+        """
         rate = self._ordered[int(np.argmin(np.abs(self._excesses)))].rate
-        return min(
-            math.log(self._requirement.precision), math.log(rate.width[0]) / 2 if rate else 1
-        )
+        limit = math.log(self._requirement.precision)
+        return min(max(math.log(rate.width[0]) / 2, limit / 3), limit) if rate else limit
 
     def _interpolate_position(self, index: int, excess: float, margin: float) -> float:
         """Return where the curve has `excess`, between measurement `index` and the next one.

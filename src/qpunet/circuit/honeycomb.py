@@ -48,8 +48,9 @@ class _HoneycombMemory(ExperimentText):
             for cycle in self._cycles
         ]
         # By basis and hexagon: the records whose parity is that stabilizer, while it is one.
+        # Preparation and readout use two colours, as the bulk does, so that faults stay matchable.
         self._predictions: dict[tuple[str, _Point], list[int]] = {
-            (basis, point): [] for point in self._hexagons
+            (basis, point): [] for point in self._hexagons if _get_color(point) != 2
         }
         self.add_resets(basis, self._qubits)
 
@@ -90,7 +91,8 @@ class _HoneycombMemory(ExperimentText):
         self.add_line("TICK")
         records = self.add_measurements(self._bases[0], self._qubits)
         for point, qubits in self._hexagons.items():
-            self._compare_hexagon(self._bases[0], point, [records[qubit] for qubit in qubits])
+            if self._step % 2 == 0 or _get_color(point) != 0:
+                self._compare_hexagon(self._bases[0], point, [records[qubit] for qubit in qubits])
         for index, support in enumerate(self._operators):
             self.add_to_observable(index, (records[qubit] for qubit in sorted(support)))
         return self.format_text()

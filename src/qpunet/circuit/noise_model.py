@@ -22,7 +22,7 @@ from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
 from qpunet.errors import InvalidInputError
 
 
-class _Probabilities(NamedTuple):
+class NoiseProbabilities(NamedTuple):
     """`resonator_idle` is added to `idle` in a layer that measures or resets a qubit."""
 
     one_qubit_gate: float
@@ -34,7 +34,7 @@ class _Probabilities(NamedTuple):
     resonator_idle: float = 0
 
 
-def _choose_probabilities(model: str, p: float) -> _Probabilities:
+def _choose_probabilities(model: str, p: float) -> NoiseProbabilities:
     maximum = 1 if model == "standard" else 0.2
     if not 0 <= p <= maximum:
         raise InvalidInputError(
@@ -42,8 +42,8 @@ def _choose_probabilities(model: str, p: float) -> _Probabilities:
             f"with circuit.noise_model = {model!r}"
         )
     if model == "standard":
-        return _Probabilities(p, p, p, p)
-    return _Probabilities(p / 10, p, 5 * p, 2 * p, p, p / 10, 2 * p)
+        return NoiseProbabilities(p, p, p, p)
+    return NoiseProbabilities(p / 10, p, 5 * p, 2 * p, p, p / 10, 2 * p)
 
 
 def _check_noiseless(scanned: ScannedText) -> None:
@@ -78,7 +78,7 @@ def _split_runs(instruction: Instruction) -> Iterator[tuple[list[str], list[int]
     yield run, list(run_qubits)
 
 
-def _add_run_noise(run: Instruction, qubits: list[int], noise: _Probabilities) -> Items:
+def _add_run_noise(run: Instruction, qubits: list[int], noise: NoiseProbabilities) -> Items:
     """Return one run of a gate, measurement or reset with its noise."""
     gate = run.gate
     depolarization = "DEPOLARIZE2" if gate.is_two_qubit_gate else "DEPOLARIZE1"
@@ -100,7 +100,7 @@ def _add_run_noise(run: Instruction, qubits: list[int], noise: _Probabilities) -
 class _IdleNoise:
     """The idle noise between two `TICK`s, where each operation takes its earliest free layer."""
 
-    def __init__(self, instructions: list[Instruction], noise: _Probabilities) -> None:
+    def __init__(self, instructions: list[Instruction], noise: NoiseProbabilities) -> None:
         self._busy_layers: dict[int, list[int]] = defaultdict(list)
         next_layers: Counter[int] = Counter()
         slow_layers = set()
@@ -145,7 +145,7 @@ class _IdleNoise:
 
 
 class _NoiseWriter:
-    def __init__(self, items: Items, noise: _Probabilities) -> None:
+    def __init__(self, items: Items, noise: NoiseProbabilities) -> None:
         operations = filter(_is_operation, iterate_instructions(items if noise.idle else []))
         self._qubits = sorted({qubit for operation in operations for qubit in operation.qubits})
         self._noise = noise
@@ -196,7 +196,11 @@ def add_noise(text: str | bytes, probability: float, model: str = "standard") ->
     Raises:
         InvalidInputError: `text` is malformed or has noise, or `probability` is out of range.
     """
-    noise = _choose_probabilities(model, probability)
+    return add_channels(text, _choose_probabilities(model, probability))
+
+
+def add_channels(text: str | bytes, noise: NoiseProbabilities) -> str:
+    """Like `add_noise`, with each probability given."""
     validate_circuit_text(text)  # Errors must quote the lines of `text`, not of the result.
     scanned = scan_text(text)
     _check_noiseless(scanned)

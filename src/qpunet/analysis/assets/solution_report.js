@@ -69,7 +69,7 @@ function buildMeasurementFigure() {
 }
 
 function createPage() {
-  const columns = Object.keys(study.rows[0]).map((title) => [title, (row) => row[title], "text"]);
+  const columns = Object.keys(study.rows[0]).map((title) => [title, (row) => row[title], title === "note" ? "text" : ""]);
   const numericKey = study.swept_keys.findLast((key) => typeof solutions[0].parameters[key] === "number");
   const [xKey, controls] = createChoice("boundary-key", "Horizontal axis", study.swept_keys.map((key) => [key, key]), numericKey);
   return [
