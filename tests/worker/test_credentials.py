@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+import socket
 import stat
 
 import pytest
@@ -98,6 +99,21 @@ def test_the_tokens_of_users_and_workers_are_not_interchangeable(cluster, worker
     ):
         with pytest.raises(QpunetError, match="not an administrator"):
             request()
+
+
+def test_a_minority_of_refusals_does_not_end_a_worker(worker_file, caplog):
+    contents = replace(read_worker_file(worker_file), worker_token="unknown")
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        stopped_hosts = (f"http://127.0.0.1:{closed_port.getsockname()[1]}",) * 2
+        connector = HostConnector(
+            replace(contents, endpoints=contents.endpoints[:1] + stopped_hosts)
+        )
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(connector.check_admission(), 3))
+        assert "unknown to this cluster" in caplog.text
+        with pytest.raises(RefusalError, match="unknown to this cluster"):
+            check_admission(replace(contents, endpoints=contents.endpoints + stopped_hosts))
 
 
 def test_a_worker_fetches_only_the_files_of_its_leases(client, worker_file, known_batch_digest):

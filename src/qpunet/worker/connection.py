@@ -100,7 +100,7 @@ class RemoteChannel:
 class HostConnector:
     """Tries the hosts of `worker_file` in random order, with backoff, until one accepts.
 
-    The methods raise `RefusalError` if a host refuses this worker and no other accepts it.
+    The methods raise `RefusalError` if most hosts refuse this worker and none accepts it.
     """
 
     def __init__(self, worker_file: WorkerFile) -> None:
@@ -137,7 +137,7 @@ class HostConnector:
                 except (OSError, UnavailableError, RefusalError) as error:
                     errors.append(error)
                     cause = str(error) or "it did not answer in time"
-                    if cause != logged_causes.get(endpoint) and not isinstance(error, RefusalError):
+                    if cause != logged_causes.get(endpoint):
                         _logger.warning("cannot connect to %s: %s", endpoint, cause)
                     logged_causes[endpoint] = cause
                 else:
@@ -189,9 +189,9 @@ def _raise_error_reply(status_code: int, body: bytes) -> NoReturn:
 
 
 def _raise_refusal(errors: list[Exception]) -> None:
-    """Raise if the `errors` of one round over all hosts show that retrying cannot help."""
-    for error in errors:
-        if isinstance(error, RefusalError):
-            raise error
-    if all(isinstance(error, ssl.SSLCertVerificationError) for error in errors):
-        raise RefusalError(f"the worker file belongs to another cluster: {errors[0]}")
+    """Raise if most of the hosts' `errors` are refusals. One host may have a wrong clock."""
+    refusals = [e for e in errors if isinstance(e, RefusalError | ssl.SSLCertVerificationError)]
+    if 2 * len(refusals) > len(errors):
+        reasons = [str(error) for error in refusals if isinstance(error, RefusalError)]
+        other_cluster = f"the worker file belongs to another cluster: {refusals[0]}"
+        raise RefusalError(max(reasons, key=reasons.count, default=other_cluster))
