@@ -55,6 +55,21 @@ def test_rare_hyperedges_in_circuits_match_stratified_sampling(index, shot_count
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.3)
 
 
+def test_moves_reach_the_unlisted_chains_of_a_hidden_transversal_cnot(tmp_path, monkeypatch):
+    """The listed chains have only a fifth of the rate."""
+    monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (1.0,))
+    _, text, *texts = draw_chain_case(1, 30)
+    estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
+    estimator.settings = estimator.settings._replace(particle_count=8, start_failure_count=8)
+    expected_rate, _ = sample_stratified_rate(texts, map_arrays(tmp_path / "decoder.bin"), 3e5)
+    rates = [estimator.execute_run(1, index).rate for index in range(4)]
+    assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.5)
+    monkeypatch.setattr("qpunet.estimation.weight_bands._MAX_STEP_COUNT", 32)
+    runs = [estimator.execute_run(1, index) for index in range(3)]
+    estimate = decide_estimate(runs * 4, EstimateInputs(precision=2)).document
+    assert (estimate["state"], estimate["confidence_interval"]) == ("conflict", None)
+
+
 def test_estimate_below_the_failing_single_faults_has_no_interval(tmp_path):
     text = EQUAL_SYNDROMES + build_repetition_codes((11, 3e-3))[0]
     estimator = create_estimator(compile_text(text, UNCUT), tmp_path)

@@ -18,6 +18,7 @@ from qpunet.estimation.settings import (
     predict_shot_seconds,
 )
 from qpunet.estimation.splitting import Population, sample_failures
+from qpunet.estimation.weight_bands import estimate_chain_rates
 from qpunet.spec.estimates import RATE_FLOOR
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
@@ -30,8 +31,10 @@ _START_RATE = 0.01
 _HIDDEN_SHARE_RATIO = 16
 """A core is hidden if its share of the rate is this many times lower where splitting starts."""
 _MAX_UNLISTED_SHARE = 0.1
-_MIN_LIMIT_FACTOR = 16
-"""The lowest limit on chains' weights, relative to their mean."""
+_MIN_PARTICLE_COUNT = 64
+_MAX_TIMELINE_WORK = 1 << 24
+_FIRST_LIMIT_FACTOR = 16
+"""The first limit on chains' weights, relative to their mean."""
 _MAX_SPLITTING_SHARE = 0.05
 """The limit on chains' weights rises until they take this share of splitting's shots."""
 
@@ -57,11 +60,17 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
         population = population or sample_failures(sampler, pilot_settings)
         split_rate = math.fsum(population.weights)
         unlisted_rate = _estimate_hidden_unlisted_rate(found, settings.start_scale, split_rate)
-        if unlisted_rate <= _MAX_UNLISTED_SHARE * max(split_rate, listed_rate, settings.path_rate):
-            return _choose_limits(sampler, settings, found, population), found.chains
+        if unlisted_rate > _MAX_UNLISTED_SHARE * max(split_rate, listed_rate, settings.path_rate):
+            continue
+        planter = ChainPlanter(sampler.model, found.chains)
+        chosen = _choose_limits(sampler, settings, planter, population)
+        rates = estimate_chain_rates(sampler, chosen, planter)
+        is_converged = rates.late_rate <= _MAX_UNLISTED_SHARE * max(split_rate, rates.rate)
+        if is_converged or budget_s == _SEARCH_BUDGETS_S[-1]:  # The runs judge that again.
+            return chosen._replace(single_fault_rate=found.single_rate), found.chains
     raise RefusalError(
-        f"short chains of faults that raised noise hides fail at a rate of roughly "
-        f"{listed_rate + unlisted_rate:.1e}, and there are too many to list; sample more shots"
+        "raised noise hides short chains of faults that are too many to list; those that were "
+        f"found fail at a rate of roughly {listed_rate:.0e}"
     )
 
 
@@ -73,20 +82,24 @@ def _estimate_hidden_unlisted_rate(found: FoundChains, scale: float, split_rate:
 
 
 def _choose_limits(
-    sampler: Sampler, settings: RunSettings, found: FoundChains, population: Population
+    sampler: Sampler, settings: RunSettings, planter: ChainPlanter, population: Population
 ) -> RunSettings:
-    planter = ChainPlanter(sampler.model, found.chains)
     count = choose_planted_count(8 * predict_shot_seconds(sampler, 1.0, _CHAIN_DEFECT_COUNT))
     planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
-    settings = settings._replace(single_fault_rate=found.single_rate)
-    # Up to this limit, an eighth of the planted failures have the same, largest term.
-    first_limit = max(planted[: -len(planted) // 8].max(initial=0), RATE_FLOOR**2)
+    # The largest weight is erratic.
+    first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), RATE_FLOOR**2)
     limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
-    while limit < _MIN_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count):
-        limit *= BAND_RATIO
     max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
     while BAND_RATIO * limit < 1 and max_rate >= math.fsum(
         population.weights * np.minimum(BAND_RATIO * limit / weights, 1)
     ):
         limit *= BAND_RATIO
-    return settings._replace(chain_count=count, first_chain_limit=first_limit, chain_limit=limit)
+    settings = settings._replace(
+        chain_count=count,
+        chain_particle_count=_MIN_PARTICLE_COUNT,
+        first_chain_limit=first_limit,
+        chain_limit=limit,
+    )
+    count = int(8 * count / (4 + estimate_chain_rates(sampler, settings, planter).step_count))
+    count = min(count, _MAX_TIMELINE_WORK // (sampler.timeline_sampler.size + 1))
+    return settings._replace(chain_particle_count=max(count, _MIN_PARTICLE_COUNT))

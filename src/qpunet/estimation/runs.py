@@ -14,6 +14,7 @@ from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.splitting import sample_failures
 from qpunet.estimation.weight_bands import (
     BAND_RANGE,
+    ChainRates,
     compute_band_fractions,
     estimate_band_rate,
     estimate_chain_rates,
@@ -42,39 +43,40 @@ class Estimator:
         sampler, settings = self.sampler, self.settings
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        noise, shots, split_terms = sample_failures(sampler, settings)
-        split_shares = self._compute_unlisted_shares(noise, shots)
-        parts, missed_rate = [np.zeros((2, 0))], 0.0
+        noise, shots, split_rates = sample_failures(sampler, settings)
+        chains = ChainRates()
+        if settings.chain_count:
+            sampler.replace_timelines()
+            chains = estimate_chain_rates(sampler, settings, self._chain_planter)
+        # The second row of terms belongs to the noisier estimate, which has higher limits.
+        split_terms = split_rates * self._compute_unlisted_shares(noise, shots)
+        path_terms, missed_rate = np.zeros((2, 0)), chains.checked_rate - chains.rate
         if settings.planted_count:
             weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
-            path_terms = np.minimum(planted.weights, limit) / settings.planted_count
-            parts = [path_terms * self._compute_planted_shares(planted)]
+            path_rates = np.minimum(planted.weights, limit) / settings.planted_count
+            path_terms = path_rates * self._compute_planted_shares(planted)
             fractions = compute_band_fractions(weights, 0.0, limit)
-            shares = math.fsum(path_terms), math.fsum(split_terms * fractions)
-            if max(shares) > _MIN_CHECKED_SHARE * math.fsum(split_terms):
+            shares = math.fsum(path_terms[1]), math.fsum(split_terms[1] * fractions)
+            if max(shares) > _MIN_CHECKED_SHARE * (math.fsum(split_terms[0]) + chains.rate):
                 band_fractions = compute_band_fractions(weights, limit, BAND_RANGE * limit)
-                missed_rate = estimate_band_rate(
+                missed_rate += estimate_band_rate(
                     sampler, settings, planted, lambda band: self._compute_planted_shares(band)[1]
-                ) - math.fsum(split_terms * band_fractions * split_shares[1])
-            split_terms = split_terms * (1 - fractions)
-        terms, checked_terms = np.hstack((*parts, split_terms * split_shares))
-        chain_rate = 0.0
-        if settings.chain_count:
-            sampler.replace_timelines()
-            chain_rate, checked_rate = estimate_chain_rates(sampler, settings, self._chain_planter)
-            missed_rate += checked_rate - chain_rate - math.fsum(terms - checked_terms)
+                ) - math.fsum(split_terms[1] * band_fractions)
+            split_terms *= 1 - fractions
+        terms, checked_terms = np.hstack((path_terms, split_terms))
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
         return RunResult(
-            rate=factor * (math.fsum(terms) + chain_rate),
-            path_rate=factor * (math.fsum(parts[0][0]) + chain_rate),
+            rate=factor * (math.fsum(terms) + chains.rate),
+            path_rate=factor * (math.fsum(path_terms[0]) + chains.rate),
             variance=math.fsum(np.square(factor * terms)),
             decode_count=sampler.decode_count,
-            missed_rate=factor * missed_rate,
+            missed_rate=factor * (missed_rate + math.fsum(checked_terms - terms)),
             single_fault_rate=settings.single_fault_rate,
+            late_rate=factor * chains.late_rate,
         )
 
     def _compute_unlisted_shares(self, noise: Noise, shots: FaultShots) -> Array:

@@ -61,6 +61,7 @@ class RunSettings(NamedTuple):
         weight_limit: the most that a planted shot counts. A band starts there too.
         path_rate: roughly the rate that planted paths find.
         chain_count: the number of shots with a listed chain, which may be 0.
+        chain_particle_count: the number of their failing shots that are moved.
         first_chain_limit, chain_limit: the most that such a shot counts, before and after moves.
         single_fault_rate: as in `RunResult`.
     """
@@ -77,6 +78,7 @@ class RunSettings(NamedTuple):
     weight_limit: float
     path_rate: float
     chain_count: int = 0
+    chain_particle_count: int = 0
     first_chain_limit: float = 0.0
     chain_limit: float = 0.0
     single_fault_rate: float = 0.0

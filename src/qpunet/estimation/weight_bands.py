@@ -28,11 +28,28 @@ BAND_RANGE = BAND_RATIO**3
 _MOVE_COUNT = 12
 _CHAIN_MOVE_FRACTION = 0.25
 """About one fault of a short chain's failing part."""
+_MAX_STEP_COUNT = 1024
+
+
+class ChainRates(NamedTuple):
+    """The share of the rate that listed chains count.
+
+    Attributes:
+        rate, checked_rate: up to `chain_limit`, and up to `BAND_RANGE` times that.
+        late_rate: the part of `rate` from the second half of the allowed steps.
+        step_count: the mean number of steps of a shot.
+    """
+
+    rate: float = 0.0
+    checked_rate: float = 0.0
+    late_rate: float = 0.0
+    step_count: float = 0.0
 
 
 class _Moves(NamedTuple):
     planter: Planter
     fraction: float  # of a shot's faults that one move changes
+    move_count: int
     timeline_move_count: float
 
 
@@ -54,7 +71,9 @@ def estimate_band_rate(
     """
     low, total = settings.first_band_limit, 0.0
     masses = population.weights / settings.planted_count
-    moves = _Moves(sampler.planter, 1 - settings.level_factor, settings.timeline_move_count)
+    moves = _Moves(
+        sampler.planter, 1 - settings.level_factor, _MOVE_COUNT, settings.timeline_move_count
+    )
     while True:
         band = (low, low * BAND_RATIO)
         masses *= compute_band_fractions(population.weights, *band)
@@ -70,25 +89,34 @@ def estimate_band_rate(
 
 def estimate_chain_rates(
     sampler: Sampler, settings: RunSettings, planter: ChainPlanter
-) -> tuple[float, float]:
-    """Return the rates of listed chains up to `settings.chain_limit`, and `BAND_RANGE` times that.
+) -> ChainRates:
+    """Plant listed chains, and follow the failing shots to the unlisted ones around them.
 
-    A shot's weight jumps when it leaves the list, over bands without any shot. So this population
-    follows the whole fraction below the limit, and not just that of the last band.
+    A shot's weight jumps when it leaves the list, over many bands without any shot. So each shot
+    moves under the last limit until it returns to the fraction below the first. By Kac's lemma, the
+    mean number of steps is the ratio of the rates under the two limits.
     """
     population = sampler.sample_planted_failures(planter, settings.chain_count)
-    moves = _Moves(planter, _CHAIN_MOVE_FRACTION, settings.timeline_move_count)
-    limit = settings.first_chain_limit
-    masses = np.minimum(population.weights, limit) / settings.chain_count
-    limited_rate = rate = math.fsum(masses)
-    while rate and limit < BAND_RANGE * settings.chain_limit:
-        indices = resample_indices(sampler.generator, masses, settings.chain_count // 32 + 32)
-        population = _move_population(sampler, moves, population, indices, (0.0, limit))
-        masses = rate / len(indices) * np.clip(population.weights / limit, 1, BAND_RATIO)
-        limit, rate = limit * BAND_RATIO, math.fsum(masses)
-        if limit <= settings.chain_limit:
-            limited_rate = rate
-    return limited_rate, rate
+    moves = _Moves(planter, _CHAIN_MOVE_FRACTION, 4, min(settings.timeline_move_count / 3, 1))
+    limits = np.array([[settings.first_chain_limit], [settings.chain_limit]])
+    last_limit, count = BAND_RANGE * settings.chain_limit, settings.chain_particle_count
+    masses = np.minimum(population.weights, settings.first_chain_limit) / settings.chain_count
+    if not (mass := math.fsum(masses) / count):
+        return ChainRates()
+    indices, step_count = resample_indices(sampler.generator, masses, count), 0
+    rates: list[float] = []
+    while True:
+        weights = np.clip(population.weights, limits, last_limit)
+        first_fractions, fractions = limits / weights
+        if rates:
+            uniforms = draw_uniforms(sampler.generator, len(fractions))
+            indices = np.flatnonzero(uniforms > first_fractions)
+        if not len(indices) or len(rates) == _MAX_STEP_COUNT:
+            late_rate = math.fsum(rates[_MAX_STEP_COUNT // 2 :])
+            return ChainRates(math.fsum(rates), mass * step_count, late_rate, step_count / count)
+        rates.append(mass * math.fsum(fractions[indices]))
+        step_count += len(indices)
+        population = _move_population(sampler, moves, population, indices, (0.0, last_limit))
 
 
 def _move_population(
@@ -110,16 +138,18 @@ def _move_population(
         weights[accepted] = proposed[accepted]
         return current.replace_rows(accepted, moved)
 
-    moved_timelines, moved = sampler.timeline_sampler.move_timelines(
-        generator, timelines, shots, 1.0, moves.timeline_move_count
-    )
-    timelines = Timelines.from_parts(
-        [timelines.select(shots.timelines), moved_timelines.select(moved.timelines)]
-    )
-    noise, indices = sampler.build_noise(1.0, timelines), np.arange(len(weights))
-    shots = accept_moves(
-        noise, FaultShots(shots.faults, indices), FaultShots(shots.faults, indices + len(indices))
-    )
-    for _ in range(_MOVE_COUNT):
+    if sampler.timeline_sampler.size:
+        moved_timelines, moved = sampler.timeline_sampler.move_timelines(
+            generator, timelines, shots, 1.0, moves.timeline_move_count
+        )
+        timelines = Timelines.from_parts(
+            [timelines.select(shots.timelines), moved_timelines.select(moved.timelines)]
+        )
+        noise, indices = sampler.build_noise(1.0, timelines), np.arange(len(weights))
+        current, moved = (FaultShots(shots.faults, indices + start) for start in (0, len(indices)))
+        shots = accept_moves(noise, current, moved)
+    else:
+        noise = sampler.build_noise(1.0, timelines)
+    for _ in range(moves.move_count):
         shots = accept_moves(noise, shots, propose_moves(generator, noise, shots, moves.fraction))
     return PlantedFailures(timelines, shots, weights)

@@ -31,6 +31,8 @@ REFUSED, FAILED, CANCELLED = "refused", "failed", "cancelled"
 
 _TYPICAL_RUN_COUNT = 14
 """For the precision 1.3."""
+_MAX_LATE_SHARE = 0.15
+"""If the moves' gain decays exponentially, this share of `late_rate` leaves out 3%."""
 _NORMAL_QUANTILE = 1.959964
 _CONFLICT_PROBABILITY = 1e-4
 """Sampled counts that are less likely than this at every rate of the interval are a conflict."""
@@ -47,6 +49,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
         missed_rate: what a noisier estimate, in which planted paths have a larger share, adds to
             `rate`. Its mean is 0 unless raised noise hides a failure mode.
         single_fault_rate: the probability of the faults that fail by themselves.
+        late_rate: the part of `rate` that the moves from listed chains found in their second half.
     """
 
     rate: float
@@ -55,6 +58,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     decode_count: int
     missed_rate: float = 0.0
     single_fault_rate: float = 0.0
+    late_rate: float = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -229,9 +233,9 @@ def _find_conflict(
     missed_rate = statistics.fmean(run.missed_rate for run in runs)
     path_rate = statistics.fmean(run.path_rate for run in runs)
     # A mode that lies mostly in the larger share of planted paths continues beyond that too.
-    if _has_hidden_mode(runs[:MIN_RUN_COUNT]) and missed_rate > max(
-        3 * path_rate, interval.rate / 2
-    ):
+    is_partial = missed_rate > max(3 * path_rate, interval.rate / 2)
+    is_growing = statistics.fmean(run.late_rate for run in runs) > _MAX_LATE_SHARE * interval.rate
+    if is_growing or (is_partial and _has_hidden_mode(runs[:MIN_RUN_COUNT])):
         return (
             f"the runs give {interval.rate:.2e}, but that covers only part of a failure mode "
             "which raised noise hides"
