@@ -132,13 +132,15 @@ class Search:
         The first that can run is piloted, which calibrates the estimates. So are those of state
         teleportation, whose estimates count returns that the router may not need.
         """
-        candidates = _remove_duplicates([*map(self.builder.start_candidate, generators)])
-        candidates.sort(key=self._estimate_objective)
+        candidates = _remove_duplicates(
+            self._pool.map_items(self.builder.start_candidate, generators)
+        )
+        candidates = self._sort_by_estimate(candidates)
         while candidates and not self.trials:
             self.run_trials([candidates.pop(0)])
         for trial in self.list_trials():
             candidates = [dataclasses.replace(item, timing=trial.timing) for item in candidates]
-        candidates.sort(key=self._estimate_objective)
+        candidates = self._sort_by_estimate(candidates)
         teleported = [item for item in candidates if item.generator.mode == TELEPORTED]
         self.run_trials(teleported := teleported[: self.max_trial_count // 3])
         return [trial.candidate for trial in self.list_trials()] + [
@@ -168,7 +170,7 @@ class Search:
             return self.builder.refine_candidate(candidate, refinement)
 
         tasks = itertools.product(survivors, range(replica_count))
-        return sorted(self._pool.map_items(refine_candidate, tasks), key=self._estimate_objective)
+        return self._sort_by_estimate(self._pool.map_items(refine_candidate, tasks))
 
     def find_finalists(
         self, start: "Search", unrefined: list[Candidate], others: list[CandidateBuilder]
@@ -206,6 +208,10 @@ class Search:
             # Without a reliable objective, refinement may have made a plan worse.
             finalists += _alternate_modes(leaders)[: len(MODES)] + _alternate_modes(unrefined)[:2]
         return finalists
+
+    def _sort_by_estimate(self, candidates: list[Candidate]) -> list[Candidate]:
+        estimates = self._pool.map_items(self._estimate_objective, candidates)
+        return [candidates[index] for index in np.argsort(estimates, kind="stable")]
 
     def _choose_purification(self, candidate: Candidate) -> Candidate:
         """Change the rounds of one group of links at a time, wherever the estimate falls."""

@@ -34,6 +34,8 @@ _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
 _MIN_SAMPLED_ERRORS = 8
 _RACE_SIZE = 4
+_MIN_THREADED_OPERATION_COUNT = 20_000
+"""In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
 
 
 @dataclass(frozen=True)
@@ -156,6 +158,10 @@ class Planner:
                 violations.append((excess, duration_s, violation))
         raise RefusalError(min(violations)[-1])
 
+    def _select_pool(self, builder: CandidateBuilder) -> ThreadPool:
+        operation_count = len(builder.problem.planning.circuit.operations)
+        return self._pool if operation_count >= _MIN_THREADED_OPERATION_COUNT else ThreadPool()
+
     def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
         planning = PlanningCircuit(self._circuit, 0, 0)
         if self._has_gates:
@@ -176,7 +182,7 @@ class Planner:
 
         def search_finalists() -> Ranking:
             builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
-            candidates, refusals = search_candidates(builders, self._pool)
+            candidates, refusals = search_candidates(builders, self._select_pool(builder))
             return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
         return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
@@ -186,7 +192,7 @@ class Planner:
         finalists, refusal_rows = self._find_finalists(builder)
 
         def build_arrays() -> dict[str, Array]:
-            search = Search(builder, self._pool)
+            search = Search(builder, self._select_pool(builder))
             search.run_trials(finalists)
             trials = _race_trials(builder, search.list_trials(), self._pool)
             rows = [
