@@ -28,20 +28,24 @@ from qpunet.spec.configuration import Configuration
 
 
 class _Rung(NamedTuple):
-    """`size` candidates share `work_share` of a run. Replicas take turns at `temperatures`."""
+    """`size` candidates share `work_share` of a run. Replicas take turns at `temperatures`.
+
+    The rung is skipped if its work does not pay for `min_size` candidates.
+    """
 
     size: int
+    min_size: int
     work_share: float
     temperatures: tuple[float, ...]
     is_final: bool = False
 
 
 _RUNGS = (
-    _Rung(8, 0.12, (0.2, 0.3)),
-    _Rung(3, 0.5, (0.26, 0.45)),
-    _Rung(2, 0.23, (0.14, 0.3), True),
+    _Rung(8, 2, 0.12, (0.2, 0.3)),
+    _Rung(3, 2, 0.5, (0.26, 0.45)),
+    _Rung(2, 0, 0.23, (0.14, 0.3), True),
 )
-_LAST_RUNG = _Rung(1, 0.05, (0.08, 0.2), True)
+_LAST_RUNG = _Rung(1, 1, 0.05, (0.08, 0.2), True)
 """It runs once for each fidelity."""
 _WORK_PER_PIN = 32_000
 _MIN_WORK, _MAX_WORK = 20_000_000, 160_000_000
@@ -150,11 +154,14 @@ class Search:
     def refine_candidates(self, ranked: list[Candidate], rung: _Rung) -> list[Candidate]:
         """Return the refinements of the first of `ranked`, by their estimates."""
         work = self._work * rung.work_share
-        max_size = max(int(work * self._effort) // (_MIN_WORK_PER_PIN * self._pin_count), 1)
-        survivors = ranked[: min(rung.size, max_size)]
+        max_size = int(work * self._effort) // (_MIN_WORK_PER_PIN * self._pin_count)
+        if max_size < rung.min_size:
+            return []
+        survivors = ranked[: min(rung.size, max(max_size, 1))]
         work /= len(survivors)
         replica_count = int(work) // (_REPLICA_WORK_PER_PIN * self._pin_count)
         replica_count = min(max(replica_count, 1), _MAX_REPLICA_COUNT)
+        may_mix = not self.builder.problem.needs_sampling
 
         def refine_candidate(task: tuple[Candidate, int]) -> Candidate:
             candidate, replica = task
@@ -165,7 +172,8 @@ class Search:
                 work=int(work * self._effort / replica_count),
                 seed=self._run_index * _MAX_REPLICA_COUNT + replica,
                 is_final=rung.is_final,
-                mixes_modes=rung.is_final or (replica % 2 == 1 and candidate.refinement_count > 0),
+                mixes_modes=rung.is_final
+                or (may_mix and replica % 2 == 1 and candidate.refinement_count > 0),
             )
             return self.builder.refine_candidate(candidate, refinement)
 
@@ -179,10 +187,14 @@ class Search:
         self.trials, ranked = dict(start.trials), unrefined
         if not self.list_trials()[0].pair_count or not _has_choices(self.builder.configuration):
             return ranked[:1]
+        needs_sampling, unmixed = self.builder.problem.needs_sampling, ranked
         for rung in _RUNGS:
-            # Unrefined ranks say little about how much refinement gains with each mode.
-            select = _alternate_modes if ranked is unrefined else _list_best_of_generators
-            refined = self.refine_candidates(select(ranked), rung)
+            survivors = unmixed = _list_best_of_generators(ranked)
+            # Unrefined ranks, or those of an unreliable objective, do not show the best mode.
+            if ranked is unrefined or needs_sampling:
+                survivors = _alternate_modes(survivors)
+            if not (refined := self.refine_candidates(survivors, rung)):
+                continue
             if not rung.is_final:
                 refined = _list_best_of_generators(refined)
             ranked = self.rank_candidates([*self.trials, *refined], 3)
@@ -193,20 +205,19 @@ class Search:
                 return self._choose_purification(self.rank_candidates(ranked[:1] + refined, 1)[0])
             best = min(factors, key=lambda item: builder.estimate_objective(item) * factors[item])
             search = Search(builder, self._pool, self._effort, self._run_index)
-            return search.refine_candidates([best], _LAST_RUNG)[0]
+            return next(iter(search.refine_candidates([best], _LAST_RUNG)), best)
 
-        leaders = _list_best_of_generators(ranked)
         factors = {
             item: self.trials[item].objective / (self._estimate_objective(item) or 1)
-            for item in leaders
+            for item in _list_best_of_generators(ranked)
             if item in self.trials
         }
         finalists = self._pool.map_items(
             run_last_rung, [self.builder, *others[: self.max_trial_count - 1]]
         )
-        if self.builder.problem.needs_sampling:
+        if needs_sampling:
             # Without a reliable objective, refinement may have made a plan worse.
-            finalists += _alternate_modes(leaders)[: len(MODES)] + _alternate_modes(unrefined)[:2]
+            finalists += _alternate_modes(unmixed)[: len(MODES)] + _alternate_modes(unrefined)[:2]
         return finalists
 
     def _sort_by_estimate(self, candidates: list[Candidate]) -> list[Candidate]:

@@ -94,7 +94,9 @@ def build_segment_edges(interactions: Interactions) -> Hyperedges:
     return dict(sorted(zip(sets, counts.tolist(), strict=True)))
 
 
-def _sample_edges(edges: Hyperedges, max_pin_count: int) -> Hyperedges:
+def sample_edges(edges: Hyperedges, qubit_count: int) -> Hyperedges:
+    """Return as many of `edges` as a partitioner gets."""
+    max_pin_count = _BASE_PIN_COUNT + _PINS_PER_QUBIT * qubit_count
     order = np.lexsort((mix_bits(np.arange(len(edges))), -np.array(list(edges.values()))))
     is_kept = np.cumsum(np.array([*map(len, edges)])[order]) <= max_pin_count
     return dict(itertools.compress(edges.items(), is_kept[np.argsort(order)]))
@@ -138,7 +140,7 @@ def partition_hypergraph(
     context.set_partitioning_parameters(len(qpus), 0.0, mtkahypar.Objective.KM1)
     context.set_individual_target_block_weights(load_limits[qpus].tolist())
     context.logging = False
-    edges = _sample_edges(edges, _BASE_PIN_COUNT + _PINS_PER_QUBIT * qubit_count)
+    edges = sample_edges(edges, qubit_count)
     hypergraph = partitioner.create_hypergraph(
         context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
     )

@@ -12,7 +12,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.planner.layers import sort_distinct
-from qpunet.planner.placement.partitions import Hyperedges
+from qpunet.planner.placement.partitions import Hyperedges, sample_edges
 
 _MAX_SMOOTHING_WORK = 400_000_000
 _STEPS_PER_ROUND = 32
@@ -37,7 +37,7 @@ def _smooth_coordinates(pairs: Array, step_size: float, coordinates: Array, chan
 
 def compute_coordinates(gate_edges: Hyperedges, qubit_count: int) -> Array:
     """Return shape (qubit_count, 2): the graph Laplacian's lowest nonconstant eigenvectors."""
-    pairs = np.array(list(gate_edges), np.uint32)
+    pairs = np.array(list(sample_edges(gate_edges, qubit_count)), np.uint32)
     coordinates = np.random.PCG64(0).random_raw((qubit_count, 2)) / 2.0**64
     step_size, (x, y) = 0.75 / np.bincount(pairs.ravel()).max(), coordinates.T
     step_count = min(2 * qubit_count, _MAX_SMOOTHING_WORK // len(pairs))
@@ -64,6 +64,7 @@ def partition_into_tiles(
         direction_count: over half a turn; `AXIS_COUNT` keeps to the axes of `coordinates`.
         as_strips: whether each row is a single tile.
     """
+    edges = sample_edges(edges, len(slot_qpus))
     members, weights = np.concatenate(list(edges)), np.array(list(edges.values()))
     owners = np.repeat(np.arange(len(edges)), [*map(len, edges)])
     blocks = np.cumsum(np.diff(slot_qpus, prepend=slot_qpus[0]) > 0)
