@@ -8,6 +8,8 @@ from pathlib import Path
 
 from qpunet.errors import QpunetError
 
+PLAN_CACHE_VARIABLE = "QPUNET_PLAN_CACHE"
+
 
 def get_home_cache_directory() -> Path:
     """Return the user's own cache directory, which may be missing or read-only."""
@@ -33,3 +35,8 @@ def get_cache_directory() -> Path:
             "set XDG_CACHE_HOME to a writable directory"
         )
     return substitute
+
+
+def get_plan_cache_directory() -> Path:
+    """Return where `plan`, `export` and the local cluster of `run` share the planner's work."""
+    return Path(os.environ.get(PLAN_CACHE_VARIABLE) or get_cache_directory() / "plans").absolute()

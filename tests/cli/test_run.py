@@ -2,6 +2,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,7 +13,7 @@ import pytest
 from qpunet import Client
 from tests.support.barriers import Barriers
 from tests.support.cluster import is_alive, wait_until
-from tests.support.commands import read_json_output
+from tests.support.commands import read_json_output, run_qpunet
 
 SWEEP = """
 circuit = { generator = "surface_code:rotated_memory_z", distance = 3, noise = 0.001 }
@@ -80,3 +81,26 @@ def test_command_in_the_report_works_after_the_local_cluster_has_stopped(tmp_pat
     command = re.search(r"`qpunet (estimate [^`]+)`", (output / "report.html").read_text())[1]
     results = read_json_output(*shlex.split(command))
     assert any(result["estimate"] for result in results["configurations"])
+
+
+def test_commands_share_plans_and_a_finished_run_starts_no_cluster(tmp_path):
+    path, output = tmp_path / "sweep.toml", tmp_path / "output"
+    path.write_text(SWEEP.replace("1_000_000", "5000"))
+    first_plan, second_plan = (run_qpunet("plan", path, "--format", "json") for _ in range(2))
+    assert first_plan.stdout == second_plan.stdout
+    assert ("Planning" in first_plan.stderr, "Planning" in second_plan.stderr) == (True, False)
+    shutil.rmtree(os.environ["QPUNET_PLAN_CACHE"])
+
+    command = ["run", path, "--output", output, "--hosts", 1, "--cores", 2, "--format", "json"]
+    first_run = run_qpunet(*command)
+    entries = set(os.listdir(os.environ["QPUNET_PLAN_CACHE"]))
+    run_qpunet("export", path)
+    assert set(os.listdir(os.environ["QPUNET_PLAN_CACHE"])) == entries
+
+    (output / "report.html").unlink()
+    second_run = run_qpunet(*command)
+    assert json.loads(second_run.stdout) == json.loads(first_run.stdout)
+    assert "Starting a local cluster" not in second_run.stderr
+    assert (output / "report.html").exists()
+    path.write_text(SWEEP.replace("1_000_000", "6000"))
+    assert json.loads(run_qpunet(*command).stdout)["configurations"][0]["committed_shots"] == 6000

@@ -4,6 +4,8 @@ Every module of this package imports its heavy dependencies inside its commands,
 is quick.
 """
 
+import atexit
+import gc
 import io
 import os
 import signal
@@ -101,6 +103,7 @@ def _get_exit_code(error: Exception) -> ExitCode:
 
 def main() -> None:
     """Run the command in `sys.argv`. SIGTERM cleans up as Ctrl-C does."""
+    atexit.register(gc.freeze)  # The last collections would take a tenth of a short command.
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if isinstance(sys.stdout, io.TextIOWrapper):

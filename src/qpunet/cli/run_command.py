@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import shlex
 import textwrap
 from collections.abc import Iterator
@@ -29,6 +30,7 @@ from qpunet.cli.output import (
 )
 from qpunet.cli.run_records import RunRecords
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 from qpunet.spec.states import FINAL_STATES
 
 _MAX_LIST_WIDTH = 100
@@ -42,6 +44,7 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
     client_file = find_client_file()
     if client_file is None:
         print_message(f"Starting a local cluster in {data_directory}")
+        os.environ[PLAN_CACHE_VARIABLE] = str(get_plan_cache_directory())
         with qpunet.LocalCluster(data_directory, **options) as cluster:
             yield cluster.client
     elif options:
@@ -75,6 +78,33 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
         print_message(f"Also running: {names}. The last `run` to end overwrites the output files.")
 
 
+def _wait_for_sweep(
+    client: qpunet.Client, sweep: qpunet.Sweep, output: Path, records: RunRecords
+) -> qpunet.Results:
+    sweep_id = client.submit_or_resume(sweep, scope=str(output.resolve()))
+    try:
+        with records.hold_record(sweep_id):
+            _settle_other_sweeps(client, records, sweep_id)
+            print_message(f"Running sweep {sweep_id}")
+            return client.wait_for_results(sweep_id, show_progress=True)
+    except KeyboardInterrupt:
+        print_message(f"Sweep {sweep_id} is not cancelled: the same command resumes it.")
+        raise
+
+
+def _has_stopped_cluster(output: Path) -> bool:
+    from qpunet.client.connection import find_client_file
+    from qpunet.deployment.machine import DataDirectory
+
+    return not (find_client_file() or DataDirectory(output / "cluster").get_watchdog_pid())
+
+
+def _is_final(results: qpunet.Results) -> bool:
+    """A sweep with a failed or cancelled part is submitted again by the next `run`."""
+    parts = (part for row in results.configurations for part in (row, row["estimate"]) if part)
+    return all(part["state"] not in ("failed", "cancelled") for part in parts)
+
+
 def run_sweep(
     sweep_file: SweepFileArgument,
     output: OutputDirectoryOption,
@@ -102,18 +132,19 @@ def run_sweep(
         "etcd": etcd,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
-    with connect_or_start(output / "cluster", given_options) as client:
-        sweep_id = client.submit_or_resume(sweep, scope=str(output.resolve()))
-        try:
-            with records.hold_record(sweep_id):
-                _settle_other_sweeps(client, records, sweep_id)
-                print_message(f"Running sweep {sweep_id}")
-                results = client.wait_for_results(sweep_id, show_progress=True)
-        except KeyboardInterrupt:
-            print_message(f"Sweep {sweep_id} is not cancelled: the same command resumes it.")
-            raise
+    content = sweep.submission.encode_json()
+    with records.lock_output():
+        is_finished = _has_stopped_cluster(output) and records.is_finished(content)
+        results = qpunet.Results.from_file(output) if is_finished else None
+    if results is None:
+        with connect_or_start(output / "cluster", given_options) as client:
+            results = _wait_for_sweep(client, sweep, output, records)
+    else:
+        print_message(f"Sweep {results.sweep_id} has already finished")
     with records.lock_output():
         results.write_files(output)
+        if _has_stopped_cluster(output) and _is_final(results):
+            records.mark_finished(content)
     print_results(results, output_format, sweep_argument=shlex.quote(str(output)))
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
     exit_with_verdict(results.configurations, ("failed", "cancelled"))

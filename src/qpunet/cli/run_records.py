@@ -6,6 +6,7 @@ a shared lock on it while it waits, so a file without a lock belongs to an inter
 
 import contextlib
 import fcntl
+import hashlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -52,6 +53,29 @@ class RunRecords:
         ):
             fcntl.flock(record, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return record.read() == self._source
+        return False
+
+    def _hash_output(self, submission: bytes) -> bytes:
+        """The settings file of the local cluster is rewritten whenever that starts."""
+        from qpunet.deployment.machine import DataDirectory
+        from qpunet.spec.code_digest import hash_source_code
+
+        output_directory = self._directory.parent
+        cluster = DataDirectory(output_directory / "cluster")
+        state = hash_source_code(), cluster.settings_file.stat().st_mtime_ns
+        results = (output_directory / "results.json").read_bytes()
+        return hashlib.sha256(repr(state).encode() + submission + results).digest()
+
+    def mark_finished(self, submission: bytes) -> None:
+        """Record that `results.json` has the final results of `submission`."""
+        with contextlib.suppress(FileNotFoundError):
+            (self._directory / "finished").write_bytes(self._hash_output(submission))
+
+    def is_finished(self, submission: bytes) -> bool:
+        """Return whether nothing has changed since `mark_finished`, and no sweep is unfinished."""
+        with contextlib.suppress(FileNotFoundError):
+            is_same = (self._directory / "finished").read_bytes() == self._hash_output(submission)
+            return is_same and not self.list_sweep_ids()
         return False
 
     def _get_path(self, sweep_id: str) -> Path:

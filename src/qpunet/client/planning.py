@@ -1,72 +1,20 @@
-"""Plans a sweep's configurations without a cluster."""
+"""Plans a sweep's configurations without a cluster. The compiler is loaded only for new plans."""
 
 import functools
-import tempfile
+import json
 from collections.abc import Sequence
 from pathlib import Path
 
-from qpunet.analysis.output_files import write_output_file
+import numpy as np
+
 from qpunet.analysis.results import Results
-from qpunet.circuit.model import Circuit
+from qpunet.arrays import Array
 from qpunet.client.subprocesses import run_in_subprocesses
-from qpunet.decoding.models import get_decoder_name
-from qpunet.error_model.distance import compute_distance
-from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.pipeline.suggestions import list_suggestions
-from qpunet.spec.aliases import Document
-from qpunet.spec.configuration import Configuration
-from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.spec.results import build_configuration_result, build_sweep_results
+from qpunet.compiler.cache import StageCache
+from qpunet.paths import get_plan_cache_directory
+from qpunet.processes.resources import count_cores
+from qpunet.spec.results import build_sweep_results
 from qpunet.spec.submission import Submission
-
-
-def _find_distances(circuits: dict[str, Circuit]) -> Document:
-    """Return each circuit's distance by its key, or None and the `reason` for that."""
-    distances: Document = {"reason": None}
-    for key, circuit in circuits.items():
-        try:
-            distances[key] = compute_distance(circuit)
-        except RefusalError as error:
-            distances |= {key: None, "reason": str(error)}
-    return distances
-
-
-def _plan_configuration(
-    index: int,
-    configuration: Configuration,
-    circuit_text: bytes | None,
-    plan_file_text: bytes | None,
-    *,
-    cache_directory: Path,
-    with_distance: bool,
-    with_suggestions: bool,
-    write_plan: Path | None,
-) -> Document:
-    """Return a result in which the pilot run's predictions stand in for measured figures."""
-    try:
-        compiled = compile_configuration(
-            configuration, circuit_text, cache_directory, plan_file_text=plan_file_text
-        )
-        decoder = get_decoder_name(compiled.decoder_model)
-    except RefusalError as error:
-        return build_configuration_result(index, configuration, "refused", str(error))
-    except InvalidInputError as error:
-        raise InvalidInputError(f"configuration {index}: {error}") from None
-    if write_plan:
-        write_output_file(write_plan, compiled.export_plan())
-    plan = dict(compiled.summary)
-    if with_suggestions:
-        plan["suggestions"] = list_suggestions(compiled, cache_directory)
-    if with_distance:
-        distributed = compiled.plan.evaluation.distributed.circuit
-        plan["circuit_distance"] = _find_distances(
-            {"before": compiled.circuit, "after": distributed}
-        )
-    result = build_configuration_result(
-        index, configuration, "completed", plan=plan, decoder=decoder, engine_version=ENGINE_VERSION
-    )
-    return result | {key: value for key, value in plan["predicted"].items() if key in result}
 
 
 def plan_sweep(
@@ -80,22 +28,33 @@ def plan_sweep(
     show_progress: bool,
 ) -> Results:
     """Return the plans of the configurations at `indices`. See `Sweep.plan`."""
-    with tempfile.TemporaryDirectory(prefix="qpunet-plans-") as cache_directory:
+
+    def plan_configurations() -> dict[str, Array]:
+        from qpunet.client.plan_tasks import plan_configuration
+
         tasks = [
             functools.partial(
-                _plan_configuration,
+                plan_configuration,
                 index,
                 submission.configurations[index],
                 submission.get_circuit_text(submission.configurations[index]),
                 submission.get_plan_file_text(submission.configurations[index]),
-                cache_directory=Path(cache_directory),
+                cache_directory=directory,
                 with_distance=with_distance,
                 with_suggestions=with_suggestions,
                 write_plan=write_plan,
+                thread_count=max((process_count or count_cores()) // len(indices), 1),
             )
             for index in indices
         ]
         plans = run_in_subprocesses(
             tasks, "Planning", process_count=process_count, show_progress=show_progress
         )
+        return {"json": np.frombuffer(json.dumps(plans).encode(), np.uint8)}
+
+    directory = get_plan_cache_directory()
+    configurations = [submission.configurations[index].model_dump_json() for index in indices]
+    key_parts = (configurations, list(indices), with_distance, with_suggestions)
+    cache = StageCache(None if write_plan else directory, "plans")
+    plans = json.loads(cache.get_arrays(key_parts, plan_configurations)["json"].tobytes())
     return Results(build_sweep_results(None, submission.name, submission.swept_keys, plans))

@@ -15,6 +15,8 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.client.circuits import check_circuits, load_circuit
 from qpunet.errors import InvalidInputError
+from qpunet.paths import get_plan_cache_directory
+from qpunet.processes.resources import count_cores
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT, expand_sweep
 from qpunet.spec.submission import Submission
@@ -178,7 +180,13 @@ class Sweep:
         configuration = self.configurations[self._check_index(index)]
         text = self.submission.get_circuit_text(configuration)
         plan_file_text = self.submission.get_plan_file_text(configuration)
-        return compile_configuration(configuration, text, plan_file_text=plan_file_text)
+        return compile_configuration(
+            configuration,
+            text,
+            get_plan_cache_directory(),
+            plan_file_text=plan_file_text,
+            thread_count=count_cores(),
+        )
 
     def _check_index(self, index: int) -> int:
         if not 0 <= index < len(self):

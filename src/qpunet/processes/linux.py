@@ -8,8 +8,13 @@ _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _MFD_CLOEXEC = 1
 
-SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
-"""Keeps numerical libraries from starting a thread per core, which also makes `fork` safe."""
+SINGLE_THREAD_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "HWLOC_COMPONENTS": "-x86",
+}
+"""Keeps numerical libraries from starting a thread per core, which also makes `fork` safe, and
+Mt-KaHyPar from waiting for its turn on every core to identify it."""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _prctl = _libc.prctl

@@ -10,13 +10,11 @@ from pathlib import Path
 
 import uvloop
 
-from qpunet.deployment import retirement
-from qpunet.deployment.agent import Agent
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
 from qpunet.logs import configure_logging
 from qpunet.processes.linux import exit_with_parent
-from qpunet.server.http_server import serve_http
+from qpunet.processes.supervisor import start_task_server_early
 
 _GC_THRESHOLDS = 20_000, 5, 50
 """A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
@@ -25,6 +23,13 @@ _logger = logging.getLogger("qpunet.server.main")
 
 
 async def _run_agent(directory: DataDirectory, name: str) -> None:
+    await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
+    from qpunet.deployment import retirement
+    from qpunet.deployment.agent import Agent
+    from qpunet.server.http_server import serve_http
+
+    gc.freeze()
+
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
@@ -44,7 +49,6 @@ def main() -> None:
     directory, name = DataDirectory(Path(sys.argv[1])), sys.argv[2]
     exit_with_parent(int(sys.argv[3]))
     configure_logging()
-    gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     try:
         uvloop.run(_run_agent(directory, name))

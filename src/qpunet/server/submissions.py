@@ -9,7 +9,7 @@ from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, StoredSweep
 from qpunet.ledger.state import LedgerState
-from qpunet.server.snapshots import iterate_cooperatively
+from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.configuration import Configuration, StoredCircuit
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission

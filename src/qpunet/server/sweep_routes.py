@@ -19,7 +19,7 @@ from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.changes import ChangesDependency, IdempotencyHeader
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
-from qpunet.server.snapshots import iterate_cooperatively
+from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.submissions import is_stored, parse_submission, rebuild_submission
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind

@@ -14,9 +14,10 @@ from qpunet.ledger.model import ConfigurationKey, EstimateStatus, StoredSweep
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.protocol import Empty
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
+from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
-from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, iterate_cooperatively
+from qpunet.server.snapshots import ConfigurationRow, SnapshotReader
 from qpunet.server.sweep_forecasts import SweepForecasts
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results

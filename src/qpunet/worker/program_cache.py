@@ -1,6 +1,7 @@
 """The compiled programs and compiler stages that a machine's hosts share, or that a worker has.
 
 Nothing here is synced, so every start of a cluster or a worker begins with an empty cache.
+Only stages in a directory that `PLAN_CACHE_VARIABLE` names outlive it.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from qpunet.paths import PLAN_CACHE_VARIABLE
 from qpunet.spec.plans import Plan
 
 _RETAINED_DIRECTORY_COUNT = 16
@@ -68,7 +70,7 @@ class ProgramCache:
     """Directories named by their contents. The least recently opened unused ones are evicted."""
 
     def __init__(self, directory: Path) -> None:
-        self.stage_directory = directory / "stages"
+        self.stage_directory = Path(os.environ.get(PLAN_CACHE_VARIABLE) or directory / "stages")
         self._program_directory = directory / "programs"
 
     def open_directory(self, name: str) -> ProgramDirectory | None:

@@ -214,12 +214,9 @@ class SubprocessPool:
                 subprocess.kill()
 
     async def _run_server(self) -> None:
-        command = supervisor.build_fork_server_command(self._module_name, self._cache_directory)
-        control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with control, server_end:
-            async with supervisor.run_subprocess(command, server_end.fileno()) as process:
-                server_end.close()
-                self._has_started |= await self._read_events(control, process.pid)
+        server = supervisor.open_task_server(self._module_name, self._cache_directory)
+        async with server as (process, control):
+            self._has_started |= await self._read_events(control, process.pid)
         exit_code = process.returncode
         if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_started:
             raise QpunetError(f"the compiler process exited with status {exit_code}")

@@ -1,0 +1,68 @@
+"""Plans one configuration without a cluster."""
+
+from pathlib import Path
+
+from qpunet.analysis.output_files import write_output_file
+from qpunet.circuit.model import Circuit
+from qpunet.decoding.models import get_decoder_name
+from qpunet.error_model.distance import compute_distance
+from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.pipeline.compilation import compile_configuration
+from qpunet.pipeline.suggestions import list_suggestions
+from qpunet.spec.aliases import Document
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.results import build_configuration_result
+
+
+def _find_distances(circuits: dict[str, Circuit]) -> Document:
+    """Return each circuit's distance by its key, or None and the `reason` for that."""
+    distances: Document = {"reason": None}
+    for key, circuit in circuits.items():
+        try:
+            distances[key] = compute_distance(circuit)
+        except RefusalError as error:
+            distances |= {key: None, "reason": str(error)}
+    return distances
+
+
+def plan_configuration(
+    index: int,
+    configuration: Configuration,
+    circuit_text: bytes | None,
+    plan_file_text: bytes | None,
+    *,
+    cache_directory: Path,
+    with_distance: bool,
+    with_suggestions: bool,
+    write_plan: Path | None,
+    thread_count: int,
+) -> Document:
+    """Return a result in which the pilot run's predictions stand in for measured figures."""
+    try:
+        compiled = compile_configuration(
+            configuration,
+            circuit_text,
+            cache_directory,
+            plan_file_text=plan_file_text,
+            thread_count=thread_count,
+        )
+        decoder = get_decoder_name(compiled.decoder_model)
+    except RefusalError as error:
+        return build_configuration_result(index, configuration, "refused", str(error))
+    except InvalidInputError as error:
+        raise InvalidInputError(f"configuration {index}: {error}") from None
+    if write_plan:
+        write_output_file(write_plan, compiled.export_plan())
+    plan = dict(compiled.summary)
+    if with_suggestions:
+        plan["suggestions"] = list_suggestions(compiled, cache_directory)
+    if with_distance:
+        distributed = compiled.plan.evaluation.distributed.circuit
+        plan["circuit_distance"] = _find_distances(
+            {"before": compiled.circuit, "after": distributed}
+        )
+    result = build_configuration_result(
+        index, configuration, "completed", plan=plan, decoder=decoder, engine_version=ENGINE_VERSION
+    )
+    return result | {key: value for key, value in plan["predicted"].items() if key in result}
