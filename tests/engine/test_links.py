@@ -8,6 +8,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.engine.clock_window import get_window_type
 from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
@@ -124,11 +125,12 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
 
 
 def simulate_in_both_widths(text, *layers, prefetch=False):
-    """Assert that int16 and int32 clocks agree. Returns whether the int16 run was valid."""
+    """Assert that clocks of both widths agree. Returns whether the narrow run was valid."""
     evaluation = change_options(
         compile_text(text, *layers).plan.evaluation, ScheduleOptions(prefetch)
     )
-    assert evaluation.pilot.mean_duration_s > 2**15 * evaluation.pilot.tick_s
+    window_ticks = np.iinfo(get_window_type(evaluation.pilot.timeline)).max
+    assert evaluation.pilot.mean_duration_s > window_ticks * evaluation.pilot.tick_s
     narrow, wide = (LinkProgram(lower_link_program(evaluation)[0]) for _ in range(2))
     assert narrow.window_credit > 0
     wide.window_credit = 0
@@ -145,9 +147,10 @@ def simulate_in_both_widths(text, *layers, prefetch=False):
         {},
         {"plan": {"remote_gate": "state"}, "network": {"data_qubits": 6}},
         {"network": {"topology": "line"}, "qpu": {"t2": 0.05}},
+        {"link": {"success_probability": 4e-7, "cutoff": "inf"}, "qpu": {"t2": 1e6}},
     ],
 )
-def test_moving_window_of_16_bit_clocks_changes_no_result(layer, prefetch):
+def test_moving_window_of_half_width_clocks_changes_no_result(layer, prefetch):
     text = generate_circuit_text("surface_code:rotated_memory_x", 3, 100, 0)
     plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
     sections = {"network": {"qpu_count": 3}, "plan": plan}

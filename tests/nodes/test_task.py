@@ -1,9 +1,10 @@
+import mmap
 from collections import Counter
 
 import pytest
 
 from qpunet.nodes.messages import TaskHeader
-from qpunet.nodes.task import STEP_NS, AmortizingStepSizer, FairQueue, StepSizer, Task
+from qpunet.nodes.task import STEP_NS, AmortizingStepSizer, FairQueue, LoadedPrograms, StepSizer, Task
 
 
 class EndlessTask(Task):
@@ -72,3 +73,16 @@ def test_steps_grow_until_a_fixed_cost_is_a_quarter():
 )
 def test_steps_lengthen_up_to_a_limit_to_reach_the_efficient_size(unit_ns, expected_unit_count):
     assert run_steps(AmortizingStepSizer(512), unit_ns) == expected_unit_count * unit_ns
+
+
+@pytest.mark.parametrize(("size_mib", "expected_load_count"), [(1, 12), (30, 24), (200, 24)])
+def test_loaded_programs_are_bounded_by_their_size(size_mib, expected_load_count):
+    programs, loads = LoadedPrograms(100 << 20), []
+
+    def load_program():
+        loads.append(size_mib)
+        return mmap.mmap(-1, size_mib << 20, access=mmap.ACCESS_COPY)
+
+    for key in "abcdefghijkl" * 2:
+        assert programs.get(key, load_program) is programs.get(key, load_program)
+    assert len(loads) == expected_load_count

@@ -1,27 +1,36 @@
-"""Keeps clocks in int16 registers, which halves the cost of every operation on them.
+"""Keeps clocks in registers of half their width, which halves the cost of every operation on them.
 
 The registers hold ticks since a base that each lane moves forward as its shot advances. A clock
-that falls below the range saturates. If a step then reads it, the shots run again with int32
-registers, whose base stays 0. The results are the same in either width.
+that falls below the range saturates. If a step then reads it, the shots run again with registers
+of the full width, whose base stays 0. The results are the same in either width.
 """
 
 import numpy as np
 
 from qpunet.arrays import Array, Row
-from qpunet.engine.timeline_format import LANE_COUNT, MAX_INT32_TICKS
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline, get_time_type
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.simd import Vector, broadcast, convert, load, pack_mask, select, store
 
-_MAX_ADVANCE = 12288
-_MIN_SHIFT = 12288
+_MARGIN = 3 / 8
+"""The fraction of a register's positive range by which a step may advance, and the window moves."""
 
 
-def can_use_window(parameters: Row) -> bool:
-    """Return whether a step of an int32 program advances by a small part of the int16 range."""
-    return bool(
-        parameters["max_advance"] <= _MAX_ADVANCE and parameters["max_ticks"] == MAX_INT32_TICKS
-    )
+def get_window_type(timeline: Timeline) -> type:
+    """Return the type of the half-width registers."""
+    return np.int16 if get_time_type(timeline) is np.int32 else np.int32
+
+
+def can_use_window(timeline: Timeline) -> bool:
+    """Return whether each step advances by a small part of the window."""
+    limit: int = np.iinfo(get_window_type(timeline)).max
+    return bool(timeline.parameters[0]["max_advance"] <= int(_MARGIN * limit))
+
+
+@inline_kernel
+def _get_margin(registers: Array) -> int:
+    return int(_MARGIN * np.iinfo(registers.dtype).max)
 
 
 @inline_kernel
@@ -33,13 +42,16 @@ def get_max_time(registers: Array) -> Vector:
 @inline_kernel
 def get_window_end(registers: Array, parameters: Row) -> int:
     """Return the latest clock from which the next step cannot overflow."""
-    return int(np.iinfo(registers.dtype).max - 1 - min(parameters.max_advance, _MAX_ADVANCE))
+    return int(
+        np.iinfo(registers.dtype).max - 1 - min(parameters.max_advance, _get_margin(registers))
+    )
 
 
 @inline_kernel
-def find_shift(time: Vector, end: int) -> Vector:
+def find_shift(registers: Array, time: Vector, end: int) -> Vector:
     """Return how far the bases must move to put `time` well before the window's `end`."""
-    return max(time, end - _MIN_SHIFT) - (end - _MIN_SHIFT)
+    target = end - _get_margin(registers)
+    return max(time, target) - target
 
 
 @inline_kernel
@@ -70,7 +82,7 @@ def remove_bias(registers: Array, bases: Array, interval: Vector) -> Vector:
 def move_window(registers: Array, bases: Array, address: int, end: int) -> None:
     """Raise `bases` by `find_shift` of the clock at `address`, and lower every time."""
     keep_code_compact()
-    shift, max_time = find_shift(load(registers, address), end), get_max_time(registers)
+    shift, max_time = find_shift(registers, load(registers, address), end), get_max_time(registers)
     store(bases, 0, load(bases, 0) + convert(shift, bases.dtype))
     for row in range(0, len(registers), LANE_COUNT):
         time = load(registers, row)

@@ -16,7 +16,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import can_use_window
+from qpunet.engine.clock_window import can_use_window, get_window_type
 from qpunet.engine.error_samplers import SAMPLER, ErrorSampler
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.link_statistics import Constants, summarize_totals
@@ -30,7 +30,7 @@ from qpunet.spec.batches import LinkStatistics
 GROUPS_PER_TILE = TILE_SHOTS // LANE_COUNT
 _NO_DRAW_LIMIT = 1 << 62
 _WINDOW_FAILURE_COST = 3
-"""A run that has to start again with int32 registers loses what this many others gain."""
+"""A run that has to start again with full-width registers loses what this many others gain."""
 
 
 class LinkOutput(NamedTuple):
@@ -47,7 +47,7 @@ class LinkProgram:
         packed_offsets, sparse_offsets: each QPU's range of sites.
         site_digest: equal for programs with equal `idle_sites`.
         event_capacity: the sparse events of one tile for which a run allocates memory.
-        window_credit: positive while int16 registers are worth a try; see `engine.clock_window`.
+        window_credit: positive while the registers of `engine.clock_window` are worth a try.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
@@ -58,7 +58,7 @@ class LinkProgram:
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
         self.site_digest = arrays["site_digest"].tobytes()
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
-        self.window_credit = int(can_use_window(self.timeline.parameters[0]))
+        self.window_credit = int(can_use_window(self.timeline))
         self._timeline_key_mask = int(arrays["timeline_key_mask"])
 
     def derive_timeline_key(self, batch_key: int) -> int:
@@ -195,7 +195,7 @@ class LinkRun:
                 program.event_capacity,
             )
         samplers = np.concatenate([member.sampler.initial_row for member in self._members])
-        register_type = np.int16 if self._uses_window else self._time_type
+        register_type = get_window_type(timeline) if self._uses_window else self._time_type
         self._workspace = create_workspace(timeline, register_type, samplers, _NO_DRAW_LIMIT)
         self._totals = create_totals(timeline)
         self._next_shot = self._summarized_shot = self.first_shot

@@ -10,7 +10,7 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_max_time, widen_time
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
 from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
-from qpunet.engine.pools import record_claims, wait_for_own_slots
+from qpunet.engine.pools import Claims, record_claims, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
@@ -115,7 +115,7 @@ def serve_plain_request(
 def _herald_direct_pair(
     timeline: Timeline,
     workspace: Workspace,
-    claims: Array,
+    claims: Claims,
     stream: tuple[Any, int],
     trigger: Vector,
 ) -> tuple[Vector, Vector, Vector]:
@@ -177,26 +177,43 @@ def _herald_repeated_pair(
 
 
 @inline_kernel
+def _consume_pair(
+    registers: Array, request: Row, claims: Claims, start: Vector, herald: Vector
+) -> Vector:
+    """Return when the request's pair is consumed, and record its times."""
+    consume = max(herald, load(registers, request.ready_address))
+    store(registers, request.herald_address, herald)
+    record_claims(registers, claims, start, consume)
+    return consume
+
+
+@inline_kernel
 def serve_request(
     timeline: Timeline,
     workspace: Workspace,
-    claims: Array,
+    step: tuple[int, Array],
     stream: tuple[Any, int],
     totals: TimelineTotals,
     shot_count: int,
 ) -> tuple[Vector, Vector, Vector]:
-    """Serve the request of `stream` = (key, request), and return the times of
-    `TimelineTotals.trace`."""
-    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    """Serve the request of `step` = (kind, claims) and `stream` = (key, request).
+
+    Returns the times of `TimelineTotals.trace`.
+    """
+    (kind, claims), registers = step, workspace.registers
+    request = timeline.requests[np.uint64(stream[1])]
     trigger = load(registers, request.trigger_address) + request.trigger_offset
-    if request.hop_start < timeline.parameters[0].link_count:
+    if kind == columns.EARLY_PLAIN_REQUEST:
+        unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
+        start, traced_start, herald = _herald_direct_pair(
+            timeline, workspace, unrolled, stream, trigger
+        )
+        return traced_start, herald, _consume_pair(registers, request, unrolled, start, herald)
+    if kind == columns.DIRECT_REQUEST:
         start, traced_start, herald = _herald_direct_pair(
             timeline, workspace, claims, stream, trigger
         )
     else:
         start = traced_start = wait_for_own_slots(registers, claims, trigger)
         herald = _herald_repeated_pair(timeline, workspace, stream, start, totals, shot_count)
-    consume = max(herald, load(registers, request.ready_address))
-    store(registers, request.herald_address, herald)
-    record_claims(registers, claims, start, consume)
-    return traced_start, herald, consume
+    return traced_start, herald, _consume_pair(registers, request, claims, start, herald)

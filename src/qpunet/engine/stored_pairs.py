@@ -97,11 +97,14 @@ def store_direct_pair(
     keep_code_compact()
     age = age_pairs(scratch.times, hop, key, scratch.sums)
     times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
+    dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:
         pair = to_pointer(sampler.pairs, PAIR)[request_index]
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
         x, z, y = pair.eigenvalues[0], pair.eigenvalues[1], pair.eigenvalues[2]
-        loss = compute_decay(age * decay.dephasing) * ((x + y) / 4)
+        if decay.dephasing != dephasing_rate:
+            dephasing_rate, dephasing = decay.dephasing, compute_decay(age * decay.dephasing)
+        loss = dephasing * ((x + y) / 4)
         if decay.relaxation > 0:
             loss += compute_decay(age * decay.relaxation) * (z / 4)
         lanes = to_pointer(sampler.lanes, np.float32)

@@ -118,7 +118,9 @@ def _run_steps(
                 else:
                     store(registers, request.ready_address, time)
                     earliest_read = min(earliest_read, load(registers, request.trigger_address))
-                    times = serve_request(timeline, workspace, claims, stream, totals, shot_count)
+                    times = serve_request(
+                        timeline, workspace, (step.kind, claims), stream, totals, shot_count
+                    )
                 if traced_count:  # Each row overwrites the surplus lanes of the one before.
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column
@@ -141,7 +143,7 @@ def _run_steps(
             if pack_mask(time > window_end):
                 if scalars[columns.ABANDONED] or scalars[columns.OUT_OF_WINDOW]:
                     return False
-                shift = clock_window.find_shift(time, window_end)
+                shift = clock_window.find_shift(registers, time, window_end)
                 earliest_read = clock_window.subtract_shift(registers, earliest_read, shift)
                 clock_window.move_window(registers, workspace.bases, step.address, window_end)
         if is_behind_window(workspace.registers, earliest_read, parameters.max_offset):

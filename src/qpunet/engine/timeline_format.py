@@ -5,8 +5,8 @@ configurations share them. The errors are in `engine.fault_format`.
 
 Times are ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is the
 offset of that row in the register file. The file holds two scratch registers, the pools, the start
-of the shot, and the other clocks. It has the program's time type, which is int32 or int64, or is
-int16 as in `engine.clock_window`.
+of the shot, and the other clocks. It has the program's time type, which is int32 or int64, or half
+that width as in `engine.clock_window`.
 
 The program is a list of steps. A step takes the latest of its inputs, may serve a request or
 release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
@@ -29,11 +29,11 @@ MAX_INT32_TICKS = 1 << 30
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
 
-JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(5)
+JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(6)
 """Kinds of steps. A repeated request swaps or purifies. A release has two inputs, the start and the
 end of a cat copy's or temporarily moved qubit's stay, and takes the next `CLAIM` row as its pool.
-A plain request is a direct one whose loops are unrolled: it has no trigger of its own, and two
-claims of `PLAIN_SIZE` and `PLAIN_DEPTH` that it does not keep."""
+A plain request is a direct one whose loops are unrolled: it has two claims of `PLAIN_SIZE` and
+`PLAIN_DEPTH` that it does not keep. Only an early one has a trigger of its own."""
 PLAIN_SIZE, PLAIN_DEPTH = 4, 2
 """The default `comm_qubits` and `borrow_depth`."""
 

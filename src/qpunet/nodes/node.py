@@ -34,6 +34,7 @@ _DRAIN_TIMEOUT_S = 0.1
 _CLEANUP_INTERVAL_S = 20.0
 _EARLY_FRAME_TIMEOUT_S = 60.0
 _ENDED_ATTEMPT_CAPACITY = 4096
+_MAX_PROGRAM_CACHE_BYTES = 2 << 30
 
 
 @dataclass(frozen=True)
@@ -95,7 +96,9 @@ class Node:
         self._marker = marker
         self._reservations = reservations
         self._clock = BusyClock()
-        self._programs = LoadedPrograms()
+        self._programs = LoadedPrograms(
+            min(reservations.limit_bytes // 4, _MAX_PROGRAM_CACHE_BYTES)
+        )
         self._queue = FairQueue()
         self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}

@@ -41,9 +41,14 @@ def set_process_name(name: str) -> None:
     _libc.prctl(_PR_SET_NAME, name.encode())
 
 
+def measure_data_bytes() -> int:
+    """Return the size of this process's private writable memory, which `limit_memory` limits."""
+    return int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+
+
 def limit_memory(limit_bytes: int) -> None:
     """Make allocations fail beyond `limit_bytes` more than this process has now."""
-    data_size = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+    data_size = measure_data_bytes()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
     with contextlib.suppress(ValueError):  # The hard limit is lower already.
         resource.setrlimit(resource.RLIMIT_DATA, (data_size + limit_bytes, hard_limit))

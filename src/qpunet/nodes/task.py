@@ -6,12 +6,13 @@ import time
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
-from typing import Any, ClassVar, TypeVar
+from typing import Any, ClassVar, NamedTuple, TypeVar
 
 import cachetools
 
 from qpunet.arrays import Array
 from qpunet.nodes.messages import Label, NodeAddress, Role, TaskFailure, TaskHeader, TaskResult
+from qpunet.nodes.process import measure_data_bytes
 from qpunet.nodes.transport import Transport
 
 STEP_NS = 50_000_000
@@ -204,23 +205,41 @@ class AmortizingStepSizer(StepSizer):
         self._fit_step(unit_count, duration_ns, target_ns)
 
 
+class _LoadedProgram(NamedTuple):
+    value: Any
+    size_bytes: int
+    last_use_s: float
+
+
 class LoadedPrograms:
-    """What a node has loaded for its most recent programs, by the key of their content."""
+    """What a node has loaded for its most recent programs, by the key of their content.
 
-    _CAPACITY = 32
-    """Exceeds the programs of two or three groups of batches with one timeline each."""
+    A program's size is the growth of the process while it loads, mapped files included. One that
+    exceeds `capacity_bytes` is kept alone.
+    """
 
-    def __init__(self) -> None:
-        self._entries = cachetools.LRUCache[str, tuple[Any, float]](self._CAPACITY)
-        """Each value, and the time of its last use."""
+    _MAX_COUNT = 32
+    """Enough for two or three groups of batches with one timeline each."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self._capacity_bytes = capacity_bytes
+        self._entries = cachetools.LRUCache[str, _LoadedProgram](
+            capacity_bytes, lambda entry: entry.size_bytes
+        )
 
     def get(self, key: str, load_value: Callable[[], _Value]) -> _Value:
-        value: _Value = self._entries[key][0] if key in self._entries else load_value()
-        self._entries[key] = (value, time.monotonic())
+        value: _Value
+        if key in self._entries:
+            value, size_bytes, _ = self._entries[key]
+        else:
+            initial_bytes, value = measure_data_bytes(), load_value()
+            size_bytes = min(measure_data_bytes() - initial_bytes, self._capacity_bytes)
+            size_bytes = max(size_bytes, self._capacity_bytes // self._MAX_COUNT)
+        self._entries[key] = _LoadedProgram(value, size_bytes, time.monotonic())
         return value
 
     def evict(self, unused_since_s: float) -> None:
         # Reading an entry counts as a use, so the kept ones are stored again in order of age.
-        entries = sorted(self._entries.items(), key=lambda item: item[1][1])
+        entries = sorted(self._entries.items(), key=lambda item: item[1].last_use_s)
         self._entries.clear()
-        self._entries.update(item for item in entries if item[1][1] > unused_since_s)
+        self._entries.update(item for item in entries if item[1].last_use_s > unused_since_s)

@@ -318,8 +318,9 @@ def lower_timeline(
         & (claims["hold_time"] >= 0)
     )
     is_plain = routes.is_direct & (np.bincount(claim_requests, is_plain, len(requests)) == 2)
-    is_plain &= (requests["claim_count"] == 2) & (not problem.prefetch)
-    steps["kind"][request_steps[is_plain]] = formats.PLAIN_REQUEST
+    is_plain &= requests["claim_count"] == 2
+    plain_kind = formats.EARLY_PLAIN_REQUEST if problem.prefetch else formats.PLAIN_REQUEST
+    steps["kind"][request_steps[is_plain]] = plain_kind
     offsets = (inputs["offset"], requests["trigger_offset"], hold_times)
     max_offset = max(int(array.max(initial=0)) for array in offsets)
     longest_s = (routes.pair_times * np.where(routes.is_direct, 1, 0.5)).max(initial=0)
