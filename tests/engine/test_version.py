@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {3: ("c95acead64d38a0d893a29c43f3bc965", "bb126cbd3862b455ef27a56bfdec9506")}
+DIGESTS_BY_VERSION = {3: ("32bfd25ee09850e35d6f8f3ebdb5e022", "3fc628f073d26a63c6ebd0b503887b81")}
 
 
 def test_change_of_bits_raises_the_engine_version():

@@ -4,7 +4,14 @@ from collections import Counter
 import pytest
 
 from qpunet.nodes.messages import TaskHeader
-from qpunet.nodes.task import STEP_NS, AmortizingStepSizer, FairQueue, LoadedPrograms, StepSizer, Task
+from qpunet.nodes.task import (
+    STEP_NS,
+    AmortizingStepSizer,
+    FairQueue,
+    LoadedPrograms,
+    StepSizer,
+    Task,
+)
 
 
 class EndlessTask(Task):

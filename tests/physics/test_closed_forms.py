@@ -167,7 +167,7 @@ def simulate_early_pair(**link):
     batch = simulate_choi_circuit(qpu={"one_qubit_gate_time": 0.05}, link=link, plan=PREFETCHING)
     timeline = batch.compiled.plan.evaluation.pilot.timeline
     ready_ticks = timeline.inputs["offset"][: timeline.steps["input_stop"][0]].max()
-    lead = batch.to_seconds(ready_ticks - timeline.requests["trigger_offset"][0])
+    lead = batch.to_seconds(ready_ticks - timeline.requests["trigger_offset"][0], "tick_s")
     assert lead > 2 * ATTEMPT_TIME
     return batch, lead
 
@@ -203,7 +203,7 @@ def test_early_pair_expires_and_is_regenerated():
         (1 + expected) / probability, 2 / probability
     )
     assert batch.get_mean("link_ebit_count") == 1
-    assert 0 < batch.to_seconds(batch.statistics.max_pair_age) <= cutoff
+    assert 0 < batch.to_seconds(batch.statistics.max_pair_age, "tick_s") <= cutoff
 
 
 @pytest.mark.parametrize("hop_count", [1, 2])
@@ -367,3 +367,16 @@ def test_repeater_with_one_attempt_stores_and_replaces_its_first_pair():
     assert batch.get_mean("link_attempt_count") == pytest.approx(get_mean_attempt_times(batch))
     flips = (1 - np.exp(-2 * attempts * ATTEMPT_TIME / t2)) / 2
     assert_rate(get_protocol_errors(batch)[0], weights @ flips / weights.sum())
+
+
+@pytest.mark.parametrize(("attempt_limit", "expected"), [(1, 4), (2, 2), (3, 2), (4, 1)])
+def test_repeater_makes_the_four_pairs_of_two_purified_hops_within_its_attempt_limit(
+    attempt_limit, expected
+):
+    link = {
+        "success_probability": 1,
+        "purification_rounds": 1,
+        "max_parallel_attempts": attempt_limit,
+    }
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
+    assert get_mean_attempt_times(batch) == pytest.approx(expected)

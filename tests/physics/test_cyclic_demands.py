@@ -41,4 +41,4 @@ def test_batch_finishes_and_no_pair_outlives_the_cutoff(topology, comm_qubits, r
     batch = simulate_batch(compile_text(build_cyclic_circuit(), IDEAL_NETWORK, sections), 500)
     assert batch.get_mean("link_ebit_count") >= QPU_COUNT
     assert not batch.get_samples("measurements").any()
-    assert batch.to_seconds(batch.statistics.max_pair_age) <= CUTOFF
+    assert batch.to_seconds(batch.statistics.max_pair_age, "tick_s") <= CUTOFF

@@ -59,8 +59,9 @@ class Batch:
         """Return a field of `LinkStatistics` per shot, summed over links."""
         return np.sum(getattr(self.statistics, field)) / self.shot_count
 
-    def to_seconds(self, ticks):
-        return float(ticks) * round(self.compiled.summary["tick_s"] * 1e12) / 10**12
+    def to_seconds(self, time, unit="sum_unit_s"):
+        """Convert a summed time, or with `unit="tick_s"` a clock or a maximum."""
+        return float(time) * round(self.compiled.summary[unit] * 1e12) / 10**12
 
     @property
     def mean_pair_fidelity(self):

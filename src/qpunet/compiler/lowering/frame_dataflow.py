@@ -17,6 +17,7 @@ from qpunet.circuit.model import PAULI_X, PAULI_Z
 from qpunet.compiler.lowering.frame_channels import HERALD_BIT, OperationChannels
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
+from qpunet.kernels.intrinsics import get_pointers
 from qpunet.kernels.jit import int64_kernel
 
 NODE = np.dtype(
@@ -44,14 +45,17 @@ _OUTCOME_1 = 1 << 1
 class _Graph(NamedTuple):
     """The nodes so far, whose overflow is counted and dropped, and the current values.
 
+    Kernels hold its arrays as pointers. Passing whole arrays took most of their time.
+
     Attributes:
         node_count: one element.
-        frames: shape (qubit_count, 2): the values of each qubit's X and Z bit.
+        frames: the values of qubit q's X and Z bit are at 2 q and 2 q + 1.
         records: the value of each record on its own QPU.
         received: the latest `RECEIVE` of each record, or -1.
     """
 
     nodes: Array
+    capacity: int
     node_count: Array
     frames: Array
     records: Array
@@ -69,7 +73,7 @@ def _add_node(graph: _Graph, fields: tuple[int, int, int, int, int, int]) -> int
     for operand in (first, second):
         if operand >= 0:
             phase = max(phase, nodes[operand].phase + (opcode == opcodes.RECEIVE))
-    index = min(int(graph.node_count[0]), len(nodes) - 1)
+    index = min(int(graph.node_count[0]), graph.capacity - 1)
     graph.node_count[0] += 1
     node = nodes[index]
     node.opcode, node.table, node.qpu, node.phase = opcode, table, qpu, phase
@@ -95,7 +99,7 @@ def _xor_values(graph: _Graph, first: int, second: int) -> int:
 @int64_kernel
 def _read_parity(graph: _Graph, qubit: int, mask: int) -> int:
     """Return the XOR of the qubit's X bit (mask 1) and Z bit (mask 2)."""
-    x, z = graph.frames[qubit, 0], graph.frames[qubit, 1]
+    x, z = graph.frames[2 * qubit], graph.frames[2 * qubit + 1]
     return _xor_values(graph, x if mask & 1 else -1, z if mask & 2 else -1)
 
 
@@ -109,7 +113,7 @@ def _get_anticommuting_mask(pauli: int) -> int:
 def _apply_pauli(graph: _Graph, qubit: int, pauli: int, value: int) -> None:
     for bit in range(2):
         if pauli >> bit & 1:
-            graph.frames[qubit, bit] = _xor_values(graph, graph.frames[qubit, bit], value)
+            graph.frames[2 * qubit + bit] = _xor_values(graph, graph.frames[2 * qubit + bit], value)
 
 
 @int64_kernel
@@ -117,8 +121,8 @@ def _collapse_qubit(graph: _Graph, qubit: int, basis: int, flip: int, stream: in
     """Leave a frame that anticommutes with `basis` where `flip` is set, and is otherwise random."""
     qpu = graph.qubit_qpus[qubit]
     random = _add_node(graph, (opcodes.RANDOM, 0, qpu, -1, -1, stream))
-    graph.frames[qubit, 0] = flip if basis == PAULI_Z else -1
-    graph.frames[qubit, 1] = -1 if basis == PAULI_Z else flip
+    graph.frames[2 * qubit] = flip if basis == PAULI_Z else -1
+    graph.frames[2 * qubit + 1] = -1 if basis == PAULI_Z else flip
     _apply_pauli(graph, qubit, basis, random)
 
 
@@ -149,8 +153,8 @@ def _add_depolarization(graph: _Graph, qubit: int, site: int) -> None:
 def _add_qubit_noise(graph: _Graph, qubit: int, site: int, tables: tuple[int, int]) -> None:
     qpu = graph.qubit_qpus[qubit]
     for bit in range(2):
-        graph.frames[qubit, bit] = _add_noise(
-            graph, qpu, graph.frames[qubit, bit], site, tables[bit]
+        graph.frames[2 * qubit + bit] = _add_noise(
+            graph, qpu, graph.frames[2 * qubit + bit], site, tables[bit]
         )
 
 
@@ -173,19 +177,19 @@ def _translate_gate(graph: _Graph, operation: Row, index: int) -> None:
     if kind == model.GATE1:
         x_image, z_image = CONJUGATED_PAULI[code, PAULI_X], CONJUGATED_PAULI[code, PAULI_Z]
         x = _read_parity(graph, a, x_image & 1 | (z_image & 1) << 1)
-        frames[a, 0], frames[a, 1] = x, _read_parity(graph, a, x_image >> 1 | z_image & 2)
+        frames[2 * a], frames[2 * a + 1] = x, _read_parity(graph, a, x_image >> 1 | z_image & 2)
     elif kind == model.GATE2:
         from_a = _read_parity(graph, a, _get_anticommuting_mask(code & 3))
         from_b = _read_parity(graph, b, _get_anticommuting_mask(code >> 2))
         _apply_pauli(graph, a, code & 3, from_b)
         _apply_pauli(graph, b, code >> 2, from_a)
     elif kind == model.TRANSFER:
-        frames[b, 0], frames[b, 1] = frames[a, 0], frames[a, 1]
+        frames[2 * b], frames[2 * b + 1] = frames[2 * a], frames[2 * a + 1]
     elif kind == model.PAIR:
         for qubit in (a, b):
             for bit in range(2):
                 fields = (opcodes.RANDOM, 0, graph.qubit_qpus[qubit], -1, -1, 2 * index + bit)
-                frames[qubit, bit] = _add_node(graph, fields)
+                frames[2 * qubit + bit] = _add_node(graph, fields)
     elif kind == model.RESET:
         _collapse_qubit(graph, a, code, -1, 2 * index)
     else:
@@ -209,9 +213,9 @@ def _translate_result(graph: _Graph, operation: Row, index: int, output_count: i
 
 
 @int64_kernel
-def _translate_operations(graph: _Graph, operations: Array, output_count: int) -> None:
-    tables = _PARITY_TABLES
-    for qubit in range(len(graph.frames)):
+def _translate_operations(arrays: _Graph, operations: Array, output_count: int) -> None:
+    graph, tables = get_pointers(arrays), _PARITY_TABLES
+    for qubit in range(len(arrays.frames) // 2):
         _collapse_qubit(graph, qubit, PAULI_Z, -1, 2 * len(operations) + qubit)
     site = 0  # The latest operation that has a channel.
     for index, operation in enumerate(operations):
@@ -262,8 +266,9 @@ def build_dataflow(
     while True:
         graph = _Graph(
             np.empty(capacity, NODE),
+            capacity,
             np.zeros(1, np.int64),
-            np.full((circuit.qubit_count, 2), -1, np.int64),
+            np.full(2 * circuit.qubit_count, -1, np.int64),
             np.full(circuit.record_count, -1, np.int64),
             np.full(circuit.record_count, -1, np.int64),
             distributed.qubit_qpus,
