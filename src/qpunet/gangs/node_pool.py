@@ -84,6 +84,7 @@ class NodePool:
         self._machine_core_count = count_cores()
         self._in_flight_bytes = int(_IN_FLIGHT_MEMORY_FRACTION * get_memory_bytes())
         self._local_only_until_s = 0.0
+        self._node_poll: asyncio.Task[None] | None = None
 
     @property
     def core_count(self) -> int:
@@ -266,7 +267,10 @@ class NodePool:
             decoder_nodes = directory.list_usable_nodes("decoder")
             if qpu_nodes and link_nodes and decoder_nodes:
                 return qpu_nodes, decoder_nodes
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            # One timer wakes all waiting batches, so that they can still share their timelines.
+            if self._node_poll is None or self._node_poll.done():
+                self._node_poll = asyncio.create_task(asyncio.sleep(_POLL_INTERVAL_S))
+            await asyncio.shield(self._node_poll)
 
     def _needs_remote_nodes(self, program: BatchProgram) -> bool:
         return (
