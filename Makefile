@@ -5,6 +5,7 @@ PYTHON ?= $(shell for name in python3 python3.14 python3.13 python3.12 python3.1
     $$name -c '$(IS_SUPPORTED)' 2>/dev/null && break; done; echo $$name)
 SWEEP ?= examples/compare_cuts.toml
 OUTPUT ?= output
+REFERENCE ?= docs/python-reference.md
 # A cluster test starts many processes, so there is about one test worker for every two cores.
 TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$(( cores > 22 ? 12 : cores / 2 + 1 )))
 UV_VERSION := 0.14.1
@@ -16,7 +17,7 @@ BIN := .venv/bin
 export UV_SYSTEM_CERTS := 1
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: run test check format install clean check-python
+.PHONY: run test check format reference install clean check-python
 
 run: install
 	$(BIN)/qpunet run $(SWEEP) --output $(OUTPUT)
@@ -33,6 +34,10 @@ check: .venv/.all-extras
 format: .venv/.all-extras
 	$(BIN)/ruff check --fix
 	$(BIN)/ruff format
+
+# griffe2md links every type to a heading, but only the package's own classes have one.
+reference: .venv/.all-extras
+	PATH=$(BIN):$$PATH griffe2md qpunet | sed -E 's/\[([^][]+)\]\(#[^)]+\)/\1/g' > $(REFERENCE)
 
 install: .venv/.installed
 	$(BIN)/python -m compileall -q src

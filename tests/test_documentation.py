@@ -78,6 +78,13 @@ def test_every_key_is_documented():
     } == set()
 
 
+def test_python_reference_is_current(tmp_path):
+    path = tmp_path / "reference.md"
+    command = ["make", "--assume-old=.venv/.all-extras", "reference", f"REFERENCE={path}"]
+    subprocess.run(command, cwd=ROOT, check=True)
+    assert path.read_text() == (ROOT / "docs/python-reference.md").read_text(), "run make reference"
+
+
 def test_matcher_example():
     (source,) = list_code_blocks("docs/matcher.md", "python")
     subprocess.run([sys.executable, "-c", source], check=True)

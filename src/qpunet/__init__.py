@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from qpunet.analysis.results import Results
+    from qpunet.analysis.solutions import Solutions
     from qpunet.client.cluster_client import Client
     from qpunet.client.local_cluster import LocalCluster
     from qpunet.client.sweep import Sweep
@@ -20,6 +21,7 @@ __all__ = [
     "QpunetError",
     "RefusalError",
     "Results",
+    "Solutions",
     "Sweep",
 ]
 
@@ -30,6 +32,7 @@ _MODULE_NAMES = {
     "QpunetError": "errors",
     "RefusalError": "errors",
     "Results": "analysis.results",
+    "Solutions": "analysis.solutions",
     "Sweep": "client.sweep",
 }
 

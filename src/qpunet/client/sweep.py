@@ -64,13 +64,14 @@ class Sweep:
     Raises:
         InvalidInputError: a key, a value, or a file that one names is invalid.
 
-    >>> sweep = Sweep(
-    ...     circuit={"generator": "surface_code:rotated_memory_x", "distance": 3},
-    ...     network={"qpu_count": 2},
-    ...     sweep={"link.fidelity": [0.95, 0.99]},
-    ... )
-    >>> [configuration.link.fidelity for configuration in sweep.configurations]
-    [0.95, 0.99]
+    Examples:
+        >>> sweep = Sweep(
+        ...     circuit={"generator": "surface_code:rotated_memory_x", "distance": 3},
+        ...     network={"qpu_count": 2},
+        ...     sweep={"link.fidelity": [0.95, 0.99]},
+        ... )
+        >>> [configuration.link.fidelity for configuration in sweep.configurations]
+        [0.95, 0.99]
     """
 
     submission: Submission
