@@ -122,7 +122,7 @@ def measure_period(
     agents = list_agents(client)
     cpu_seconds = -np.array([sum(agent.cpu_times()[:2]) for agent in agents])
     while time.monotonic() < samples[0][0] + seconds:
-        for reader, sweep_id in random.choices(readers, k=4):
+        for reader, sweep_id in random.choices(readers, k=2):
             time.sleep(random.uniform(0, 0.05))
             started_at = time.monotonic()
             reader.get_progress(sweep_id)

@@ -102,10 +102,10 @@ def test_a_late_user_gets_an_equal_share_and_no_more():
 
 def test_compiling_on_an_idle_cluster_leaves_no_long_debt():
     simulation = Simulation(core_count=16)
-    simulation.submit("first", 300, 600, batch_seconds=2, compile_seconds=20)
+    simulation.submit("first", 300, 60, batch_seconds=2, compile_seconds=20)
     simulation.run(1)
     for index in range(15):
-        simulation.submit(f"user-{index}", 300, 600, batch_seconds=2, compile_seconds=20)
+        simulation.submit(f"user-{index}", 300, 60, batch_seconds=2, compile_seconds=20)
     simulation.run(80)
     simulation.cpu_seconds.clear()
     simulation.run(60)

@@ -36,6 +36,20 @@ def test_a_user_gets_a_share_beside_batches_of_an_hour(
     assert all(job.finished_at for job in jobs)
 
 
+@pytest.mark.parametrize("batch_seconds", [6, 30])
+def test_users_do_not_revoke_each_others_leases_for_memory_in_turn(batch_seconds):
+    simulation = Simulation(2, hosts_per_machine=1, core_count=1, oversubscription=2)
+    traits = WorkTraits("family")
+    for user in "abcdef":
+        simulation.submit(
+            user, 3, 100, batch_seconds, 1, batch_bytes=39, traits=traits, timeline="t"
+        )
+    simulation.run(1500)
+    batch_count = sum(len(job.committed) for job in simulation.jobs.values())
+    assert simulation.timeline_count < batch_count
+    assert batch_count * batch_seconds > 0.9 * simulation.cpu_seconds.total()
+
+
 @pytest.mark.parametrize("speed", [0, 0.1])
 def test_a_slow_or_hung_machine_does_not_keep_the_last_batches(speed):
     simulation, workers = create_cluster(0, 4)

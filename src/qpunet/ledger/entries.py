@@ -124,7 +124,7 @@ class ReuseBatches(_Entry, frozen=True):
         return _TYPICAL_BATCH_BYTES * len(self.batch_indices)
 
 
-class CommitBatch(_Entry, frozen=True):
+class CommitBatch(_Entry, frozen=True, gc=False):
     """Commits one whole batch.
 
     Attributes:
@@ -191,11 +191,13 @@ class CommitResults(_Entry, frozen=True):
 
     Attributes:
         worker_results: one that differs from the recorded result is dropped, and fails nothing.
+        is_shared: whether other configurations may reuse its full-size batches one by one.
     """
 
     is_bulk = True
     host_results: list[CommitBatch | CommitEstimateRun]
     worker_results: list[CommitBatch | CommitEstimateRun]
+    is_shared: bool = True
 
 
 class PublishEstimate(_Entry, frozen=True):

@@ -1,6 +1,7 @@
 """The rows of the ledger's state. All are immutable."""
 
 import hashlib
+from bisect import bisect_left
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -180,7 +181,11 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
 
     def has_batch(self, batch_index: int) -> bool:
         """Return whether batch `batch_index` is committed or held."""
-        return batch_index < self.prefix_length or batch_index in self.later_batches
+        offset = bisect_left(self.later_batches, batch_index)
+        return (
+            batch_index < self.prefix_length
+            or batch_index in self.later_batches[offset : offset + 1]
+        )
 
 
 class EstimateStatus(msgspec.Struct, frozen=True):
@@ -224,10 +229,12 @@ class ReuseSources(msgspec.Struct, frozen=True):
     Attributes:
         prefixes: by n, a configuration whose full-size batches are exactly the first n.
         is_disputed: two runs of a batch have differed, so nothing is reused.
+        sole_key: the only configuration that has had the reuse key, which has nothing to reuse.
     """
 
     prefixes: dict[int, ConfigurationKey] = {}
     is_disputed: bool = False
+    sole_key: ConfigurationKey | None = None
 
 
 class Totals(msgspec.Struct, frozen=True):

@@ -54,8 +54,11 @@ def register_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None
     """Offer the new plan of the configuration `key` to later configurations."""
     if plan.input_digest:
         state.plan_sources[plan.input_digest] = key
-    if plan.reuse_key and state.reuse_sources.get(plan.reuse_key) is None:
-        state.reuse_sources[plan.reuse_key] = ReuseSources()
+    if plan.reuse_key:
+        sources = state.reuse_sources.get(plan.reuse_key)
+        state.reuse_sources[plan.reuse_key] = (
+            replace(sources, sole_key=None) if sources else ReuseSources(sole_key=key)
+        )
 
 
 def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
@@ -109,7 +112,8 @@ def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> S
     status = state.active_statuses.get(key)
     batch_format = state.get_batch_format(key) if status else None
     reuse_key = batch_format.reuse_key if batch_format else None
-    if status and reuse_key and _get_sources(state, reuse_key):
+    sources = _get_sources(state, reuse_key)
+    if status and reuse_key and sources and sources.sole_key != key:
         return state.shared_batches.get(_format_batch_key(reuse_key, status, batch_index))
     return None
 

@@ -1,5 +1,7 @@
 """The transitions of a configuration's sampling: its plan, its batches and its end."""
 
+from bisect import bisect_left
+
 from msgspec.structs import replace
 
 from qpunet.ledger import estimates, reuse
@@ -107,7 +109,9 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
     return APPLIED
 
 
-def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool = True) -> Outcome:
+def commit_batch(
+    state: LedgerState, entry: CommitBatch, is_trusted: bool = True, is_shared: bool = True
+) -> Outcome:
     """Apply `entry`. A trusted repetition with other shots fails even a completed configuration."""
     key, batch_index = entry.key, entry.batch_index
     status = require_status(state, key)
@@ -125,7 +129,7 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool = True
     require_active(status)
     if shared := reuse.find_batch(state, key, batch_index):
         _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
-    elif batch_format.reuse_key:
+    elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
         reuse.share_batch(state, status, batch_format.reuse_key, entry)
     _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
@@ -180,7 +184,11 @@ def _add_batch(
     counters: PackedCounters | None,
 ) -> ConfigurationStatus:
     """Count or hold a new batch, and return the status that the caller must store."""
-    status = replace(status, later_batches=tuple(sorted((*status.later_batches, batch_index))))
+    if batch_index == status.prefix_length and not status.later_batches:
+        status = _count_batch(state, status, batch_index, result, counters)
+        return replace(status, prefix_length=batch_index + 1)
+    later, offset = status.later_batches, bisect_left(status.later_batches, batch_index)
+    status = replace(status, later_batches=(*later[:offset], batch_index, *later[offset:]))
     if status.max_errors is None:
         status = _count_batch(state, status, batch_index, result, counters)
     else:

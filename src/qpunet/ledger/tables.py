@@ -1,5 +1,6 @@
 """Typed tables that buffer their changes in memory, over a source of stored rows."""
 
+import threading
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
@@ -20,9 +21,20 @@ RowCache = BoundedCache[tuple[str, str], Any]
 _GROUP_ROW_COUNT = 200
 
 
+class _Contexts(threading.local):
+    """Creating a context takes longer than using it on a small row."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(1)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_CONTEXTS = _Contexts()
+
+
 def encode_value(value: object) -> bytes:
     """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
-    return zstandard.compress(msgspec.json.encode(value), 1)
+    return _CONTEXTS.compressor.compress(msgspec.json.encode(value))
 
 
 class Checkpoint:
@@ -81,7 +93,7 @@ class Table(Generic[Value]):
         self._expansion = expansion
 
     def _decode(self, data: bytes) -> tuple[Value, int]:
-        text = zstandard.decompress(data)
+        text = _CONTEXTS.decompressor.decompress(data)
         return self._decoder.decode(text), len(text) * self._expansion
 
     def get(self, key: str) -> Value | None:

@@ -119,7 +119,7 @@ def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
         for result in results:
             try:
                 if isinstance(result, CommitBatch):
-                    sampling.commit_batch(state, result, is_trusted)
+                    sampling.commit_batch(state, result, is_trusted, entry.is_shared)
                 else:
                     estimates.commit_run(state, result, is_trusted)
             except MismatchError as error:

@@ -12,6 +12,7 @@ from qpunet.replication.storage import StorageSettings
 _INTERVAL_S = 1.0
 _CHECKPOINT_ROWS_PER_S = 100
 _MAX_BUFFERED_ROW_COUNT = 4000
+_ROWS_PER_CONFIGURATION = 3
 _MAX_CHECKPOINT_INTERVAL_S = 15.0
 
 _logger = logging.getLogger(__name__)
@@ -27,11 +28,15 @@ class StorageMaintenance:
 
     def _is_checkpoint_due(self) -> bool:
         """Running configurations change the same rows repeatedly, so a busy host waits longer."""
-        row_count = sum(len(table.changes) for table in self._driver.replica.state.tables)
+        state = self._driver.replica.state
+        row_count = sum(len(table.changes) for table in state.tables)
+        repeated_count = _ROWS_PER_CONFIGURATION * min(
+            len(state.batch_formats), len(state.totals.changes)
+        )
         age_s = time.monotonic() - self._checkpoint_time
         return (
             row_count <= _CHECKPOINT_ROWS_PER_S * age_s
-            or row_count >= _MAX_BUFFERED_ROW_COUNT
+            or row_count - repeated_count >= _MAX_BUFFERED_ROW_COUNT
             or age_s >= _MAX_CHECKPOINT_INTERVAL_S
         )
 

@@ -16,7 +16,7 @@ _LEASES_PER_SECOND = 400
 
 _MAX_LEASE_BATCH_COUNT = 64
 _MAX_MEMBER_COUNT = 16
-_MAX_SKIPPED_BATCH_COUNT = 256
+_MAX_SKIPPED_BATCH_COUNT = 128
 """How far a member may run ahead of its own first pending batch. The ledger lists each such one."""
 
 IsReusable = Callable[[ConfigurationKey, int], bool]
@@ -46,27 +46,36 @@ def _choose_batch(members: dict[Work, int]) -> tuple[int, list[Work]]:
     """Return the lowest batch index that the most `members` can run together, and those members.
 
     A member whose plan came late thus joins the others at once, and runs its first batches last.
+    One with many batches left catches up first.
     """
     best_index, best_works = 0, list[Work]()
     for index, owner in sorted({index: work for work, index in members.items()}.items()):
         shot_count = owner.get_shot_count(index)
         works = [
             work
-            for work, first_index in members.items()
-            if index - first_index <= _MAX_SKIPPED_BATCH_COUNT
-            and work.is_pending(index)
-            and work.get_shot_count(index) == shot_count
+            for work in members
+            if work.is_pending(index) and work.get_shot_count(index) == shot_count
         ]
         if len(works) > len(best_works):
             best_index, best_works = index, works
+        if owner.batch_limit - index > _MAX_SKIPPED_BATCH_COUNT:
+            break
     return best_index, best_works
 
 
-def _choose_batch_count(works: list[Work], core_count: int) -> int:
-    """A lease's batches run in sequence, so leases shrink until each core can have several."""
+def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) -> int:
+    """A lease's batches run in sequence, so leases shrink until each core can have several.
+
+    A worker's lease grows with the cores that it uses, so that it outlasts a round trip.
+    """
     seconds = sum(work.batch_seconds if work.is_measured else math.inf for work in works)
     lease_seconds = min(
         max(core_count / _LEASES_PER_SECOND, _MIN_LEASE_SECONDS), _MAX_LEASE_SECONDS
+    )
+    lease_seconds *= (
+        max(2 * machine.core_count * machine.get_batch_load(works[0]), 1)
+        if machine.is_worker
+        else 1
     )
     by_duration = int(lease_seconds / max(seconds, 1e-6))
     by_remainder = works[0].count_pending_batches() // (4 * works[0].family.core_count)
@@ -104,5 +113,5 @@ def build_batch_task(
             for work in works
         )
 
-    following = range(index + 1, index + _choose_batch_count(works, core_count))
+    following = range(index + 1, index + _choose_batch_count(machine, works, core_count))
     return Task("run", tuple(works), (index, *takewhile(can_follow, following)))

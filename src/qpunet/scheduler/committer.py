@@ -27,7 +27,12 @@ _PLAN_TIMEOUT_S = StorageSettings().blob_retention_s - 5
 _CONCURRENT_STORE_COUNT, _CONCURRENT_PLAN_COUNT = 4, 24
 """Of ordinary plans, and as many of urgent ones. Each store takes one of the ledger's threads."""
 
-_MAX_ENTRY_BYTES = 2 << 20
+_SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
+"""Storing a batch for reuse doubles its cost, and faster commits would soon evict it anyway."""
+
+_MAX_ENTRY_BYTES, _MAX_RESULT_COUNT = 1 << 20, 256
+"""Applying a larger entry would delay reads."""
+
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each QPU record or outcome count."""
 
@@ -53,6 +58,7 @@ class Committer:
         self._host = host
         self._results: deque[_Result] = deque()
         self._has_results = asyncio.Event()
+        self._shared_until = 0.0
         self._store_limits = [asyncio.Semaphore(_CONCURRENT_STORE_COUNT) for _ in range(2)]
         self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
 
@@ -70,8 +76,8 @@ class Committer:
         """Commit the queued results, until cancelled."""
         while True:
             await self._has_results.wait()
-            results, size = [], 0
-            while self._results and size < _MAX_ENTRY_BYTES:
+            results, size = list[_Result](), 0
+            while self._results and size < _MAX_ENTRY_BYTES and len(results) < _MAX_RESULT_COUNT:
                 results.append(self._results.popleft())
                 size += _estimate_bytes(results[-1].entry)
             if not self._results:
@@ -80,12 +86,21 @@ class Committer:
                 CommitResults(
                     [result.entry for result in results if not result.is_from_worker],
                     [result.entry for result in results if result.is_from_worker],
+                    self._take_shared_bytes(size),
                 )
             )
             if outcome.reason:
                 _logger.error("the ledger dropped a result: %s", outcome.reason)
             for result in results:
                 result.handle_commit()
+
+    def _take_shared_bytes(self, size: int) -> bool:
+        """Return whether results of `size` bytes are within the rate at which they are shared."""
+        now = time.monotonic()
+        shared_until = max(self._shared_until, now) + size / _SHARED_BYTES_PER_S
+        if is_shared := shared_until < now + _SHARED_BURST_S:
+            self._shared_until = shared_until
+        return is_shared
 
     async def append_entry(self, entry: Entry) -> Outcome:
         """Retry an entry without blobs until its outcome is known."""

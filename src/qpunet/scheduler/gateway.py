@@ -28,6 +28,7 @@ _UPDATE_TIMEOUT_S = 10.0
 _INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
 """The least time between two updates grows with the sessions, whose events then share a call."""
 
+_USAGE_INTERVAL_S_PER_SESSION = 0.008
 _SEARCH_RESULTS_PER_UPDATE = 64
 
 
@@ -64,6 +65,11 @@ class Gateway:
         self._update_due = asyncio.Event()
         host.register(WAKE, self._handle_wake)
         host.subscribe(self._handle_ledger_change)
+
+    @property
+    def usage_interval_s(self) -> float:
+        """The least time between two events on the progress of one lease."""
+        return _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
 
     def open_session(self, info: ExecutorInfo, *, is_worker: bool) -> Session:
         """Return a new session. The caller has authenticated its executor."""

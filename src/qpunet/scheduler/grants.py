@@ -17,12 +17,16 @@ _PRIORITY_INTERVAL_S = 0.5
 _SAMPLE_SIZE = 4
 """How many machines or families a choice compares, and how many refusals end a round of offers."""
 
+_MAX_GRANT_COUNT = 256
+"""Of one offer."""
+
 _MAX_OFFER_COUNT = 64
 """Bounds the time of one round of offers to machines that have not changed."""
 
 _OVERLOAD_INTERVAL_S, _OVERLOAD_PERIOD_S = 0.5, 2.0
 """A full machine is checked at this interval, or on every change for a period after a success."""
 
+_OVERLOAD_CHECKS_PER_SECOND = 100
 _URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 8
 
 
@@ -116,7 +120,9 @@ class Granter:
     def _fill_machine(self, machine: Machine) -> bool:
         """Return whether it got a lease. After a new family, other machines have their turn."""
         placement, now, has_lease = self._placement, self._placement.now, False
-        while machine.accepts_leases(now):
+        for _ in range(_MAX_GRANT_COUNT):
+            if not machine.accepts_leases(now):
+                break
             if not machine.is_full:
                 if (task := placement.choose_task(machine)) is None:
                     break
@@ -130,7 +136,8 @@ class Granter:
                 machine.overloaded_at = now
             else:
                 if now > machine.overloaded_at + _OVERLOAD_PERIOD_S:
-                    machine.next_overload_time = now + _OVERLOAD_INTERVAL_S
+                    interval_s = placement.machine_count / _OVERLOAD_CHECKS_PER_SECOND
+                    machine.next_overload_time = now + max(interval_s, _OVERLOAD_INTERVAL_S)
                 break
             is_new_family, has_lease = machine not in task.works[0].family.machines, True
             self._assign_task(machine, task)
@@ -141,22 +148,23 @@ class Granter:
         return has_lease
 
     def _free_memory(self, machine: Machine, task: Task) -> bool:
-        """Return whether `task` fits on a full machine, if need be by revoking another's lease.
+        """Return whether `task` fits on a full machine, if need be by revoking long leases.
 
         Each user's oldest lease stays, so that no batch is interrupted for ever.
         """
         if task.kind != "run":
             return True
+        user, now = task.works[0].sweep.user, self._placement.now
         max_bytes = machine.memory_bytes - machine.held[task.works[0]].memory_bytes
         while machine.used_bytes > max(max_bytes, 0):
             leases = defaultdict[UserQueue, list[ActiveLease]](list)
             for lease in machine.list_leases():
                 if lease.running_count and lease.member_bytes:
                     leases[lease.sweep.user].append(lease)
-            own_count = len(leases[task.works[0].sweep.user])
-            if len(victims := max(leases.values(), key=len)) < own_count + 2:
-                return False
+            own_count, victims = len(leases[user]), max(leases.values(), key=len)
             victim = min(victims, key=lambda lease: (lease.cpu_seconds, -lease.started_at))
+            if len(victims) < own_count + 2 or not victim.is_long or victim.started_at == now:
+                return False
             revocation = victim.executor.session_id, victim.assignment.lease_id
             self.grants[victim.executor.host].revocations.append(revocation)
             self._leases.remove_lease(victim)

@@ -163,7 +163,8 @@ class LeaseTable:
                 self._machines.changed.update(dict.fromkeys(family.machines))
 
     def _count_lease(self, lease: ActiveLease, change: int) -> None:
-        lease.executor.machine.lease_count += change
+        if not lease.is_compilation:
+            lease.executor.machine.uncommitted_count += change
         lease.sweep.lease_count += change
         lease.sweep.user.urgent_count += change * lease.assignment.is_urgent
         name, batch_count = lease.sweep.user.name, len(lease.assignment.indices) * len(lease.works)
@@ -183,6 +184,8 @@ class LeaseTable:
             lease.executor.compile_count += lease_change
         else:
             lease.sweep.run_count += lease_change
+            if lease.assignment.kind == "run":
+                machine.uncommitted_count -= lease_change
 
     def _charge_lease(self, lease: ActiveLease) -> None:
         """Charge what `lease` has used, or while it runs at least what it will soon have used.

@@ -20,8 +20,8 @@ FULL_LOAD = 0.999
 _LEASES_PER_SLOT = 8
 """Bounds the plans that await their commits."""
 
-_MIN_LEASE_LIMIT, _LEASES_PER_CORE = 16, 8
-"""They bound the results that a host holds for a machine while the ledger is slow."""
+_UNCOMMITTED_LEASES_PER_CORE = 2
+"""Bounds the results that a host holds for a machine while the ledger is slow."""
 
 
 class Task(NamedTuple):
@@ -109,6 +109,7 @@ class Machine:
 
     Attributes:
         load: its running leases, as a fraction of what keeps its cores busy.
+        uncommitted_count: its leases whose batches have ended, and await their commits.
         held: the works whose programs it has open.
         families: those of which it holds or compiles any work, the oldest first.
         program_counts: the number of those works.
@@ -128,7 +129,7 @@ class Machine:
     runner_count: int = 0
     load: float = 0.0
     used_bytes: int = 0
-    lease_count: int = 0
+    uncommitted_count: int = 0
     held: dict[Work, Prepared] = field(default_factory=dict)
     families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
@@ -154,8 +155,8 @@ class Machine:
 
     def accepts_leases(self, now: float) -> bool:
         """Return whether it may get a lease, whatever its load."""
-        max_count = _MIN_LEASE_LIMIT + _LEASES_PER_CORE * self.core_count
-        return now >= self.suspended_until and self.lease_count < max_count
+        max_count = _UNCOMMITTED_LEASES_PER_CORE * (self.core_count + len(self.executors))
+        return now >= self.suspended_until and self.uncommitted_count < max_count
 
     def can_run(self, work: Work, now: float) -> bool:
         """Return whether nothing is known that keeps `work` from running here."""

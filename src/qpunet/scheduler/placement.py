@@ -213,6 +213,10 @@ class Placement:
     def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
         sweeps = user.list_foreground()
         for sweep in sweeps:
+            # Until the first plan, nothing says what further compilations will cost.
+            is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
+            if is_speculative and copy_ratio == _MIN_COPY_RATIO:
+                continue
             if task := self.start_family(machine, sweep):
                 return task
         for sweep in sweeps:

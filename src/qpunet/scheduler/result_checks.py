@@ -43,14 +43,15 @@ def check_batch(state: LedgerState, entry: CommitBatch) -> None:
     assert batch_format and status
     require_complete_batch(entry, status, batch_format)
     tally = result.tally
-    _require_range("tally.discards", tally.discards, 0, result.shot_count)
-    _require_range("tally.errors", tally.errors, 0, result.shot_count - tally.discards)
-    _require_range("tally.impossible_shots", tally.impossible_shots, 0, result.shot_count)
-    _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, result.shot_count)
+    statistics, shot_count = result.link_statistics, result.shot_count
+    _require_range("tally.errors", tally.errors, 0, shot_count - max(tally.discards, 0))
+    _require_range("tally.impossible_shots", tally.impossible_shots, 0, shot_count)
+    _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, shot_count)
     if result.reused_digest is not None:
         raise RejectionError("reused_digest is set")
-    values = [*result.costs.values(), *tally.outcome_counts.values()]
-    for value in (*msgspec.structs.astuple(result.link_statistics), tally.observable_errors):
+    values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
+    lists = tally.observable_errors, tally.qpu_detection_events, tally.measurement_counts
+    for value in filter(None, (*msgspec.structs.astuple(statistics), *lists)):
         values += value if isinstance(value, list) else (value,)
     _require_range("the lowest count", min(values), 0, math.inf)
     totals = state.get_packed_totals(entry.key).counters

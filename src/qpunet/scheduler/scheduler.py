@@ -226,7 +226,7 @@ class Scheduler:
             self._leases.remove_lease(lease)
             if lease.has_failed:
                 self._isolate_orphans(lease)
-            elif lease.cpu_seconds:
+            elif lease.cpu_seconds or not lease.executor.info.is_computing:
                 self._record_success(lease)
 
     def _record_success(self, lease: ActiveLease) -> None:

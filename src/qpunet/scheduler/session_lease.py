@@ -74,6 +74,7 @@ class SessionLease:
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
         self._run_count = 0
+        self._usage_sent_at = session.reported_at
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
@@ -96,6 +97,7 @@ class SessionLease:
 
     def take_usage(self) -> LeaseUsage:
         """Return the event that brings the leader up to date."""
+        self._usage_sent_at = self.session.reported_at
         costs, self._costs, cpu_seconds, decoded_shots = tuple(self._costs), [], 0.0, []
         for key, progress in self._progress.items():
             cpu_seconds += progress.cpu_seconds
@@ -111,7 +113,8 @@ class SessionLease:
             return
         if isinstance(report, reports.Progress):
             self._progress[key] = report
-            self._gateway.changed_leases.add(self)
+            if self.session.reported_at > self._usage_sent_at + self._gateway.usage_interval_s:
+                self._gateway.changed_leases.add(self)
         elif isinstance(report, reports.LeaseEnded):
             self._handle_end()
         elif member := self._members.get(key):
@@ -140,7 +143,7 @@ class SessionLease:
         if self.assignment.kind != "plan" or not self._members or self._stored_digest is not None:
             raise UnavailableError(f"lease {self.assignment.lease_id} accepts no file")
         self._stored_digest = ""
-        await self._gateway.host.put_compressed_blob(digest, content)
+        await self._gateway.committer.store_model(digest, content, self.assignment.is_urgent)
         self._stored_digest = digest
 
     def _start_task(self, work: Coroutine[Any, Any, None]) -> None:
@@ -267,7 +270,8 @@ class SessionLease:
         elif isinstance(report, reports.MemberFailed):
             self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
         del self._members[key]
-        self._gateway.report_lease(self)
+        if (count := len(self._members)) & (count - 1) == 0:  # Each halving frees enough to report.
+            self._gateway.report_lease(self)
 
     def _commit_result(
         self, member: _Member, report: reports.BatchFinished | reports.RunFinished
@@ -303,11 +307,13 @@ class SessionLease:
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
         entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
-        outcome = await self._gateway.committer.append_entry(entry)
+        outcome = await self._gateway.committer.commit_plan(entry, self.assignment.is_urgent)
         if outcome.reason and source.key in self._gateway.host.state.active_statuses:
             self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")
 
     def _handle_end(self) -> None:
+        for key in self._members:
+            self._report_failure(key, "the lease ended without a result", is_transient=True)
         self._is_running, self._members = False, {}
         key = self.assignment.keys[0]
         if self.assignment.kind == "prepare":

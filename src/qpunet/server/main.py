@@ -16,7 +16,7 @@ from qpunet.logs import configure_logging
 from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import start_task_server_early
 
-_GC_THRESHOLDS = 20_000, 5, 50
+_GC_THRESHOLDS = 30_000, 2, 50
 """A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
 
 _logger = logging.getLogger("qpunet.server.main")

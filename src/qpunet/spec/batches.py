@@ -24,7 +24,7 @@ class QpuRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     correction_bit_count: int
 
 
-class LinkStatistics(msgspec.Struct, frozen=True):
+class LinkStatistics(msgspec.Struct, frozen=True, gc=False):
     """Sums and maxima over shots. Summed times are in the plan's `sum_unit_s`, maxima in `tick_s`.
 
     Lists named `qpu_*` have one entry per QPU, and lists named `link_*` one per entry of the
@@ -62,7 +62,7 @@ class LinkStatistics(msgspec.Struct, frozen=True):
         )
 
 
-class Tally(msgspec.Struct, frozen=True):
+class Tally(msgspec.Struct, frozen=True, gc=False):
     """A decoder node's counts over a set of shots. The default value is the identity of `merge`.
 
     Attributes:
@@ -100,7 +100,7 @@ class Tally(msgspec.Struct, frozen=True):
         )
 
 
-class BatchResult(msgspec.Struct, frozen=True):
+class BatchResult(msgspec.Struct, frozen=True, gc=False):
     """Everything that one batch commits.
 
     Attributes:

@@ -16,9 +16,9 @@ import cachetools
 import msgspec
 
 from qpunet.errors import InvalidInputError, RefusalError, UnavailableError
-from qpunet.leases.channel import SESSION_TIMEOUT_S
+from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.leases.orders import Order
-from qpunet.leases.reports import Report
+from qpunet.leases.reports import BatchFinished, Progress, Report
 from qpunet.network.streams import MessageStream
 from qpunet.network.transfer import receive_file, split_chunks
 from qpunet.nodes.sockets import configure_tcp_socket
@@ -50,10 +50,26 @@ class RemoteChannel:
         self._files = files
         self._file_replies: deque[asyncio.Future[bytes | str]] = deque()
         self._cache = cachetools.LRUCache[str, bytes](_FILE_CACHE_BYTES, getsizeof=len)
+        self._reports: list[Report] = []
+        self._flush_timer: asyncio.TimerHandle | None = None
+        self._flush_deadline = 0.0
         self._file_receiver = asyncio.create_task(self._receive_files())
 
     def send_reports(self, reports: Sequence[Report]) -> None:
-        self._messages.send(reports)
+        """A message costs the host more than a result, so results wait for the lease's end."""
+        self._reports += reports
+        if not all(isinstance(report, BatchFinished | Progress) for report in reports):
+            self._flush_reports()
+        elif self._flush_timer is None:
+            loop = asyncio.get_running_loop()
+            self._flush_timer = loop.call_at(self._flush_deadline, self._flush_reports)
+
+    def _flush_reports(self) -> None:
+        if self._flush_timer:
+            self._flush_timer.cancel()
+        self._messages.send(self._reports)
+        self._reports, self._flush_timer = [], None
+        self._flush_deadline = asyncio.get_running_loop().time() + REPORT_INTERVAL_S
 
     async def receive_orders(self) -> list[Order]:
         while not (orders := await self._messages.receive(_ORDERS)):
@@ -71,6 +87,7 @@ class RemoteChannel:
         await self._request_file(protocol.StoreFile(lease_id, digest), *split_chunks(content))
 
     def close(self) -> None:
+        self._flush_reports()
         self._messages.writer.close()  # It still sends the results that are queued.
         self._files.close()
 
