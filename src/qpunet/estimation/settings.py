@@ -34,14 +34,14 @@ _MAX_RETRY_FAULT_COUNT = 2e8
 _LEVEL_LOG_RATIO = 1.2
 _DECODES_PER_LEVEL = 14
 # Relative variances: what a level adds for one particle, and what a run should have.
-_BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 3.0, 0.2
+_BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 3.0, 0.3
 _TARGET_RUN_VARIANCE, _MAX_RUN_VARIANCE = 0.2, 1.0
 _FAILING_SHOT_FACTOR = 4
 """Iterative decoders stop early on ordinary shots, and not on these."""
 _PLUGIN_SHOT_S = 1e-3
 """A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
 # CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
-_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 3e-5
+_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 1.5e-5
 _WEIGHT_S_PER_ARC = _DECODE_S_PER_WORD = 1e-8
 
 
@@ -105,9 +105,11 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s, level_variance = _DECODES_PER_LEVEL * decode_s, _BLOCK_LEVEL_VARIANCE
+    timeline_moves_s = level_s / 2
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
         level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
+        timeline_moves_s = level_s
         # Near the threshold these moves are slow, and the incremental matching is too.
         start_scale *= level_factor
         if start_scale * level_factor * level_factor <= 1:
@@ -130,7 +132,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         max_start_count=32 * shot_count * particle_count,
         level_factor=level_factor,
         particle_count=particle_count,
-        timeline_move_count=min(min(level_s / 2, 5e-4) / timeline_s, 32.0),
+        timeline_move_count=min(min(timeline_moves_s, 5e-4) / timeline_s, 32.0),
         planted_count=planted_count if first_limit else 0,
         band_particle_count=band_count,
         first_band_limit=first_limit,

@@ -1,11 +1,11 @@
 """Lowers the noise of failing shots one fault at a time, with an incremental matching.
 
-Time is counted in *sweeps*. Each fault disappears at rate 1 and hops at `_HOP_RATE`, and new faults
-appear a little more slowly than would keep the scale, by a factor g < 1. Without a condition, a
-shot would then follow the falling scale exactly. Here a move that repairs the shot is undone. That
-cuts the probability flow out of the failing shots and the flow back, and the two differ by g. So a
-shot's weight gets the factor g for each undone removal and 1 / g for each undone addition, and its
-mean is the ratio of the failure rates at the two scales.
+A *sweep* removes each fault once and, in between, adds faults at a scale that is lower by a factor
+g < 1. Without a condition, a shot would then follow the lower scale exactly. Here a move that
+repairs the shot is undone. That cuts the probability flow out of the failing shots and the flow
+back, and the two differ by g. So a shot's weight gets the factor g for each undone removal and
+1 / g for each undone addition, and its mean is the ratio of the failure rates at the two scales. A
+fault that cannot be removed hops to its neighbours instead, which moves the failing chain.
 
 An incremental matching breaks ties by history, which would bias the moves. So it uses weights with
 a small random perturbation, and random parities of the observables. `splitting` corrects for both.
@@ -48,8 +48,7 @@ from qpunet.kernels.intrinsics import get_pointers
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.set_table import SetTable
 
-_HOP_RATE = 1.5
-_SWEEP_COUNT = 2.0
+_HOP_COUNT = 4
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between
 two logical classes, about one in 10,000 still has it."""
@@ -99,18 +98,13 @@ class PerturbedMatcher:
 
     def find_failures(self, shots: FaultShots) -> Array:
         """Return whether this decoder mispredicts each shot."""
-        return self._run_chains(self._noise, shots, (1.0, 0.0, 0.0))[1] > 0
+        return self.lower_scale(self._noise, shots, self._noise.scale)[1] > 0
 
     def lower_scale(
         self, noise: Noise, shots: FaultShots, low_scale: float
     ) -> tuple[FaultShots, Array]:
         """Move failing shots from `noise.scale` to `low_scale`. Returns them and their weights."""
-        return self._run_chains(noise, shots, (low_scale, _SWEEP_COUNT, _HOP_RATE))
-
-    def _run_chains(
-        self, noise: Noise, shots: FaultShots, schedule: tuple[float, float, float]
-    ) -> tuple[FaultShots, Array]:
-        faults, weights = _move_shots(self._generator, self._chain, noise, shots, schedule)
+        faults, weights = _move_shots(self._generator, self._chain, noise, shots, low_scale)
         if self._chain.matching.is_abandoned:
             raise MatchingRangeError
         return FaultShots(faults, shots.timelines), weights
@@ -153,47 +147,63 @@ def _load_shot(chain: _Chain, faults: Array, count: int) -> None:
         _replace_fault(chain, NO_FAULT, faults[index])
 
 
+@int64_kernel
+def _try_move(chain: _Chain, removed: int, added: int) -> bool:
+    """Replace a fault, unless that repairs the shot. Returns whether it was replaced."""
+    _replace_fault(chain, removed, added)
+    if _is_failing(chain):
+        return True
+    _replace_fault(chain, added, removed)
+    return False
+
+
 @inline_int64_kernel
-def _move_shot(
+def _sweep_shot(
     generator: Generator,
     chain: _Chain,
     noise: Noise,
     shot: tuple[Array, int, int],
-    schedule: tuple[float, float, float],
+    low_scale: float,
 ) -> tuple[int, float]:
-    """Move the loaded `shot`: (faults, count, timeline). Returns its new count and its weight."""
-    (faults, count, timeline), (low_scale, sweep_count, hop_rate) = shot, schedule
-    scale, slope, weight = noise.scale, (noise.scale - low_scale) / sweep_count, 1.0
-    while True:
-        rate = noise.total + count * (1 + hop_rate)
-        scale -= slope * draw_exponential(generator) / rate
-        if scale <= low_scale:
-            return count, weight
-        choice = draw_uniform(generator) * rate - noise.total
-        index, removed, added, factor = count, NO_FAULT, NO_FAULT, 1.0
-        if choice < 0:
-            added = draw_index(generator, noise.aliases, noise.fault_count)
-            intensity = get_intensity(noise, timeline, added)
-            factor = 1 / (1 - slope / (scale * (1 + scale * intensity)))
-            threshold = draw_uniform(generator) * noise.envelope[added] * factor
-            if threshold >= scale_intensity(intensity, scale):
+    """Move the loaded `shot`, (faults, count, timeline), from `noise.scale` to `low_scale`.
+
+    Its faults are in random order. Returns its new count and its weight.
+    """
+    faults, count, timeline = shot
+    remainder, draw_count, weight = noise.total - draw_exponential(generator), 0, 1.0
+    while remainder > 0:
+        remainder, draw_count = remainder - draw_exponential(generator), draw_count + 1
+    for index in range(count - 1, -1, -1):
+        faults[index + draw_count] = faults[index]
+    position, stop, count = draw_count, draw_count + count, 0
+    while draw_count or position < stop:
+        is_added = draw_uniform(generator) * (draw_count + stop - position) < draw_count
+        if is_added:
+            fault, draw_count = (
+                draw_index(generator, noise.aliases, noise.fault_count),
+                draw_count - 1,
+            )
+        else:
+            fault, position = faults[position], position + 1
+        intensity = get_intensity(noise, timeline, fault)
+        lowered = scale_intensity(intensity, low_scale)
+        if is_added:
+            if draw_uniform(generator) * noise.envelope[fault] >= lowered:
                 continue
-        else:
-            index = int(draw_uniform(generator) * count)
-            removed = faults[index]
-            if choice < count:
-                factor = 1 - slope / (scale * (1 + scale * get_intensity(noise, timeline, removed)))
-            else:
-                added = draw_hop(generator, noise, timeline, removed, scale)
-        if added == removed:
+            if not _try_move(chain, NO_FAULT, fault):
+                weight *= scale_intensity(intensity, noise.scale) / lowered
+                continue
+        elif _try_move(chain, fault, NO_FAULT):
             continue
-        _replace_fault(chain, removed, added)
-        if _is_failing(chain):
-            count += (added != NO_FAULT) - (removed != NO_FAULT)
-            faults[index] = faults[count] if added == NO_FAULT else added
         else:
-            _replace_fault(chain, added, removed)
-            weight *= factor
+            weight *= lowered / scale_intensity(intensity, noise.scale)
+            for _ in range(_HOP_COUNT):
+                other = draw_hop(generator, noise, timeline, fault, low_scale)
+                if other != fault and _try_move(chain, fault, other):
+                    fault = other
+        faults[count] = fault
+        count += 1
+    return count, weight
 
 
 @kernel
@@ -202,9 +212,9 @@ def _move_shots(
     chain_arrays: _Chain,
     noise_arrays: Noise,
     shots: FaultShots,
-    schedule: tuple[float, float, float],
+    low_scale: float,
 ) -> tuple[SetTable, Array]:
-    """`schedule` is (low scale, sweeps, hop rate). With 0 sweeps, failing shots get weight 1."""
+    """Sweep each shot. If `low_scale` is not lower, only give the failing ones the weight 1."""
     chain, noise = get_pointers(chain_arrays), get_pointers(noise_arrays)
     old_offsets, old_faults = shots.faults
     offsets, weights = np.zeros(len(old_offsets), np.int32), np.empty(len(shots.timelines))
@@ -215,9 +225,9 @@ def _move_shots(
             faults[index] = old_faults[old_offsets[shot] + index]
         _load_shot(chain, faults, count)
         weights[shot] = _is_failing(chain)
-        if schedule[1]:
+        if low_scale < noise.scale:
             state = faults, count, timeline
-            count, weights[shot] = _move_shot(generator, chain, noise, state, schedule)
+            count, weights[shot] = _sweep_shot(generator, chain, noise, state, low_scale)
         for index in range(count):
             chain.counts[faults[index]] = 0
         offsets[shot + 1] = offsets[shot] + count

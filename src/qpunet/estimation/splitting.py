@@ -14,11 +14,14 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.estimation import block_moves
-from qpunet.estimation.random_numbers import resample_indices
+from qpunet.estimation.random_numbers import draw_integers, resample_indices
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import RunSettings, can_move_single_faults
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.single_moves import MatchingRangeError, PerturbedMatcher
+
+_RETEST_INTERVAL = 8
+"""Of the start's shots that the real decoder corrects, a perturbed one tests one in this many."""
 
 
 class Population(NamedTuple):
@@ -35,12 +38,12 @@ def sample_failures(sampler: Sampler, settings: RunSettings) -> Population:
     if can_move_single_faults(sampler) and settings.start_scale > 1:
         with contextlib.suppress(MatchingRangeError):
             matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
-            start = _sample_start(sampler, settings, noise, matcher.find_failures)
+            start = _sample_start(sampler, settings, noise, matcher)
             population = _run_levels(sampler, settings, start, matcher.lower_scale)
             del matcher
             return _remove_perturbation(sampler, population)
     lower_scale = functools.partial(block_moves.lower_scale, sampler)
-    start = _sample_start(sampler, settings, noise, sampler.find_failures)
+    start = _sample_start(sampler, settings, noise, None)
     return _run_levels(sampler, settings, start, lower_scale)
 
 
@@ -67,22 +70,26 @@ def _run_levels(
 
 
 def _sample_start(
-    sampler: Sampler,
-    settings: RunSettings,
-    noise: Noise,
-    find_failures: Callable[[FaultShots], Array],
+    sampler: Sampler, settings: RunSettings, noise: Noise, matcher: PerturbedMatcher | None
 ) -> Population:
-    """Sample up to, and without, one failure more than needed. That keeps the rate unbiased."""
-    parts, missing_count, shot_count = [], settings.start_failure_count, 0
+    """Sample up to, and without, one failure more than needed. That keeps the rate unbiased.
+
+    With `matcher`, return the shots that it fails. The real decoder is faster, and screens them.
+    """
+    parts, weights, missing_count, shot_count = [], [], settings.start_failure_count, 0
     while missing_count >= 0 and shot_count < settings.max_start_count:
         shots = sampler.draw_shots(noise, 4 * settings.particle_count)
-        failures = np.flatnonzero(find_failures(shots))
-        parts.append(shots.select(failures[:missing_count]))
-        is_last = len(failures) > missing_count
-        shot_count += int(failures[missing_count]) if is_last else shots.shot_count
-        missing_count -= len(failures)
-    shots = FaultShots.from_parts(parts)
-    return Population(noise, shots, np.full(shots.shot_count, 1 / shot_count))
+        failures = np.flatnonzero(is_failing := sampler.find_failures(shots))
+        count = int(failures[missing_count]) if len(failures) > missing_count else shots.shot_count
+        is_retested = draw_integers(sampler.generator, count, _RETEST_INTERVAL) < bool(matcher)
+        factors = np.where(is_failing[:count], 1, _RETEST_INTERVAL * is_retested)
+        kept = np.flatnonzero(factors)
+        if matcher:
+            kept = kept[matcher.find_failures(shots.select(kept))]
+        parts.append(shots.select(kept))
+        weights.append(factors[kept])
+        shot_count, missing_count = shot_count + count, missing_count - len(failures)
+    return Population(noise, FaultShots.from_parts(parts), np.concatenate(weights) / shot_count)
 
 
 def _remove_perturbation(sampler: Sampler, population: Population) -> Population:
