@@ -23,6 +23,9 @@ from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
 _KEPT_SHOT_COUNT = 256
+_CHAIN_DEVIATION = 0.15
+"""Listed chains can give nearly equal runs and still lack a tenth of their mode. This least
+deviation of a run keeps the interval of 12 runs that wide."""
 _MIN_CHECKED_SHARE = 0.04
 """Bands are skipped if both methods find that planting has less than this share of the rate."""
 
@@ -72,7 +75,9 @@ class Estimator:
         return RunResult(
             rate=factor * (math.fsum(terms) + chains.rate),
             path_rate=factor * (math.fsum(path_terms[0]) + chains.rate),
-            variance=math.fsum(np.square(factor * terms)),
+            variance=math.fsum(
+                np.square(factor * np.append(terms, _CHAIN_DEVIATION * chains.rate))
+            ),
             decode_count=sampler.decode_count,
             missed_rate=factor * (missed_rate + math.fsum(checked_terms - terms)),
             single_fault_rate=settings.single_fault_rate,

@@ -208,7 +208,8 @@ def _choose_target(interval: _Interval, run_count: int, precision: float) -> int
     if run_count < MIN_RUN_COUNT:
         return MIN_RUN_COUNT
     ratio = round(math.log(interval.factor) / math.log(precision), 6)
-    return min(int(run_count * min(ratio * ratio, 2.0)) + 1, MAX_RUN_COUNT)
+    # The square of `ratio` is the best guess, but would waste a tenth of all runs.
+    return min(int(run_count * min(ratio, 2.0)) + 1, MAX_RUN_COUNT)
 
 
 def _find_conflict(
