@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from itertools import islice
 
 from qpunet.scheduler.batch_policy import IsReusable, build_batch_task
+from qpunet.scheduler.group_size import LifetimeEstimate, needs_another_member
 from qpunet.scheduler.machines import FULL_LOAD, Machine, Task
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.user_queue import SweepQueue, UserQueue
@@ -49,12 +50,13 @@ class Placement:
     """Proposes tasks for the state at the time `now`.
 
     Attributes:
-        now, core_count, machine_count: the owner keeps them current.
+        now, core_count, machine_count, lifetime: the owner keeps them current.
     """
 
     def __init__(self, queue: WorkQueue, searches: SearchTable, is_reusable: IsReusable) -> None:
         self.now = 0.0
         self.core_count = self.machine_count = 0
+        self.lifetime = LifetimeEstimate()
         self._queue = queue
         self._searches = searches
         self._is_reusable = is_reusable
@@ -261,7 +263,9 @@ class Placement:
         self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
     ) -> Task | None:
         """Batches wait for the family's compilations, or their timelines would be run twice."""
-        if family.machines[machine] < len(family.works):
+        if family.machines[machine] < len(family.works) and needs_another_member(
+            machine, family, self.lifetime.estimate_remaining_seconds(machine, self.now)
+        ):
             task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
             if task and can_compile:
                 return task

@@ -49,6 +49,7 @@ class Scheduler:
         machines = self._machines = MachineTable()
         self._leases = LeaseTable(queue, machines, searches)
         placement = Placement(queue, searches, is_reusable)
+        self._lifetime = placement.lifetime
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
         self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
         self.wake_holders = machines.wake_holders
@@ -120,6 +121,7 @@ class Scheduler:
         sessions = self._sessions[host]
         if isinstance(event, SessionOpened):
             sessions[session_id] = self._machines.add_executor(host, session_id, event)
+            self._lifetime.record_arrival(sessions[session_id].machine, now)
             return
         executor = sessions[session_id]
         machine = executor.machine
@@ -200,6 +202,7 @@ class Scheduler:
         for lease in list(executor.leases.values()):
             self._leases.remove_lease(lease)
         self._machines.remove_executor(executor)
+        self._lifetime.record_departure(executor.machine)
 
     def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
         works = tuple(
