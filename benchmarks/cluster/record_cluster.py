@@ -203,7 +203,7 @@ def run_backlog(client: Client, options: argparse.Namespace) -> None:
 
 
 def run_probe(client: Client, options: argparse.Namespace) -> None:
-    """Record the gaps in the batches of one configuration. A lost lease is a gap until it reruns."""
+    """Record the gaps in one configuration's batches. A lost lease is a gap until it reruns."""
     sweep_id = client.submit(create_sweep(distance=15, shots=10**9))
     deadline = time.monotonic() + options.seconds
     while time.monotonic() < deadline:

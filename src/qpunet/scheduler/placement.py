@@ -42,6 +42,9 @@ _SEARCH_PERIOD_S = 15.0
 _FILLING_LOAD = 0.4
 """About the load at which every core has work, without any to spare."""
 
+_SHORT_LIFETIME_S = 300.0
+"""A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
+
 _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
 
@@ -143,6 +146,7 @@ class Placement:
                 continue
             task = self._continue_user(machine, user, allows_long)
             is_due = self._get_start_time(user) <= max(any_time, short_time)
+            is_due = is_due and not self._is_short_lived(machine)
             if task is None and is_due and self._can_compile(machine, user):
                 task = self._start_user(machine, user, _MIN_COPY_RATIO)
             if task:
@@ -195,6 +199,10 @@ class Placement:
         count = machine.program_counts.get(user, 0) * len(machine.families)
         return count < _MAX_PROGRAM_COUNT * len(machine.executors) and machine.has_free_slot
 
+    def _is_short_lived(self, machine: Machine) -> bool:
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        return lifetime_s < _SHORT_LIFETIME_S
+
     def _list_starters(self) -> list[UserQueue]:
         """Return the users who may have work for a further machine, the most due last."""
         if self._starters is None:
@@ -203,7 +211,8 @@ class Placement:
         return self._starters
 
     def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
-        starters = self._list_starters() if machine.has_free_slot else []
+        can_start = machine.has_free_slot and not self._is_short_lived(machine)
+        starters = self._list_starters() if can_start else []
         while starters and self._get_start_time(user := starters[-1]) < max_time:
             if self._can_compile(machine, user) and (
                 task := self._start_user(machine, user, _MIN_COPY_RATIO)
@@ -242,7 +251,7 @@ class Placement:
         can_compile = self._can_compile(machine, user)
         for family in families:
             if task := self._continue_family(machine, family, can_compile, allows_long):
-                if can_compile and user.sweep_count > 1:
+                if can_compile and user.sweep_count > 1 and not self._is_short_lived(machine):
                     return self._start_due_sweep(machine, family.sweep) or task
                 return task
         return None
