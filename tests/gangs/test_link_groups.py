@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from qpunet.gangs import node_pool
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_directory import sample_process
 from qpunet.gangs.node_handle import NodeHandle
@@ -131,6 +132,33 @@ def test_cancelled_member_and_killed_node_change_no_other_result(programs, tmp_p
     results = asyncio.run(run())
     assert group_sizes == [4, 4]
     assert_lone_results(programs[1:], results, 50_000)
+
+
+def test_members_beyond_the_memory_share_the_timeline_and_then_wait(
+    tmp_path, monkeypatch, group_sizes
+):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    hanging = build_program(tmp_path / "hanging", decoder="plugin:hanging")
+    healthy = [build_program(tmp_path / basis, basis=basis) for basis in "xz"]
+    two_batches_bytes = 2 * max(p.estimate_memory_bytes(9001) for p in (hanging, *healthy))
+    monkeypatch.setattr(node_pool, "get_memory_bytes", lambda: 4 * two_batches_bytes)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
+            first, second, cancelled, *runs = start_group(pool, [hanging] * 3 + healthy, 9001)
+            await wait_until(lambda: all(batch.cpu_ns for batch in runs))
+            cancelled.task.cancel()
+            await asyncio.sleep(4)  # Longer than the timeout of an attempt without progress.
+            assert [batch.decoded_shot_count for batch in runs] == [0, 0]
+            first.task.cancel()
+            results = await gather_outcomes(runs)
+            assert second.task.cancel()
+            return results
+
+    results = asyncio.run(run())
+    assert group_sizes[0] == 5
+    assert [result.costs["attempt_count"] for result in results] == [1, 1]
+    assert_lone_results(healthy, results, 9001)
 
 
 def test_cpu_time_is_visible_before_any_shot_is_decoded(tmp_path, monkeypatch):

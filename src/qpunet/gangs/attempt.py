@@ -47,6 +47,7 @@ class Attempt:
         self._header = batch.create_header()
         self.link_attempt = messages.LinkAttempt(self._header, gang.qpu_nodes)
         self._link_group_size = 1
+        self._is_collecting = False
         self._assigned_ns: dict[NodeHandle, float] = {}  # By node with an unfinished task.
         self._decoder_shot_ns = cost_model.shot_ns["decoder"]
         self._costs: Counter[str] = Counter()
@@ -58,6 +59,11 @@ class Attempt:
             math.ceil(len(gang.nodes) / _QPU_PROBES_PER_TICK), _MAX_QPU_PROBE_INTERVAL_TICKS
         )
 
+    def collect_link_events(self) -> None:
+        """Before `start`, let the QPU nodes receive the link events, which take little memory."""
+        self._send_qpu_tasks(None)
+        self._is_collecting = True
+
     def start(self, decoder_nodes: Sequence[NodeHandle]) -> None:
         """Start the decoder and QPU tasks. They wait for the link tasks of a `LinkDispatcher`."""
         header, gang = self._header, self._gang
@@ -68,10 +74,11 @@ class Attempt:
                 messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
             )
             slices += [(node.address, shots) for shots in ranges]
-        payload = messages.encode_message(messages.RunQpus(header, gang.id, slices))
-        for node in gang.nodes:
-            self._add_task(node, 0.0)
-            node.send_encoded(payload)
+        if self._is_collecting:
+            self._is_collecting = False
+            gang.broadcast(messages.StartQpus(header.attempt_id, slices))
+        else:
+            self._send_qpu_tasks(slices)
 
     def add_link_task(self, node: NodeHandle, group_cpu_ns: float, group_size: int) -> None:
         """Await a task on `node` that `group_size` attempts have asked for together."""
@@ -88,6 +95,8 @@ class Attempt:
 
     def check_progress(self) -> None:
         """Run one tick of the timeout that catches lost frames and cut connections."""
+        if self._is_collecting:
+            return
         link_nodes = (node for node in self._link_nodes if node in self._assigned_ns)
         is_waiting_for_qpus = not any(link_nodes) or self._idle_ticks > 1
         self._qpu_wait_ticks = self._qpu_wait_ticks + 1 if is_waiting_for_qpus else 0
@@ -149,6 +158,11 @@ class Attempt:
         return assign_shots(
             nodes, ranges, unit_shots=unit_shots, shot_ns=shot_ns, min_share_ns=min_share_ns
         )
+
+    def _send_qpu_tasks(self, slices: list[tuple[messages.NodeAddress, ShotRange]] | None) -> None:
+        for node in self._gang.nodes:
+            self._add_task(node, 0.0)
+        self._gang.broadcast(messages.RunQpus(self._header, self._gang.id, slices))
 
     def _add_task(self, node: NodeHandle, cpu_ns: float) -> None:
         node.add_attempt(self._header.attempt_id, self)

@@ -42,6 +42,7 @@ class Batch:
             coordinators differ.
         timeout_count: attempts that have timed out since the last progress.
         move_count: attempts that were given up because another program blocked a node.
+        has_memory: done once its QPUs may run. Its links may run before that.
     """
 
     def __init__(self, program: BatchProgram, index: int, shot_count: int, user: str) -> None:
@@ -52,6 +53,7 @@ class Batch:
         self.costs = Counter(dict.fromkeys(_COST_NAMES, 0))
         self.timeout_count = 0
         self.move_count = 0
+        self.has_memory: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._index = index
         self._user = user
         self._start_ns = time.time_ns()

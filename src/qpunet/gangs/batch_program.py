@@ -23,6 +23,7 @@ class BatchProgram:
         directory: holds `link.bin`, `qpu-<i>.bin`, `readout.bin` and `decoder.bin`.
         qpu_peers: for each QPU, the QPUs that it exchanges corrections with.
         qpu_shot_bytes: the memory per shot of all QPUs' link events, frames and ports.
+        link_shot_bytes: the part of that for the link events.
         timeline_digest: programs with one non-empty value can share their link nodes' timeline.
     """
 
@@ -33,6 +34,7 @@ class BatchProgram:
     qpu_record_counts: tuple[int, ...] = field(compare=False)
     qpu_peers: tuple[tuple[int, ...], ...] = field(compare=False)
     qpu_shot_bytes: float
+    link_shot_bytes: float
     timeline_digest: str = ""
 
     @property

@@ -7,6 +7,8 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import Sequence
+from functools import partial
+from typing import Any
 
 import cachetools
 import msgspec
@@ -35,6 +37,8 @@ _MAX_START_FAILURES = 2
 _COST_MODEL_CAPACITY = 1024
 _ABANDONED_TOKEN_CAPACITY = 4096
 _IN_FLIGHT_MEMORY_FRACTION = 0.25
+_EARLY_LINK_FRACTION = 0.5
+"""What the link events of a group's waiting members may add to the memory in flight."""
 _MIN_TARGET_BATCH_COUNT = 2
 _LOCAL_ONLY_INTERVAL_S = 30.0
 """How long gangs stay on this machine after frames were lost between machines."""
@@ -148,13 +152,10 @@ class NodePool:
         """
         model = self._get_cost_model(program)
         gang_size = min(self._get_gang_size(program), self._directory.count_local_nodes("qpu"))
-        batch_bytes = max(program.estimate_memory_bytes(program.batch_size), 1)
-        machine_count = min(
-            model.count_filling_batches(self.core_count, max(gang_size, 1)),
-            self._in_flight_bytes // batch_bytes,
-        )
-        min_count = min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // batch_bytes)
-        return math.ceil(max(machine_count, min_count, 1) / self._directory.count_local_hosts())
+        filling_count = model.count_filling_batches(self.core_count, max(gang_size, 1))
+        max_count = self._count_fitting_batches(program.estimate_memory_bytes(program.batch_size))
+        machine_count = min(max(filling_count, _MIN_TARGET_BATCH_COUNT), max_count)
+        return math.ceil(machine_count / self._directory.count_local_hosts())
 
     def start_batches(
         self, batch_index: int, members: Sequence[tuple[BatchProgram, int]], *, user: str = ""
@@ -163,17 +164,32 @@ class NodePool:
 
         Members with one `timeline_digest` and shot count share their timeline. Each run still ends,
         raises and is cancelled by itself, like a call of `run_batch`. Members beyond the memory for
-        batches in flight wait for earlier ones.
+        batches in flight still share the timeline, but their QPUs wait until earlier members end.
         """
-        sizes = [program.estimate_memory_bytes(count) for program, count in members]
-        slots = asyncio.Semaphore(max(self._in_flight_bytes // max([*sizes, 1]), 1))
-
-        async def run_member(batch: Batch) -> BatchResult:
-            async with slots:
-                return await self._run_attempts(batch)
-
         batches = [Batch(program, batch_index, count, user) for program, count in members]
-        return [BatchRun(batch, asyncio.create_task(run_member(batch))) for batch in batches]
+        sizes = [program.estimate_memory_bytes(count) for program, count in members]
+        waiting = deque(batches)
+
+        def grant_memory() -> None:
+            if waiting:
+                waiting.popleft().has_memory.set_result(None)
+
+        def end_member(batch: Batch, _: object) -> None:
+            if batch.has_memory.done():
+                grant_memory()
+            else:
+                waiting.remove(batch)
+
+        for _ in range(min(self._count_fitting_batches(max(sizes, default=0)), len(batches))):
+            grant_memory()
+        runs, free_bytes = [], _EARLY_LINK_FRACTION * self._in_flight_bytes
+        for batch in batches:
+            if not batch.has_memory.done():
+                free_bytes -= batch.program.link_shot_bytes * batch.shot_count
+            task = asyncio.create_task(self._run_attempts(batch, may_start_early=free_bytes >= 0))
+            task.add_done_callback(partial(end_member, batch))
+            runs.append(BatchRun(batch, task))
+        return runs
 
     async def run_batch(
         self, program: BatchProgram, batch_index: int, shot_count: int, *, user: str = ""
@@ -186,15 +202,23 @@ class NodePool:
             BatchFailedError: the batch keeps failing by its own doing, or needs too much memory.
             ProgramUnavailableError: the nodes cannot read `program.directory`.
         """
-        return await self._run_attempts(Batch(program, batch_index, shot_count, user))
+        return await self.start_batches(batch_index, [(program, shot_count)], user=user)[0].task
 
-    async def _run_attempts(self, batch: Batch) -> BatchResult:
+    def _count_fitting_batches(self, batch_bytes: int) -> int:
+        """Return how many batches of `batch_bytes` may be in flight on this machine."""
+        size = max(batch_bytes, 1)
+        min_count = min(_MIN_TARGET_BATCH_COUNT, self._memory_limit_bytes // size)
+        return max(self._in_flight_bytes // size, min_count, 1)
+
+    async def _run_attempts(self, batch: Batch, *, may_start_early: bool) -> BatchResult:
         program, limit_bytes = batch.program, self._memory_limit_bytes
         model = self._get_cost_model(program)
         can_span = self._directory.can_reach_remote_nodes
         demand = divide_memory(program, batch.shot_count, limit_bytes, can_span=can_span)
         self._batches[batch.token] = batch
         try:
+            if self._needs_reservation(demand) or not may_start_early:
+                await asyncio.shield(batch.has_memory)
             while True:
                 async with self._reserve_memory(batch, demand) as machines:
                     if result := await self._run_attempt(batch, model, machines):
@@ -207,13 +231,16 @@ class NodePool:
         finally:
             del self._batches[batch.token]
 
+    def _needs_reservation(self, demand: MemoryDemand) -> bool:
+        """Return whether the agents' targets, which are at least 1, do not bound the memory."""
+        machine_bytes = demand.local_bytes * self._directory.count_local_hosts()
+        max_bytes = max(self._memory_limit_bytes, self._in_flight_bytes)
+        return demand.remote_count > 0 or machine_bytes > max_bytes
+
     def _reserve_memory(
         self, batch: Batch, demand: MemoryDemand
     ) -> contextlib.AbstractAsyncContextManager[list[str]]:
-        """Reserve only if the agents' targets, which are at least 1, do not bound the memory."""
-        machine_bytes = demand.local_bytes * self._directory.count_local_hosts()
-        max_bytes = max(self._memory_limit_bytes, self._in_flight_bytes)
-        if demand.remote_count or machine_bytes > max_bytes:
+        if self._needs_reservation(demand):
             return reserve_memory(self._directory, batch.token, demand)
         return contextlib.nullcontext([self._directory.machine])
 
@@ -222,8 +249,6 @@ class NodePool:
     ) -> BatchResult | None:
         """Return None if another attempt is needed. Several `machines` share the QPUs equally."""
         qpu_nodes, decoder_nodes = await self._wait_for_nodes(batch.program, model)
-        key = batch.program.key
-        decoder_nodes = choose_nodes(decoder_nodes, key, is_reserving=model.may_have_long_steps)
         gang_size = min(self._get_gang_size(batch.program), len(qpu_nodes))
         if len(machines) > 1:
             machine_nodes = list(map(self._directory.list_machine_qpu_nodes, machines))
@@ -234,8 +259,17 @@ class NodePool:
         attempt = Attempt(batch, gang, model)
         self._attempts.add(attempt)
         try:
-            attempt.start(decoder_nodes)
             self._links.add_attempt(attempt, batch.sharing_key)
+            if not batch.has_memory.done():
+                attempt.collect_link_events()
+                events: list[asyncio.Future[Any]] = [batch.has_memory, attempt.outcome]
+                await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
+                _, decoder_nodes = await self._wait_for_nodes(batch.program, model)
+            if not attempt.outcome.done():
+                is_reserving = model.may_have_long_steps
+                attempt.start(
+                    choose_nodes(decoder_nodes, batch.program.key, is_reserving=is_reserving)
+                )
             if await attempt.outcome:
                 return batch.build_result(attempt.link_statistics)
             if attempt.has_timed_out and gang.spans_machines:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from qpunet.gangs.batch_program import BatchProgram, ProgramUnavailableError
 from qpunet.gangs.node_handle import NodeHandle
-from qpunet.nodes.messages import CloseGang, OpenGang
+from qpunet.nodes.messages import CloseGang, OpenGang, Request, encode_message
 
 _IDLE_TIMEOUT_S = 5.0
 _gang_ids = itertools.count()
@@ -47,9 +47,10 @@ class Gang:
         self.attempt_count -= 1
         self.last_use_s = time.monotonic()
 
-    def close(self) -> None:
+    def broadcast(self, request: Request) -> None:
+        payload = encode_message(request)
         for node in self.nodes:
-            node.send(CloseGang(self.id))
+            node.send_encoded(payload)
 
 
 def _read_qpu_program(program: BatchProgram, qpu: int) -> bytearray:
@@ -89,7 +90,7 @@ class GangRegistry:
         for program, gangs in list(self._gangs.items()):
             for gang in list(gangs):
                 if gang.attempt_count == 0 and gang.last_use_s < oldest_s:
-                    gang.close()
+                    gang.broadcast(CloseGang(gang.id))
                     gangs.remove(gang)
             if not gangs:
                 del self._gangs[program]

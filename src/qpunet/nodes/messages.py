@@ -128,10 +128,18 @@ class RunLinks(_Message, frozen=True):
 
 
 class RunQpus(_Message, frozen=True):
-    """Run the receiver's QPUs of a gang, and send each slice of their records to its decoder."""
+    """Run the receiver's QPUs of a gang, and send each slice of their records to its decoder.
+
+    If `slices` is None, the task only collects its link events until a `StartQpus`.
+    """
 
     header: TaskHeader
     gang_id: int
+    slices: list[tuple[NodeAddress, ShotRange]] | None
+
+
+class StartQpus(_Message, frozen=True):
+    attempt_id: int
     slices: list[tuple[NodeAddress, ShotRange]]
 
 
@@ -252,7 +260,7 @@ class Report(_Message, frozen=True):
 
 
 TaskRequest = RunLinks | RunQpus | RunDecoder
-Request = Connect | OpenGang | CloseGang | TaskRequest | CancelAttempt | Probe | Reserve
+Request = Connect | OpenGang | CloseGang | TaskRequest | StartQpus | CancelAttempt | Probe | Reserve
 Reply = Hello | Status | Report | Reservation
 
 encode_message = msgspec.msgpack.Encoder().encode

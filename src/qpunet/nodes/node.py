@@ -266,6 +266,10 @@ class Node:
             case messages.CloseGang():
                 coordinator.gangs.pop(request.gang_id, None)
                 self._schedule_cleanup()
+            case messages.StartQpus():
+                if isinstance(task := self._tasks.get(request.attempt_id), QpuTask):
+                    task.slices = request.slices
+                    self._update_task(task)
             case messages.CancelAttempt():
                 self._end_attempt(request.attempt_id)
             case _:

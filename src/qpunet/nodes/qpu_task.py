@@ -60,7 +60,7 @@ class QpuTask(Task):
 
     def __init__(self, request: RunQpus, transport: Transport, gang: GangMembership) -> None:
         super().__init__(request.header, transport)
-        self._slices = request.slices
+        self.slices = request.slices
         self._gang = gang
         self._states = {qpu: _QpuState(self.header.shot_count) for qpu in gang.local_qpus}
         self._runnable_qpus: dict[int, None] = {}
@@ -68,7 +68,7 @@ class QpuTask(Task):
         self._records: dict[int, QpuRecord] = {}
 
     def is_runnable(self) -> bool:
-        return bool(self._runnable_qpus)
+        return bool(self._runnable_qpus) and self.slices is not None
 
     def receive(self, label: Label, payload: memoryview) -> None:
         if label[0] == EVENT_FRAME:
@@ -122,7 +122,7 @@ class QpuTask(Task):
 
     def _finish_run(self, qpu: int, run: FrameRun) -> None:
         blocks = run.blocks
-        for node, shots in self._slices:
+        for node, shots in self.slices or ():
             payload = blocks[shots.first_shot // BLOCK_SHOTS : -(-shots.end_shot // BLOCK_SHOTS)]
             label = (RECORD_FRAME, qpu, shots.first_shot, shots.shot_count)
             self._send(node, label, payload, "record")

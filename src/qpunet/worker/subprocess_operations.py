@@ -12,7 +12,7 @@ from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
+from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.errors import QpunetError
 from qpunet.estimation.runs import Estimator
 from qpunet.network.compression import compute_digest
@@ -87,16 +87,19 @@ def load_kernels(cache_directory: Path) -> None:
 
 def build_manifest(directory: Path, qpu_count: int) -> Manifest:
     """Describe the QPU programs in `directory`."""
-    record_counts, peers = [], []
-    shot_bytes = _EVENT_BYTES * float(
+    record_counts, peers, frame_bytes = [], [], 0.0
+    link_bytes = _EVENT_BYTES * float(
         map_arrays(directory / "link.bin")["expected_event_count"].item()
     )
     for qpu in range(qpu_count):
         program = FrameProgram(map_arrays(directory / f"qpu-{qpu}.bin"))
         record_counts.append(program.record_count)
         peers.append(tuple(program.peers))
-        shot_bytes += (program.row_count + 2 * program.sizes["packed_sites"]) / 8
-    return Manifest(tuple(record_counts), tuple(peers), shot_bytes)
+        frame_bytes += program.row_count / 8
+        link_bytes += (
+            program.sizes["packed_sites"] / 4 + 4 * program.sizes["sparse_sites"] / TILE_SHOTS
+        )
+    return Manifest(tuple(record_counts), tuple(peers), frame_bytes + link_bytes, link_bytes)
 
 
 def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | None) -> Plan:

@@ -26,6 +26,7 @@ class Manifest(msgspec.Struct, frozen=True):
     qpu_record_counts: tuple[int, ...]
     qpu_peers: tuple[tuple[int, ...], ...]
     qpu_shot_bytes: float
+    link_shot_bytes: float
 
 
 class CompileTask(msgspec.Struct, frozen=True, tag=True):
