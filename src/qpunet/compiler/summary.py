@@ -1,5 +1,7 @@
 """Describes a plan as a JSON document: its cost, its predictions and what limits it."""
 
+import dataclasses
+
 import numpy as np
 
 from qpunet.arrays import Array
@@ -94,6 +96,14 @@ def _list_partition(qubit_labels: Array, placement: Array) -> list[int | None] |
     return [qpus.get(index) for index in range(index_count)]
 
 
+def _hash_routing(circuit: Circuit, evaluation: Evaluation) -> str:
+    """Cover the purification of the used links, whether the plan or the hardware sets it."""
+    links = evaluation.routes.links
+    rows = np.column_stack((links, evaluation.hardware.purification_rounds[tuple(links.T)]))
+    routing = dataclasses.replace(evaluation.routing, purification=rows[rows[:, 2] > 0])
+    return routing.compute_digest(circuit)
+
+
 def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
     """Return the summary of a plan for the input `circuit`."""
     hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
@@ -139,6 +149,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
             for qpus, count in zip(routes.links.tolist(), link_pair_counts.tolist(), strict=True)
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
-        "routing_digest": evaluation.routing.compute_digest(circuit),
+        "routing_digest": _hash_routing(circuit, evaluation),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})
