@@ -2,6 +2,7 @@ import re
 
 import numpy as np
 import pytest
+import stim
 from rich.console import Console
 
 from qpunet import Sweep
@@ -114,7 +115,13 @@ def test_cuts_are_compared_on_equal_hardware_with_their_own_reference():
 
 
 @pytest.mark.parametrize(
-    "case", [{"link.purification_rounds": "auto"}, {"decoder": "bposd"}, {"network.qpu_count": 3}]
+    "case",
+    [
+        {"link.purification_rounds": "auto"},
+        {"decoder": "bposd"},
+        {"network.qpu_count": 3},
+        {"circuit.alternate_rounds": True},
+    ],
 )
 def test_no_option_is_kept_from_the_ranking(case):
     sweep = build_sweep({"case": [{}, {"plan.remote_gate": "gate"}, case]})
@@ -122,17 +129,48 @@ def test_no_option_is_kept_from_the_ranking(case):
     assert (group["ranking"], group["winner"]) == ([2, 0, 1], 2)
 
 
+def test_a_file_is_ranked_with_its_alternating_rounds_and_no_other_file(tmp_path):
+    paths = [tmp_path / f"{name}.stim" for name in ("memory_x", "memory_z")]
+    for path in paths:
+        circuit = stim.Circuit.generated(f"surface_code:rotated_{path.stem}", distance=3, rounds=3)
+        circuit.to_file(path)
+    axes = {"circuit.path": [*map(str, paths)], "circuit.alternate_rounds": [False, True]}
+    sweep = Sweep(network={"qpu_count": 2}, sweep=axes)
+    comparison = build_results(sweep, [(500,), (10,), (100,), (300,)]).compare()
+    assert comparison["row_keys"] == ["circuit.alternate_rounds"]
+    assert [group["ranking"] for group in comparison["groups"]] == [[1, 0], [2, 3]]
+    assert [group["ranking"] for group in comparison["combined"]["groups"]] == [["1+3", "0+2"]]
+    assert all(entry["same_plan_as"] is None for entry in comparison["configurations"])
+
+
+def test_fixed_and_chosen_purification_can_be_the_same_plan():
+    sweep = Sweep(
+        circuit=stim.Circuit("R 0 1\nCX 0 1\nM 0 1"),
+        network={"qpu_count": 3, "comm_qubits": 2},
+        link={"fidelity": 0.8, "success_probability": 1},
+        plan={"partition": [0, 1], "remote_gate": "gate"},
+        sweep={"link.purification_rounds": [0, 1, "auto"]},
+    )
+    entries = sweep.plan().compare()["configurations"]
+    assert [entry["same_plan_as"] for entry in entries] == [None, None, 1]
+
+
+def test_a_narrow_interval_is_printed_around_its_value():
+    results = build_results(build_sweep({}), [{"errors": 104_000, "shots": 10**6}])
+    assert re.search(r"1\.04e-1 +1\.03e-1\.\.1\.05e-1", str(results))
+
+
 def test_networks_with_the_same_options_are_ranked_apart():
     sweep = build_sweep({"network.qpu_count": [2, 3], "plan.remote_gate": ["gate", "state"]})
     groups = build_results(sweep, [(500,), (900,), (90,), (10,)]).compare()["groups"]
     assert [group["winner"] for group in groups] == [0, 3]
-    assert not any("other hardware" in group["verdict"] for group in groups)
+    assert not any("Outside" in group["verdict"] for group in groups)
 
 
 def test_verdict_names_a_better_case_on_other_hardware():
     sweep = build_sweep({"case": [{}, {"plan.remote_gate": "gate"}, {"link.cutoff": 1}]})
     groups = build_results(sweep, [(500,), (900,), (10,)]).compare()["groups"]
-    assert groups[0]["verdict"].endswith("On other hardware, the rate is lower for #2.")
+    assert groups[0]["verdict"].endswith("Outside this table, the rate is lower for #2.")
 
 
 def test_options_that_give_the_same_plan_are_no_tie():
@@ -149,6 +187,9 @@ def test_seeds_are_pooled_and_not_ranked():
     assert [row["indices"] for row in comparison["configurations"]] == [[0, 2], [1, 3]]
     assert comparison["groups"][0]["ranking"] == [1, 0]
     assert "#0 is pooled with #2" in str(results) and "20,000 committed" in str(results)
+    assert "only the longest counts" not in str(results)
+    text = str(build_results(build_sweep({"batch_size": [64, 128]}), [(100,), (150,)]))
+    assert "only the longest counts" in text and "10,000 committed" in text
 
 
 def test_engines_are_never_ranked_together():

@@ -5,7 +5,7 @@ row on one QPU is an uncut reference if its circuit is also cut, and is then out
 """
 
 from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from qpunet.analysis.axes import build_axes
@@ -13,6 +13,7 @@ from qpunet.analysis.bases import Combination
 from qpunet.analysis.formatting import describe_parameters, format_list, format_parameter
 from qpunet.analysis.keys import (
     DEFAULT_PARAMETERS,
+    DIGEST_KEYS,
     ENGINE_KEY,
     PLANNING_PREFIXES,
     SAMPLING_KEYS,
@@ -20,11 +21,15 @@ from qpunet.analysis.keys import (
 )
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.ranking import rank_group
-from qpunet.analysis.rows import Row, group_by, group_rows
+from qpunet.analysis.rows import Row, group_by, group_rows, is_function
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
 
-_OPTION_PREFIXES = (*PLANNING_PREFIXES, "label", "decoder", USED_DECODER_KEY, "link.borrow_depth")
+_ALTERNATION_KEY = "circuit.alternate_rounds"
+_OPTION_PREFIXES = (
+    *PLANNING_PREFIXES,
+    *("label", "decoder", USED_DECODER_KEY, "link.borrow_depth", _ALTERNATION_KEY),
+)
 _CUT_PREFIXES = (*_OPTION_PREFIXES, "network.")
 _CIRCUIT_PREFIXES = ("circuit", ENGINE_KEY)
 _REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.", "qpu.override")
@@ -42,9 +47,27 @@ def _list_keys(rows: Sequence[Row], prefixes: tuple[str, ...]) -> list[str]:
     return [key for key in keys if key.startswith(prefixes)]
 
 
+def _list_circuit_keys(rows: Sequence[Row]) -> list[str]:
+    """Alternating rounds keep what a circuit computes, so they are an option like a plan's."""
+    return [key for key in _list_keys(rows, _CIRCUIT_PREFIXES) if key != _ALTERNATION_KEY]
+
+
+def _restore_file_digests(rows: Sequence[Row]) -> list[Row]:
+    """Give a file whose rounds the client alternated the digest of its original in `rows`."""
+    key, restored = DIGEST_KEYS["circuit"], dict[Row, Row]()
+    if not any(row.settings[_ALTERNATION_KEY] and row.settings[key] for row in rows):
+        return list(rows)
+    other_keys = [other for other in _list_circuit_keys(rows) if other != key]
+    for group in group_by(rows, lambda row: tuple(map(row.parameters.get, other_keys))):
+        pairs = [(row.settings[_ALTERNATION_KEY], row.settings[key]) for row in group]
+        if is_function(pairs) and (digest := dict(pairs).get(False)):
+            restored |= {r: replace(r, parameters={**r.parameters, key: digest}) for r in group}
+    return [restored.get(row, row) for row in rows]
+
+
 def _find_references(rows: Sequence[Row]) -> set[Row]:
     references = set[Row]()
-    for group in group_rows(rows, _list_keys(rows, _CIRCUIT_PREFIXES)):
+    for group in group_rows(rows, _list_circuit_keys(rows)):
         uncut = [row for row in group if row.settings["network.qpu_count"] == 1]
         if len(uncut) == len(group):  # A small code fits one QPU, beside `uncut_reference`'s.
             uncut = [*filter(is_appended_reference, uncut)]
@@ -82,7 +105,7 @@ def _find_outsiders(groups: Sequence[list[Row]], free_keys: Sequence[str]) -> di
     """
     members = {group[0]: group for group in groups}
     outsiders = {}
-    for firsts in group_rows(members, _list_keys([*members], _CIRCUIT_PREFIXES)):
+    for firsts in group_rows(members, _list_circuit_keys([*members])):
         alone = [first for first in firsts if len(members[first]) == 1]
         ranked = [row for first in firsts if len(members[first]) > 1 for row in members[first]]
         cuts = [*map(set, group_rows(ranked, free_keys))]
@@ -174,6 +197,8 @@ def compare_rows(
     rows: Sequence[Row], combination: Combination, swept_keys: Sequence[str], estimate_hint: str
 ) -> Document:
     """Return the comparison of pooled `rows`. `swept_keys` only order the columns."""
+    rows = _restore_file_digests(rows)
+    combination = combination._replace(rows=_restore_file_digests(combination.rows))
     references = _find_references([*rows, *combination.rows])
     cuts = [row for row in rows if row not in references]
     keys = list_varying_keys(cuts)

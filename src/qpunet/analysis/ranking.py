@@ -134,7 +134,7 @@ def _describe_outsiders(best: Row, outsiders: Iterable[Row]) -> str:
         and not _are_tied(row, best)
     ]
     better.sort(key=lambda row: (_score_row(row), row.index))
-    return f"On other hardware, the rate is lower for {_list_indices(better)}." if better else ""
+    return f"Outside this table, the rate is lower for {_list_indices(better)}." if better else ""
 
 
 def rank_group(rows: Sequence[Row], estimate_hint: str, outsiders: Iterable[Row] = ()) -> Document:

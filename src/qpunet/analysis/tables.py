@@ -28,6 +28,7 @@ UNLIMITED_WIDTH = 1000
 
 _MAX_OUTCOME_COUNT = 4
 _COLUMN_GAP = 2
+_NARROW_INTERVAL_RATIO = 1.1
 _OPTIONAL_COLUMNS = ("faults", "errors", "duration", "per round", "95% interval")
 """In the order in which they are left out."""
 
@@ -64,7 +65,9 @@ class _FittedTable:
 def _format_interval(point: Point | None) -> str:
     if point is None:
         return MISSING
-    low, high = (f"{bound:.1e}".replace("e-0", "e-") for bound in (point.low, point.high))
+    # Two digits would round both bounds of a narrow interval to one side of its value.
+    decimals = 1 + (point.high < _NARROW_INTERVAL_RATIO * point.low)
+    low, high = (f"{bound:.{decimals}e}".replace("e-0", "e-") for bound in (point.low, point.high))
     return f"{low}..{high}" if point.low else f"below {high}"
 
 
@@ -143,7 +146,14 @@ def _list_group_notes(
     entries = [entry for entry in entries if not entry["is_combined"]]
     for entry in entries:
         if others := [f"#{index}" for index in entry["indices"] if index != entry["index"]]:
-            yield Text(f"#{entry['index']} is pooled with {format_list(others)}.")
+            note = f"#{entry['index']} is pooled with {format_list(others)}."
+            runs = filter(
+                lambda run: run["committed_shots"], (results[i] for i in entry["indices"])
+            )
+            seeds = [str(run["parameters"]["seed"]) for run in runs]
+            if len(set(seeds)) < len(seeds):
+                note += " Of runs with one seed, only the longest counts."
+            yield Text(note)
         for index in entry["indices"]:
             yield from list_notes(results[index])
     indices = {entry["index"] for entry in entries}
