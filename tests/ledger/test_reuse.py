@@ -120,3 +120,9 @@ def test_a_source_that_reaches_max_errors_before_its_last_batch_is_not_copied_wh
     totals, digest = compute_fresh_results(shots, max_errors)
     assert (status.committed_shots, status.outcome_digest) == (totals.shot_count, digest)
     assert status.committed_shots < shots
+
+
+def test_a_top_up_does_not_list_the_short_last_batch_of_its_source(ledger):
+    run_configuration(ledger, "source", shots=2 * BATCH_SIZE + 1)
+    key = ledger.start_configuration("more", shots=3 * BATCH_SIZE, reuse_key="shared")
+    assert list(ledger.state.get_batch_digests(key)) == [0, 1]

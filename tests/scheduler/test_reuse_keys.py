@@ -6,8 +6,14 @@ import subprocess
 import sys
 from pathlib import Path
 
-import qpunet
+import pytest
+from msgspec.structs import replace
 
+import qpunet
+from qpunet.scheduler import reuse_keys
+from qpunet.spec.plans import ConfigurationKey, Plan
+
+PLAN = Plan(b"", "{}", "programs", 1, 7, 100, 2)
 SCRIPT = """
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.spec.plans import ConfigurationKey, Plan
@@ -39,3 +45,19 @@ def test_keys_follow_the_installation(tmp_path):
         append_text(*change)
         previous_keys, keys = keys, compute_keys()
         assert len(keys - previous_keys) == 3, change
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"program_digest": "b"}, {"decoder_digest": "b"}, {"stream_key": 8}, {"batch_size": 50}],
+)
+def test_reuse_key_follows_everything_that_determines_a_batch(change):
+    plans = [reuse_keys.add_reuse_keys(plan, "{}") for plan in (PLAN, replace(PLAN, **change))]
+    assert plans[0].reuse_key != plans[1].reuse_key
+
+
+def test_a_stored_plan_does_not_share_runs_between_estimator_versions(monkeypatch):
+    key, plan = ConfigurationKey("sweep", 0), reuse_keys.add_reuse_keys(PLAN, "{}")
+    runs_key = reuse_keys.format_runs_key(key, plan)
+    monkeypatch.setattr(reuse_keys, "ESTIMATOR_VERSION", reuse_keys.ESTIMATOR_VERSION + 1)
+    assert reuse_keys.format_runs_key(key, plan) != runs_key
