@@ -99,3 +99,15 @@ def test_routing_digest_depends_on_the_protocols_and_not_on_the_basis():
     x, z = ([compute_digest(basis, style) for style in ("gate", "state")] for basis in BASES)
     assert x == z
     assert x[0] != x[1]
+
+
+def test_shared_waits_of_any_pooled_seed_widen_the_interval():
+    def measure_width(timeline_digests):
+        for result, digest in zip(results.configurations, timeline_digests, strict=True):
+            result["timeline_digest"] = digest
+        (row,) = results.compare()["combined"]["configurations"]
+        return row["points"]["rate"].high - row["points"]["rate"].low
+
+    cases = [{"circuit.generator": BASES[seed // 2], "seed": seed} for seed in range(3)]
+    results = build_results(build_sweep({"case": cases}), [(100,)] * 3)
+    assert measure_width("abb") == measure_width("aba") > 1.1 * measure_width("abc")

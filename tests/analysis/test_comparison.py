@@ -155,6 +155,11 @@ def test_fixed_and_chosen_purification_can_be_the_same_plan():
     assert [entry["same_plan_as"] for entry in entries] == [None, None, 1]
 
 
+def test_uncut_rows_show_the_values_that_tell_them_apart():
+    sweep = build_sweep({"circuit.noise": [0.001, 0.002]}, uncut_reference=True)
+    assert re.search(r"uncut +3 +0\.002 ", str(build_results(sweep, [(9,), (90,), (1,), (5,)])))
+
+
 def test_a_narrow_interval_is_printed_around_its_value():
     results = build_results(build_sweep({}), [{"errors": 104_000, "shots": 10**6}])
     assert re.search(r"1\.04e-1 +1\.03e-1\.\.1\.05e-1", str(results))

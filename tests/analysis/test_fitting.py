@@ -68,6 +68,15 @@ def test_trend_that_reverses_because_a_distance_drops_out_is_no_threshold():
     assert results.fit()["fits"][0]["threshold"] is None
 
 
+def test_two_curves_that_cross_against_the_trend_are_named():
+    sweep = build_sweep(**{"link.fidelity": [0.9, 0.99]})
+    results = build_results(sweep, [(count,) for count in (4000, 2000, 200, 100, 1000, 10)])
+    (fit,) = results.fit()["fits"]
+    assert fit["threshold"] is None
+    assert fit["reason"].startswith("only some distances cross: 5 and 7 (")
+    assert "(0.0.." not in str(results)
+
+
 def test_majority_vote_has_its_threshold_at_one_half():
     def compute_rate(configuration):
         circuit = configuration.circuit

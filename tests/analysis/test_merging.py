@@ -37,6 +37,13 @@ def test_one_seed_counts_once(keys):
     assert list_counts(short.merge(long)) == list_counts(long.merge(short, long)) == [(7, 5000)]
 
 
+def test_the_tightest_estimate_is_kept():
+    tight, wide = run_once({"estimated": 2e-9}), run_once({"estimated": 1e-9}, seed=1)
+    wide.configurations[0]["estimate"]["confidence_interval"] = [1e-10, 1e-8]
+    for merged in (tight.merge(wide), wide.merge(tight)):
+        assert merged.configurations[0]["estimate"]["logical_error_rate"] == 2e-9
+
+
 def test_merged_results_merge_again_without_counting_twice(tmp_path):
     first, second = run_once({"errors": 1, "shots": 1000}), run_once((2, 8, 1.0, 1000), seed=1)
     first.merge(second).write_files(tmp_path)

@@ -32,7 +32,7 @@ _OPTION_PREFIXES = (
 )
 _CUT_PREFIXES = (*_OPTION_PREFIXES, "network.")
 _CIRCUIT_PREFIXES = ("circuit", ENGINE_KEY)
-_REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.", "qpu.override")
+REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.", "qpu.override")
 _COUNT_KEYS = ("requested_shots", "committed_shots", "discards", "errors")
 
 
@@ -98,21 +98,23 @@ def _choose_free_keys(cuts: Sequence[Row]) -> tuple[list[str], bool]:
     return option_keys, True
 
 
-def _find_outsiders(groups: Sequence[list[Row]], free_keys: Sequence[str]) -> dict[Row, list[Row]]:
+def _find_excluded_rows(
+    groups: Sequence[list[Row]], free_keys: Sequence[str]
+) -> dict[Row, list[Row]]:
     """Return, by the first row of each group, what its circuit has on other hardware only.
 
     Those are the cuts that the group lacks, and the rows that are alone on their hardware.
     """
     members = {group[0]: group for group in groups}
-    outsiders = {}
+    excluded_rows = {}
     for firsts in group_rows(members, _list_circuit_keys([*members])):
         alone = [first for first in firsts if len(members[first]) == 1]
         ranked = [row for first in firsts if len(members[first]) > 1 for row in members[first]]
         cuts = [*map(set, group_rows(ranked, free_keys))]
         for first in firsts:
             absent = (row for cut in cuts if cut.isdisjoint(members[first]) for row in cut)
-            outsiders[first] = [*alone, *absent] if len(members[first]) > 1 else []
-    return outsiders
+            excluded_rows[first] = [*alone, *absent] if len(members[first]) > 1 else []
+    return excluded_rows
 
 
 def _describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence[str]) -> str:
@@ -158,13 +160,13 @@ class _Comparer:
 
     def build_section(self, rows: Sequence[Row]) -> Document:
         cuts = [row for row in rows if row not in self.references]
-        ignored = _list_keys(rows, _REFERENCE_IGNORED_PREFIXES)
+        ignored = _list_keys(rows, REFERENCE_IGNORED_PREFIXES)
         by_settings = {r.identify_settings(ignored): r for r in rows[::-1] if r in self.references}
         references = {row: by_settings.get(row.identify_settings(ignored)) for row in cuts}
         originals: dict[Hashable, Row] = {row.identity.experiment: row for row in rows[::-1]}
         groups = _group_cuts(cuts, self.free_keys)
         group_keys = [key for key in self.varying_keys if key not in self.free_keys]
-        outsiders = _find_outsiders(groups, self.free_keys)
+        excluded_rows = _find_excluded_rows(groups, self.free_keys)
         return {
             "configurations": [
                 self._build_entry(row, references.get(row), originals[row.identity.experiment])
@@ -173,7 +175,7 @@ class _Comparer:
             "groups": [
                 {
                     "label": describe_parameters(group[0].parameters, group_keys),
-                    **rank_group(group, self.estimate_hint, outsiders[group[0]]),
+                    **rank_group(group, self.estimate_hint, excluded_rows[group[0]]),
                     "references": sorted({r.index for row in group if (r := references[row])}),
                 }
                 for group in groups

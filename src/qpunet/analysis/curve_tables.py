@@ -11,6 +11,7 @@ from qpunet.analysis.rows import Point, group_by
 from qpunet.analysis.tables import build_table, format_point
 from qpunet.spec.aliases import Document
 
+_WIDE_INTERVAL_RATIO = 100
 _LEGEND = (
     "Brackets and +- give 95% intervals. <: an upper bound. est.: estimated, not sampled.\n"
     "suppression: the factor by which the rate falls when the distance grows by 2.\n"
@@ -23,6 +24,8 @@ def _format_fitted_value(figure: Document | None, interval: str = "confidence_in
     if figure is None:
         return MISSING
     value, (low, high) = figure["value"], figure[interval]
+    if high > _WIDE_INTERVAL_RATIO * low:
+        return f"{value:.2g} ({low:.2g}..{high:.2g})"
     decimals = max(1 - math.floor(math.log10(min(high - low, value) or value)), 0)
     return f"{value:.{decimals}f} ({low:.{decimals}f}..{high:.{decimals}f})"
 

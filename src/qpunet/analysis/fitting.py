@@ -158,6 +158,19 @@ def _describe_trends(family: CurveFamily, x_key: str, sections: Sequence[_Sectio
     )
 
 
+def _list_crossing_pairs(family: CurveFamily, metric: str) -> list[str]:
+    """Return the pairs of distances of which each has a significantly lower rate at some `x`."""
+    orders = {
+        (a, b)
+        for rows in family.rows.values()
+        for (a, rate_a, error_a), (b, rate_b, error_b) in itertools.permutations(
+            _read_log_rates(rows, metric), 2
+        )
+        if rate_b - rate_a > NORMAL_QUANTILE * math.hypot(error_a, error_b)
+    }
+    return [f"{a} and {b}" for a, b in sorted(orders) if a < b and (b, a) in orders]
+
+
 def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, str | None]:
     """Return the value of the family's `x_key` at which its curves cross, or else the reason."""
     if (x_key := family.x_key) is None:
@@ -166,7 +179,10 @@ def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, st
     significant = [section for section in sections if section.trend]
     indices = [i for i, pair in enumerate(itertools.pairwise(significant)) if _has_crossing(*pair)]
     if not indices:
-        return None, f"no significant crossing ({_describe_trends(family, x_key, sections)})"
+        reason = "no significant crossing"
+        if pairs := _list_crossing_pairs(family, metric):
+            reason = f"only some distances cross: {format_list(pairs)}"
+        return None, f"{reason} ({_describe_trends(family, x_key, sections)})"
     # Saturated curves can cross again by chance. The threshold has most evidence on its two sides.
     totals = np.cumsum([section.slope.value for section in significant])
     index = max(indices, key=lambda index: abs(2 * totals[index] - totals[-1]))

@@ -125,10 +125,10 @@ def _get_rank_order(row: Row) -> tuple[object, ...]:
     return _score_row(row), row.measured_point.width if row.measured_point else ()
 
 
-def _describe_outsiders(best: Row, outsiders: Iterable[Row]) -> str:
+def _describe_excluded_rows(best: Row, excluded_rows: Iterable[Row]) -> str:
     better = [
         row
-        for row in outsiders
+        for row in excluded_rows
         if bool(row.measured_point) == bool(best.measured_point)
         and _score_row(row) < _score_row(best)
         and not _are_tied(row, best)
@@ -137,11 +137,13 @@ def _describe_outsiders(best: Row, outsiders: Iterable[Row]) -> str:
     return f"Outside this table, the rate is lower for {_list_indices(better)}." if better else ""
 
 
-def rank_group(rows: Sequence[Row], estimate_hint: str, outsiders: Iterable[Row] = ()) -> Document:
+def rank_group(
+    rows: Sequence[Row], estimate_hint: str, excluded_rows: Iterable[Row] = ()
+) -> Document:
     """Return the ranking fields of a comparison's group.
 
     Rows are ranked by their measured rates, or by their predictions while none has one. The
-    verdict also names those of `outsiders` that beat the group's best row.
+    verdict also names those of `excluded_rows` that beat the group's best row.
     """
     cuts = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
     measured = [row for row in cuts if row.measured_point]
@@ -165,7 +167,7 @@ def rank_group(rows: Sequence[Row], estimate_hint: str, outsiders: Iterable[Row]
             _describe_measurements(ranked, tied, estimate_hint)
             if measured
             else _describe_predictions(ranked[0], tied),
-            _describe_outsiders(ranked[0], outsiders),
+            _describe_excluded_rows(ranked[0], excluded_rows),
         ]
     if len(identical) > 1:
         sentences.append(f"{_list_indices(identical)} have the same plan.")

@@ -10,6 +10,7 @@ from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderR
 from rich.table import Table
 from rich.text import Text
 
+from qpunet.analysis.comparison import REFERENCE_IGNORED_PREFIXES
 from qpunet.analysis.formatting import (
     MISSING,
     format_figure,
@@ -88,6 +89,11 @@ def _format_ranks(group: Document) -> dict[int | str, str]:
         if len(group["ranking"]) > 1
     }
     return ranks | dict.fromkeys(group["references"], "uncut")
+
+
+def _format_value(entry: Document, key: str) -> str:
+    is_ignored = entry["is_uncut"] and key.startswith((*REFERENCE_IGNORED_PREFIXES, "label"))
+    return "" if is_ignored else str(entry["values"][key])
 
 
 def _format_counts(entry: Document) -> dict[str, str]:
@@ -182,7 +188,7 @@ def _build_groups(
             {
                 "rank": ranks.get(entry["index"], ""),
                 "#": str(entry["index"]),
-                **{key: "" if entry["is_uncut"] else entry["values"][key] for key in row_keys},
+                **{key: _format_value(entry, key) for key in row_keys},
                 **_format_figures(entry),
                 "same plan as": ""
                 if entry["same_plan_as"] is None
