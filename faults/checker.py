@@ -2,6 +2,7 @@
 results."""
 
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -174,6 +175,9 @@ class _ConfigurationChecker:
             expected = self._expected_results.sum_counts(batches)
             if counts != (expected if self._expected_results.is_recomputed else counts | expected):
                 self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
+            fidelity = self._expected_results.compute_mean_fidelity(batches)
+            if fidelity and not math.isclose(result["mean_pair_fidelity"], fidelity, rel_tol=1e-12):
+                self._fail("wrong_count", call, f"{result} lacks mean_pair_fidelity {fidelity}")
         if (result["min_pair_fidelity"] or 1.0) < self._expected_results.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
         self._add_view(View(call, shot_count, error_count, result["state"], batches, result))

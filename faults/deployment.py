@@ -45,7 +45,8 @@ def list_process_tree(root: psutil.Process) -> list[psutil.Process]:
     return []
 
 
-def _has_exited(process: psutil.Process) -> bool:
+def has_exited(process: psutil.Process) -> bool:
+    """Return whether `process` has ended, even if its parent has not waited for it."""
     with contextlib.suppress(psutil.NoSuchProcess):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
     return True
@@ -55,7 +56,7 @@ def kill_processes(processes: Sequence[psutil.Process]) -> None:
     """Stop all of `processes` first, so that none sees another exit, then kill them."""
     send_signal(processes, signal.SIGSTOP)
     send_signal(processes, signal.SIGKILL)
-    wait_until(lambda: all(map(_has_exited, processes)), "killed processes still run")
+    wait_until(lambda: all(map(has_exited, processes)), "killed processes still run")
 
 
 @dataclass
@@ -157,6 +158,8 @@ class Deployment:
 
     Attributes:
         command_prefix: a command such as `prlimit` through which new machines are started.
+        has_computing_hosts: if false, new machines get `--cores 0`.
+        worker_processes: those that `kill_workers` ends.
     """
 
     directory: Path
@@ -165,6 +168,8 @@ class Deployment:
     command_prefix: Sequence[str] = ()
     hosts: list[Host] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)
+    has_computing_hosts: bool = True
+    worker_processes: list[psutil.Process] = field(default_factory=list)
 
     @property
     def settings(self) -> ClientSettings:
@@ -196,6 +201,9 @@ class Deployment:
 
     def kill_machines(self) -> None:
         kill_processes([p for machine in self.machines for p in machine.list_processes()])
+
+    def kill_workers(self) -> None:
+        kill_processes([p for worker in self.worker_processes for p in list_process_tree(worker)])
 
     def get_document(self, host: Host, path: str) -> dict[str, Any]:
         """Return a host's reply to `GET path`, whatever its status, or {} if there is none."""
@@ -300,7 +308,8 @@ class Deployment:
 
     def _add_machine(self, *options: str) -> Machine:
         directory = self.directory / f"machine-{len(self.machines)}"
-        machine = Machine(directory, ("--cores", "1", *options), {**self.environment})
+        options = ("--cores", "1", *options) if self.has_computing_hosts else ("--cores", "0")
+        machine = Machine(directory, options, {**self.environment})
         machine.command_prefix = self.command_prefix
         self.machines.append(machine)
         return machine

@@ -24,7 +24,7 @@ from qpunet.pipeline.compilation import (
     write_decoder_file,
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
-from qpunet.spec.batches import combine_digests
+from qpunet.spec.batches import INFIDELITY_SCALE, combine_digests
 from qpunet.spec.configuration import Configuration, hash_circuit_text
 from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
 
@@ -53,6 +53,24 @@ _CATALOG: dict[str, dict[str, Any]] = {
     "over_budget": {"link": {"fidelity": 0.9}, "budget": {"min_pair_fidelity": 0.95}},
 }
 CONFIGURATION_NAMES = tuple(_CATALOG)
+
+_SHARING_BATCH_SIZE = 4 * BATCH_SIZE
+"""With less work, each configuration would end before the next one has its plan."""
+
+_SHARING_DEFAULTS = {"batch_size": _SHARING_BATCH_SIZE, "shots": 10 * _SHARING_BATCH_SIZE - 1001}
+_SHARING_CATALOG: dict[str, dict[str, Any]] = {
+    "default_fidelity": {},
+    "high_fidelity_early_stop": {"link": {"fidelity": 0.995}, "max_errors": 2000},
+    "dephasing": {"qpu": {"t2": "2 s"}, "link": {"memory_t2": "500 ms"}},
+    "slow_decoder": {"decoder": "bp-ensemble", "shots": _SHARING_BATCH_SIZE + 5},
+    "low_fidelity_prefix": {"link": {"fidelity": 0.95}, "shots": 4 * _SHARING_BATCH_SIZE + 77},
+    "low_fidelity": {"link": {"fidelity": 0.95}},
+}
+"""These have one timeline."""
+
+_CATALOG |= {name: _SHARING_DEFAULTS | keys for name, keys in _SHARING_CATALOG.items()}
+TOP_UP_NAMES = ("low_fidelity_prefix", "low_fidelity")
+SHARING_NAMES = (*(name for name in _SHARING_CATALOG if name not in TOP_UP_NAMES), "over_budget")
 _MEMORY_TEXT = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.002)
 _EMPTY_DETECTOR_COUNT = 24
 _CIRCUIT_TEXT = "DETECTOR\n" * _EMPTY_DETECTOR_COUNT + _MEMORY_TEXT
@@ -88,11 +106,14 @@ class ExpectedBatch(msgspec.Struct, frozen=True):
 
     Attributes:
         sample_digest: the SHA-256 of its observable flips in Stim's `b8` format.
+        infidelity: the sum over its `pair_count` delivered pairs.
     """
 
     digest: str
     counts: dict[str, int]
     sample_digest: str = ""
+    pair_count: int = 0
+    infidelity: float = 0.0
 
 
 class ExpectedResults(msgspec.Struct, dict=True):
@@ -141,6 +162,12 @@ class ExpectedResults(msgspec.Struct, dict=True):
                 total = shot_count + batch.counts["committed_shots"]
                 sums[total] = sums.get(total, 0) | bits << batch.counts.get("errors", 0)
         return sums
+
+    def compute_mean_fidelity(self, indices: Iterable[int]) -> float | None:
+        """Return the `mean_pair_fidelity` of the batches `indices`, or None without a pair."""
+        batches = [(self.batches or [])[index] for index in indices]
+        pair_count = sum(batch.pair_count for batch in batches)
+        return 1 - sum(batch.infidelity for batch in batches) / pair_count if pair_count else None
 
     def sum_counts(self, indices: Iterable[int]) -> dict[str, int]:
         """Return the nonzero counts of a result that covers the batches `indices`."""
@@ -194,7 +221,9 @@ def _run_batches(
         }
         digest = combine_digests(record.digest for record in qpu_records)
         samples = extract_samples(readout, records, shot_count, "observables")
-        batches.append(ExpectedBatch(digest, counts, hashlib.sha256(samples.tobytes()).hexdigest()))
+        sample_digest = hashlib.sha256(samples.tobytes()).hexdigest()
+        pair_sums = links.delivered_pair_count, links.infidelity / INFIDELITY_SCALE
+        batches.append(ExpectedBatch(digest, counts, sample_digest, *pair_sums))
         error_count = sum(batch.counts["errors"] for batch in batches)
         if configuration.max_errors and error_count >= configuration.max_errors:
             break
@@ -252,16 +281,15 @@ def _compute_catalog_expected_results(name: str) -> ExpectedResults:
     submission = build_submission("expected_results", [name])
     configuration = Configuration.model_validate(submission["configurations"][0])
     [circuit_text] = submission["circuits"].values()
-    return compute_expected_results(
-        configuration, circuit_text, -(-configuration.shots // BATCH_SIZE), with_estimate=True
-    )
+    batch_count = -(-configuration.shots // submission["configurations"][0]["batch_size"])
+    return compute_expected_results(configuration, circuit_text, batch_count, with_estimate=True)
 
 
 def load_expected_results_by_name(path: Path) -> dict[str, ExpectedResults]:
     """Return each configuration's expected results from `path`, computing it if it is missing."""
     if not path.exists():
         expected_results_by_name = {
-            name: _compute_catalog_expected_results(name) for name in CONFIGURATION_NAMES
+            name: _compute_catalog_expected_results(name) for name in _CATALOG
         }
         path.write_bytes(msgspec.json.encode(expected_results_by_name))
     return msgspec.json.decode(path.read_bytes(), type=dict[str, ExpectedResults])

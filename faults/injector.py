@@ -54,7 +54,7 @@ class Injector:
             if action == "kill":
                 kill_processes(processes)
             elif action == "pause":
-                repairs.enter_context(self._suspend_processes(processes))
+                repairs.enter_context(self.suspend_processes(processes))
             elif action == "slow":
                 is_repaired = threading.Event()
                 thread = threading.Thread(target=_throttle_processes, args=(processes, is_repaired))
@@ -67,7 +67,7 @@ class Injector:
     def crash_hosts(self, hosts: Sequence[Host], name: str = "crash host") -> Iterator[None]:
         """Kill `hosts` at once. Their watchdogs are suspended, so they stay down."""
         watchdogs = [watchdog for host in hosts for watchdog in host.machine.list_watchdogs()]
-        with self._suspend_processes(watchdogs), self.record_fault(name, _join_names(hosts)):
+        with self.suspend_processes(watchdogs), self.record_fault(name, _join_names(hosts)):
             kill_processes([process for host in hosts for process in host.list_processes()])
             yield
 
@@ -99,7 +99,7 @@ class Injector:
         """Copy the disk and the identity of `host` at one instant, for a later rollback."""
         shutil.rmtree(_get_saved_disk(host).parent, ignore_errors=True)
         processes = host.list_processes()
-        with self._suspend_processes(processes):
+        with self.suspend_processes(processes):
             time.sleep(0.05)  # A system call that is in progress still completes.
             shutil.copytree(host.disk, _get_saved_disk(host))
             shutil.copytree(host.identity_directory, _get_saved_identity(host))
@@ -111,14 +111,13 @@ class Injector:
         """Drop `percent` of the packets of each (sender, receiver)."""
         network = self._deployment.network
         assert network
-        with self.record_fault(name, " ".join(f"{a.name}>{b.name}" for a, b in links)):
+        with (
+            self.record_fault(name, " ".join(f"{a.name}>{b.name}" for a, b in links)),
             network.drop_packets(
                 [(a.machine.address, b.machine.address) for a, b in links], percent
-            )
-            try:
-                yield
-            finally:
-                network.drop_packets([])
+            ),
+        ):
+            yield
 
     def partition_hosts(
         self, direction: str, hosts: Sequence[Host]
@@ -144,7 +143,7 @@ class Injector:
         self._history.add_note("repair", name, detail)
 
     @contextlib.contextmanager
-    def _suspend_processes(self, processes: Processes) -> Iterator[None]:
+    def suspend_processes(self, processes: Processes) -> Iterator[None]:
         """Suspensions nest: a process resumes when its last one ends."""
         self._suspension_counts.update(processes)
         send_signal(processes, signal.SIGSTOP)

@@ -4,10 +4,13 @@ The calling process must be root, in a network namespace of its own: see `ISOLAT
 namespace ends with its last process, so nothing is left to clean up.
 """
 
+import contextlib
 import functools
 import shutil
 import subprocess
-from collections.abc import Iterable
+import threading
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 ISOLATION_COMMAND = ("unshare", "--net")
@@ -40,6 +43,8 @@ class Network:
     def __init__(self) -> None:
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         """For each address, a process that keeps its namespace until its input closes."""
+        self._rules: Counter[tuple[str, str, int]] = Counter()
+        self._lock = threading.Lock()
         _run_ip(
             (),
             "link add name hub type bridge",
@@ -71,10 +76,26 @@ class Network:
         """Return the prefix that runs a command on the machine with `address`."""
         return ["nsenter", f"--net=/proc/{self._holders[address].pid}/ns/net"]
 
-    def drop_packets(self, links: Iterable[tuple[str, str]], percent: int = 100) -> None:
-        """Silently drop `percent` of the packets of each (source, destination), and no others."""
+    @contextlib.contextmanager
+    def drop_packets(self, links: Iterable[tuple[str, str]], percent: int) -> Iterator[None]:
+        """Silently drop `percent` of the packets of each (source, destination), in a `with` block.
+
+        The blocks of several threads may overlap.
+        """
+        rules = [(source, destination, percent) for source, destination in links]
+        with self._lock:
+            self._rules.update(rules)
+            self._install_rules()
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._rules -= Counter(rules)
+                self._install_rules()
+
+    def _install_rules(self) -> None:
         scripts = dict.fromkeys(self._holders, _TABLE)
-        for source, destination in links:
+        for source, destination, percent in self._rules:
             rule = f"ip saddr {source} numgen random mod 100 <= {percent - 1} drop"
             scripts[destination] += f"add rule ip faults input {rule}; "
         for address, script in scripts.items():

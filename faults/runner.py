@@ -105,10 +105,11 @@ def run_scenario(
     with contextlib.ExitStack() as stack:
         stack.callback(_delete_large_files, directory)
         stack.callback(deployment.kill_machines)
+        stack.callback(deployment.kill_workers)
         stack.enter_context(_record_errors(history))
         scenario.prepare(deployment)
         deployment.grow(scenario.host_count)
-        workload = Workload(deployment.settings, history, seed)
+        workload = Workload(deployment.settings, history, seed, scenario.has_sharing)
         with workload.run_clients():
             injector = Injector(deployment, history)
             scenario.schedule(run := Run(deployment, injector, workload, seed, duration_s))
@@ -122,7 +123,7 @@ def observe_cluster(
 ) -> list[Event]:
     """Return the history of the clients on a cluster into which the caller injects faults."""
     history = History(directory / HISTORY_FILE_NAME)
-    workload = Workload(settings, history, seed)
+    workload = Workload(settings, history, seed, has_sharing=True)
     with _record_errors(history):
         with workload.run_clients():
             time.sleep(duration_s)

@@ -17,7 +17,7 @@ from faults.workload import Workload
 ACTIONS = ("kill", "pause", "slow")
 NODE_ROLES = ("qpu", "link", "decoder")
 DIRECTIONS = ("both", "outbound", "inbound")
-_LOSS_PERCENT = 5
+LOSS_PERCENT = 5
 
 Item = TypeVar("Item")
 Fault = contextlib.AbstractContextManager[None]
@@ -124,7 +124,7 @@ def create_fault(run: Run, action: str, target: str, minority: Sequence[Host]) -
         case "cut", "every link":
             return injector.cut_links("cut every link", every_link)
         case "lose", "every link":
-            return injector.cut_links("lose packets", every_link, _LOSS_PERCENT)
+            return injector.cut_links("lose packets", every_link, LOSS_PERCENT)
     raise ValueError(f"action {action!r} does not apply to target {target!r}")
 
 

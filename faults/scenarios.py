@@ -1,10 +1,13 @@
 """Schedules of faults. None exceeds what the promises cover, so each must end without violation."""
 
+import contextlib
 import itertools
+import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 
 import psutil
 
@@ -28,10 +31,12 @@ from faults.scenario_steps import (
     save_disks,
 )
 from faults.session import Session, open_http_client
+from faults.worker_scenarios import add_worker_faults, inject_worker_faults
 from faults.workload import wait_until
 from qpunet.replication.etcd.binary import find_etcd
+from qpunet.replication.storage import StorageSettings
 
-_REPEATED_KILL_COUNT = 8
+_REPETITION_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
 
 
@@ -85,10 +90,31 @@ def stall_every_role(run: Run) -> None:
         with run.injector.disturb_processes("pause", role, list_processes(role, host)):
             run.workload.wait_for_new_sweep()
             run.workload.wait_for_open_sweeps()
-        for _ in range(_REPEATED_KILL_COUNT):
+        for _ in range(_REPETITION_COUNT):
             with run.injector.disturb_processes("kill", role, list_processes(role, host)):
                 time.sleep(generator.uniform(0.1, 0.6))
         run.workload.wait_for_open_sweeps()
+
+
+def outlast_blob_retention(run: Run) -> None:
+    """A majority stays paused until the other host deletes the models of its uncommitted plans."""
+    for host in run.deployment.hosts:
+        run.wait_for_recovery()
+        with create_fault(run, "pause", "majority", [host]):
+            time.sleep(1.5 * StorageSettings().blob_retention_s)
+        run.workload.wait_for_open_sweeps()
+
+
+def corrupt_blobs_of_running_host(run: Run) -> None:
+    """The stored circuits and decoder models of one host are damaged repeatedly while it runs."""
+    host = run.deployment.hosts[0]
+    for _ in range(_REPETITION_COUNT):
+        run.workload.wait_for_new_sweep()
+        with run.injector.record_fault("corrupt blobs", host.name):
+            for path in host.disk.glob("ledger/blobs/*.zst"):
+                with contextlib.suppress(FileNotFoundError):
+                    os.truncate(path, path.stat().st_size // 2)
+    run.workload.wait_for_open_sweeps()
 
 
 def wipe_every_minority(run: Run) -> None:
@@ -328,6 +354,14 @@ def restrict_resources(deployment: Deployment) -> None:
     }
 
 
+def disable_host_computing(deployment: Deployment) -> None:
+    """Start the hosts with `--cores 0`, so that every result is a worker's."""
+    deployment.has_computing_hosts = False
+
+
+_inject_all_faults = partial(add_worker_faults, inject_random_faults)
+
+
 @dataclass(frozen=True)
 class Scenario:
     """A schedule with its cluster.
@@ -335,25 +369,35 @@ class Scenario:
     Attributes:
         has_network: gives each host its own machine.
         prepare: runs before the cluster starts.
+        has_sharing: see `Workload`.
     """
 
     schedule: Callable[[Run], None]
     host_count: int
     has_network: bool = False
     prepare: Callable[[Deployment], None] = lambda _: None
+    has_sharing: bool = False
 
 
 CAMPAIGN_SCENARIOS = {
     "relays-12": Scenario(disturb_relay_groups, 12, has_network=True),
-    "random-12": Scenario(inject_random_faults, 12),
+    "random-12": Scenario(inject_random_faults, 12, has_sharing=True),
+    "worker-faults": Scenario(inject_worker_faults, 1, prepare=disable_host_computing),
+    "workers-network-3": Scenario(
+        _inject_all_faults, 3, True, disable_host_computing, has_sharing=True
+    ),
+    "workers-3": Scenario(_inject_all_faults, 3, prepare=disable_host_computing, has_sharing=True),
+    "workers-mixed-5": Scenario(_inject_all_faults, 5, has_sharing=True),
     "wiped-5": Scenario(wipe_every_minority, 5),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
-    "network-5": Scenario(inject_random_faults, 5, has_network=True),
-    "network-3": Scenario(inject_random_faults, 3, has_network=True),
-    "random-5": Scenario(inject_random_faults, 5),
-    "random-3": Scenario(inject_random_faults, 3),
+    "network-5": Scenario(inject_random_faults, 5, has_network=True, has_sharing=True),
+    "network-3": Scenario(inject_random_faults, 3, has_network=True, has_sharing=True),
+    "random-5": Scenario(inject_random_faults, 5, has_sharing=True),
+    "random-3": Scenario(inject_random_faults, 3, has_sharing=True),
     "etcd-quorum": Scenario(lose_etcd_quorum, 9),
     "stalls": Scenario(stall_every_role, 3),
+    "long-outage": Scenario(outlast_blob_retention, 3),
+    "corrupt-blobs": Scenario(corrupt_blobs_of_running_host, 3),
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
     "removal": Scenario(shrink_under_faults, 5, has_network=True),
@@ -376,7 +420,7 @@ CAMPAIGN_SCENARIOS = {
 SCENARIOS = CAMPAIGN_SCENARIOS | {
     "healthy": Scenario(run_without_faults, 1),
     "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
-    "network-12": Scenario(inject_random_faults, 12, has_network=True),
+    "network-12": Scenario(inject_random_faults, 12, has_network=True, has_sharing=True),
     "failover": Scenario(measure_failover, 3),
     "network-failover": Scenario(measure_failover, 5, has_network=True),
 }

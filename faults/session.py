@@ -18,6 +18,7 @@ _RESULT_KEYS = (
     "reason",
     "outcome_digest",
     "min_pair_fidelity",
+    "mean_pair_fidelity",
     "reused_shots",
     "estimate",
 )

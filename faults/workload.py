@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from faults.checker import FINAL_STATES
 from faults.estimate_checker import ACTIVE_STATES
-from faults.expected_results import CONFIGURATION_NAMES
+from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_NAMES
 from faults.history import Call, History
 from faults.session import Session, open_http_client
 from qpunet.deployment.client_file import ClientSettings
@@ -20,6 +20,7 @@ LIVENESS_TIMEOUT_S = 120
 
 _WRITER_COUNT = 3
 _READER_COUNT = 6
+_SHARING_COUNT = 4
 _REQUEST_TIMEOUT_S = 2.0
 """Shorter than most faults, so that requests also begin on a host that is already behind."""
 
@@ -67,11 +68,13 @@ class Workload:
 
     Attributes:
         settings: may be replaced while the clients run, when hosts join or leave.
+        has_sharing: adds a writer of larger sweeps, whose configurations share a timeline.
     """
 
     settings: ClientSettings
     history: History
     seed: int
+    has_sharing: bool
     _sweeps: list[_Sweep] = field(default_factory=list)
     _is_stopping: threading.Event = field(default_factory=threading.Event)
 
@@ -79,7 +82,7 @@ class Workload:
     def run_clients(self) -> Iterator[None]:
         """Run the clients in threads, inside a `with` block."""
         roles = [self._write_sweep] * _WRITER_COUNT + [self._read_any_sweep] * _READER_COUNT
-        roles.append(self._change_account)
+        roles += [self._change_account] + [self._write_sharing_sweeps] * self.has_sharing
         threads = [threading.Thread(target=self._run_client, args=a) for a in enumerate(roles)]
         for thread in threads:
             thread.start()
@@ -144,15 +147,32 @@ class Workload:
         return not self._is_stopping.wait(_REQUEST_INTERVAL_S)
 
     def _write_sweep(self, session: Session, generator: random.Random) -> None:
+        key = self._create_key(session, generator)
+        names = generator.choices(CONFIGURATION_NAMES, k=generator.randint(1, 2))
+        self._follow_sweep(session, generator, key, names)
+
+    def _write_sharing_sweeps(self, session: Session, generator: random.Random) -> None:
+        """Run configurations that share a timeline, and then top up one of them beside others."""
+        key = self._create_key(session, generator)
+        for name in TOP_UP_NAMES:
+            names = [*generator.sample(SHARING_NAMES, _SHARING_COUNT - 1), name]
+            if not self._is_stopping.is_set():
+                shuffled_names = generator.sample(names, len(names))
+                self._follow_sweep(session, generator, f"{name}-{key}", shuffled_names)
+
+    def _create_key(self, session: Session, generator: random.Random) -> str:
+        variant = f"{self.seed}.{len(self._sweeps) // _WRITER_COUNT}"
+        return f"{session.name}-{generator.getrandbits(32):08x}:{variant}"
+
+    def _follow_sweep(
+        self, session: Session, generator: random.Random, key: str, names: list[str]
+    ) -> None:
         """Submit a sweep, perhaps estimate or cancel it, follow it to its end, and resubmit it."""
         if session.user_name is None:
             name = f"{session.name}-{self.seed}"
             if not self._write_account(session, "add_user", name, random.Random(name)):
                 return
             session.user_name = name
-        variant = f"{self.seed}.{len(self._sweeps) // _WRITER_COUNT}"
-        key = f"{session.name}-{generator.getrandbits(32):08x}:{variant}"
-        names = generator.choices(CONFIGURATION_NAMES, k=generator.randint(1, 2))
         is_cancelled = generator.random() < _CANCEL_PROBABILITY
         router = random.Random(key)
 

@@ -142,6 +142,68 @@ def _plant_clock_seeded_link() -> None:
     _wrap_function(LinkProgram, "derive_timeline_key", derive_key)
 
 
+def _plant_shared_faults() -> None:
+    """All members of a shared timeline get the faults of the first. Alone, each is right."""
+    from qpunet.engine.links import LinkRun
+
+    def create_run(original: Any, run: Any, members: Any, *args: Any) -> None:
+        for member in members:
+            if member.program.site_digest == members[0].program.site_digest:
+                member.program, member.batch_key = members[0].program, members[0].batch_key
+        original(run, members, *args)
+
+    _wrap_function(LinkRun, "__init__", create_run)
+
+
+def _plant_shared_statistics() -> None:
+    """All members of a shared timeline report the pair fidelity of one. Digests stay right."""
+    from qpunet.engine.links import LinkRun
+
+    def add_statistics(original: Any, run: Any) -> None:
+        original(run)
+        for member in run._members:
+            member.statistics = run._members[0].statistics
+
+    _wrap_function(LinkRun, "_add_statistics", add_statistics)
+
+
+def _plant_repeated_batch() -> None:
+    """A batch that a worker reports twice is counted twice. It takes a duplicated worker."""
+    from msgspec.structs import replace
+
+    from qpunet.leases.reports import BatchFinished
+    from qpunet.scheduler.session import Session
+
+    def multiply_errors(report: Any, factor: int) -> Any:
+        if not isinstance(report, BatchFinished):
+            return report
+        tally = replace(report.result.tally, errors=factor * report.result.tally.errors)
+        return replace(report, result=replace(report.result, tally=tally))
+
+    def send_reports(original: Any, session: Any, reports: Any) -> None:
+        original(session, [multiply_errors(report, reports.count(report)) for report in reports])
+
+    _wrap_function(Session, "send_reports", send_reports)
+
+
+def _plant_lost_lease() -> None:
+    """The leader keeps the leases of a session that has closed. It takes a lost worker."""
+    from qpunet.scheduler.scheduler import Scheduler
+
+    def close_session(original: Any, scheduler: Any, executor: Any) -> None:
+        executor.leases.clear()
+        original(scheduler, executor)
+
+    _wrap_function(Scheduler, "_close_session", close_session)
+
+
+def _plant_ignored_revocation() -> None:
+    """Hosts accept a revoked worker file."""
+    from qpunet.ledger.worker_credentials import WorkerCredential
+
+    _wrap_function(WorkerCredential, "get_state", lambda *_: "valid")
+
+
 _DEFECTS = {
     "double-count": (_AGENT_MODULE, _plant_double_count),
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
@@ -152,7 +214,12 @@ _DEFECTS = {
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),
     "wrong-reuse": (_AGENT_MODULE, _plant_wrong_reuse),
     "repeated-run": (_AGENT_MODULE, _plant_repeated_run),
+    "repeated-batch": (_AGENT_MODULE, _plant_repeated_batch),
+    "lost-lease": (_AGENT_MODULE, _plant_lost_lease),
+    "ignored-revocation": (_AGENT_MODULE, _plant_ignored_revocation),
     "clock-seeded-link": (_NODE_MODULE, _plant_clock_seeded_link),
+    "shared-faults": (_NODE_MODULE, _plant_shared_faults),
+    "shared-statistics": (_NODE_MODULE, _plant_shared_statistics),
 }
 DEFECT_NAMES = tuple(_DEFECTS)
 

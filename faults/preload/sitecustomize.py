@@ -17,3 +17,8 @@ if defect := os.environ.get("FAULTS_DEFECT"):
     import defects  # type: ignore[import-not-found]
 
     defects.plant_defect(defect)
+
+if "FAULTS_WORKER_FAULT" in os.environ:
+    import worker_faults  # type: ignore[import-not-found]
+
+    worker_faults.plant_worker_fault()

@@ -215,3 +215,14 @@ def test_identifies_a_subset_of_many_batches():
 def test_checks_against_a_partial_expected_results(expected_results, event, rules):
     violations = check_history([create_submission(), event], {"plain": expected_results})
     assert {violation.rule for violation in violations} == rules
+
+
+def test_checks_the_mean_pair_fidelity():
+    batches = [replace(batch, pair_count=10, infidelity=i + 1) for i, batch in enumerate(BATCHES)]
+    for fidelity, expected_rules in ((0.8, []), (0.9, ["wrong_count"])):
+        events = [
+            create_submission(),
+            create_results(1, [0, 2], row={"mean_pair_fidelity": fidelity}),
+        ]
+        violations = check_history(events, {"plain": ExpectedResults(batches)})
+        assert [violation.rule for violation in violations] == expected_rules

@@ -16,6 +16,7 @@ from faults.session import Session, open_http_client
 from tests.support.cluster import SMALL_SIZE, RunningCluster
 
 SEED = 1
+SHARING_SWEEP = ["default_fidelity", "dephasing", "low_fidelity", "high_fidelity_early_stop"]
 pytestmark = pytest.mark.xdist_group("faults")
 
 
@@ -65,10 +66,16 @@ def test_checker_finds_planted_defect(tmp_path, expected_results_by_name, defect
 
 
 @pytest.mark.parametrize(
-    ("defect", "rule"), [("wrong-reuse", "wrong_digest"), ("repeated-run", "wrong_estimate")]
+    ("defect", "rule", "sweeps"),
+    [
+        ("wrong-reuse", "wrong_digest", [["estimated"], ["state"]]),
+        ("repeated-run", "wrong_estimate", [["estimated"], ["state"]]),
+        ("shared-faults", "wrong_digest", [SHARING_SWEEP]),
+        ("shared-statistics", "wrong_count", [SHARING_SWEEP]),
+    ],
 )
-def test_checker_finds_defect_of_reuse_or_estimates(
-    tmp_path, expected_results_by_name, monkeypatch, defect, rule
+def test_checker_finds_defect_of_reuse_estimates_or_sharing(
+    tmp_path, expected_results_by_name, monkeypatch, defect, rule, sweeps
 ):
     for name, value in build_preload_environment(defect).items():
         monkeypatch.setenv(name, value)
@@ -78,10 +85,10 @@ def test_checker_finds_defect_of_reuse_or_estimates(
         open_http_client(cluster.settings, 60) as http,
     ):
         session, [endpoint] = Session("client", http, history, False), cluster.settings.endpoints
-        for name in ("estimated", "state"):
-            sweep_id = session.call(endpoint, "submit", name, argument=[name]).reply
+        for names in sweeps:
+            sweep_id = session.call(endpoint, "submit", names[0], argument=names).reply
             cluster.client.wait_for_results(sweep_id)
-            session.call(endpoint, "results", name, sweep_id)
+            session.call(endpoint, "results", names[0], sweep_id)
     assert rule in {
         violation.rule
         for violation in build_report(history.events, expected_results_by_name).violations

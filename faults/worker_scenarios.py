@@ -1,0 +1,158 @@
+"""Faults of workers, alone or while the hosts fail too."""
+
+import contextlib
+import json
+import random
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from itertools import takewhile
+
+import httpx
+
+from faults.deployment import has_exited
+from faults.preload.worker_faults import FAULT_VARIABLE, LOG_MARKER, NAME_VARIABLE, REPORT_FAULTS
+from faults.scenario_steps import DIRECTIONS, LOSS_PERCENT, Run, cycle_shuffled
+from faults.session import open_http_client
+from faults.worker_pool import Worker, WorkerPool
+from faults.workload import wait_until
+from qpunet import Client
+from qpunet.worker import protocol
+from qpunet.worker.worker_file import read_worker_file
+
+WORKER_ACTIONS = (
+    "kill",
+    "terminate",
+    "pause",
+    "slow",
+    "expire",
+    "kill children of",
+    "pause children of",
+    "kill every",
+    "revoke",
+    *REPORT_FAULTS,
+)
+"""Each is followed by "worker" in the history. `expire` is a pause that outlasts the session."""
+
+_NETWORK_ACTIONS = (*(f"cut {direction}" for direction in DIRECTIONS), "lose packets of")
+_WORKER_COUNT = 2
+_REFUSED_EXIT_CODE = 3
+
+
+def _is_token_accepted(run: Run, worker: Worker, path: str) -> bool:
+    """Return whether any host serves `GET path` with the credential of `worker`."""
+    headers = {"Authorization": f"Bearer {read_worker_file(worker.worker_file).worker_token}"}
+    if path == "/v1/worker":
+        headers |= {"Connection": "Upgrade", "Upgrade": protocol.UPGRADE_PROTOCOL}
+        headers[protocol.VERSIONS_HEADER] = json.dumps(protocol.collect_versions())
+    with open_http_client(run.deployment.settings, 3) as http:
+        for host in run.deployment.hosts:
+            with (
+                contextlib.suppress(httpx.TransportError),
+                http.stream("GET", host.endpoint + path, headers=headers) as reply,
+            ):
+                if reply.status_code < HTTPStatus.BAD_REQUEST:
+                    return True
+    return False
+
+
+def _revoke_worker(run: Run, pool: WorkerPool, worker: Worker) -> None:
+    wait_until(lambda: _is_token_accepted(run, worker, "/v1/worker"), "no host admits a worker")
+    if _is_token_accepted(run, worker, "/v1/sweeps"):
+        run.history.add_note("violation", "credential", f"{worker.worker_file} lists sweeps")
+    with Client(run.deployment.settings) as client:
+        client.revoke_worker_file(read_worker_file(worker.worker_file).id)
+    if _is_token_accepted(run, worker, "/v1/worker"):
+        run.history.add_note("violation", "credential", f"{worker.worker_file} is not revoked")
+        return
+    exit_code = worker.wait_for_exit()
+    run.require(exit_code == _REFUSED_EXIT_CODE, f"a revoked worker has exit code {exit_code}")
+    pool.workers.remove(worker)
+    pool.add_worker()
+
+
+def _stop_workers(run: Run, pool: WorkerPool, workers: Sequence[Worker], is_killed: bool) -> None:
+    """Only the main processes get the signal. Their descendants must end by themselves."""
+    processes = [process for worker in workers for process in worker.list_processes()]
+    for worker in workers:
+        (worker.process.kill if is_killed else worker.process.terminate)()
+    for worker in workers:
+        exit_code = worker.wait_for_exit()
+        run.require(is_killed or not exit_code, f"a terminated worker has exit code {exit_code}")
+        pool.restart_worker(worker)
+    wait_until(lambda: all(map(has_exited, processes)), "a process outlives its worker")
+
+
+def _run_faulty_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) -> None:
+    """The sweeps must end while the copy is connected. A duplicate also has the worker's name."""
+    name = {NAME_VARIABLE: worker.name} if action == "duplicate" else {}
+    with pool.run_copy(worker, {FAULT_VARIABLE: action} | name) as copy:
+        wait_until(
+            lambda: copy.log_file.read_text().count(LOG_MARKER) > 1,
+            f"the worker of {copy.log_file} gets no work",
+        )
+        run.workload.wait_for_open_sweeps()
+
+
+def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractContextManager[None]:
+    assert run.deployment.network
+    addresses = [host.machine.address for host in run.deployment.hosts]
+    links = [(worker.address, address) for address in addresses if action != "cut inbound"]
+    links += [(address, worker.address) for address in addresses if action != "cut outbound"]
+    percent = 100 if action.startswith("cut") else LOSS_PERCENT
+    return run.deployment.network.drop_packets(links, percent)
+
+
+def _inject_fault(run: Run, pool: WorkerPool, action: str, generator: random.Random) -> None:
+    worker, injector = pool.find_busy_worker(), run.injector
+    processes, duration_s = worker.list_processes(), generator.uniform(0.5, 5)
+
+    def wait_for_expiry() -> None:
+        wait_until(lambda: worker not in pool.read_lease_counts(), "a session does not expire")
+        run.workload.wait_for_open_sweeps()
+
+    if action in ("pause", "slow"):
+        with injector.disturb_processes(action, "worker", processes):
+            time.sleep(duration_s)
+    elif action in ("kill children of", "pause children of"):
+        with injector.disturb_processes(action.split()[0], "children of worker", processes[1:]):
+            run.workload.wait_for_open_sweeps()
+    else:
+        with injector.record_fault(f"{action} worker", worker.name):
+            if action == "expire":
+                with injector.suspend_processes(processes):
+                    wait_for_expiry()
+            elif action in _NETWORK_ACTIONS:
+                with _cut_worker(run, worker, action):
+                    wait_for_expiry() if action.startswith("cut") else time.sleep(duration_s)
+            elif action == "revoke":
+                _revoke_worker(run, pool, worker)
+            elif action in REPORT_FAULTS:
+                _run_faulty_copy(run, pool, worker, action)
+            else:
+                workers = list(pool.workers) if action == "kill every" else [worker]
+                _stop_workers(run, pool, workers, is_killed=action != "terminate")
+
+
+def inject_worker_faults(run: Run, actions: Iterable[str] = WORKER_ACTIONS) -> None:
+    """Start workers, and apply each of `actions` to one that has a lease. No other may exit."""
+    pool, generator = WorkerPool(run.deployment), run.create_generator("worker durations")
+    for _ in range(_WORKER_COUNT):
+        pool.add_worker()
+    for action in actions:
+        _inject_fault(run, pool, action, generator)
+        for worker in list(pool.workers):
+            exit_code = worker.process.poll()
+            if not run.require(exit_code is None, f"{worker.log_file}: exit code {exit_code}"):
+                pool.restart_worker(worker)
+
+
+def add_worker_faults(disturb_hosts: Callable[[Run], None], run: Run) -> None:
+    """Inject random faults of workers for as long as `disturb_hosts` runs."""
+    kinds = WORKER_ACTIONS + (_NETWORK_ACTIONS * 2 if run.deployment.network else ())
+    actions = cycle_shuffled(run.create_generator("workers"), kinds)
+    with ThreadPoolExecutor(1) as executor:
+        host_faults = executor.submit(disturb_hosts, run)
+        inject_worker_faults(run, takewhile(lambda _: not host_faults.done(), actions))
+        host_faults.result()
