@@ -1,4 +1,4 @@
-"""Puts a group's traffic on a new local cluster through the public client, and checks every answer.
+"""Puts a group's traffic on a cluster through the public client, and checks every answer.
 
 Each user keeps a large sweep queued and watches it. With Zipf weights, users also read results, run
 small and large jobs, and submit and cancel further large sweeps, while guests wait for the first
@@ -7,6 +7,7 @@ gives exit code 1.
 
     python -m benchmarks.traffic.load --phases healthy follower leader
     python -m benchmarks.traffic.load --distance 5 --seconds 3600 --recompute-seconds 120  # a soak
+    python -m benchmarks.traffic.load --client-file client.toml --topology grid
 """
 
 import argparse
@@ -64,10 +65,10 @@ def run_phases(monitor: ClusterMonitor, start_s: float, options: argparse.Namesp
     for time_s, phase in zip(boundaries + options.seconds / 3, options.phases, strict=False):
         if phase != "healthy":
             steps.append((time_s, lambda phase=phase: monitor.kill_host(phase == "leader")))
-    for interval_s, action in [
-        (_POLL_INTERVAL_S, monitor.poll_charges),
-        (options.sample_seconds, monitor.print_resources),
-    ]:
+    periodic_actions = [(_POLL_INTERVAL_S, monitor.poll_charges)]
+    if not options.client_file:
+        periodic_actions.append((options.sample_seconds, monitor.print_resources))
+    for interval_s, action in periodic_actions:
         steps += [(t, action) for t in np.arange(start_s + 0.5, boundaries[-1], interval_s)]
     for time_s, action in sorted(steps, key=lambda step: step[0]):
         sleep_until(time_s)
@@ -80,19 +81,20 @@ def format_spread(seconds: list[float]) -> str:
     return f"{low:.0f} to {high:.0f} s ({high / low - 1 if low else math.inf:.1%} apart)"
 
 
-def print_usage(name: str, first: Usage, last: Usage, user_count: int) -> None:
-    users = [f"user-{index}" for index in range(user_count)]
+def print_usage(name: str, first: Usage, last: Usage, options: argparse.Namespace) -> None:
+    users = [f"user-{index}" for index in range(options.users)]
     charged = last.charged_seconds - first.charged_seconds
     batches = last.batch_seconds - first.batch_seconds
     seconds = last.time_s - first.time_s
-    core_seconds = seconds * count_cores()
+    core_seconds = seconds * (options.cores or count_cores())
+    idle_fraction = (last.idle_seconds - first.idle_seconds) / seconds / count_cores()
     print(
         f"{name}, {seconds:.0f} s: users' CPU time {format_spread([charged[u] for u in users])}, "
         f"in batches {format_spread([batches[u] for u in users])}; "
         f"{(last.shot_count - first.shot_count) / seconds:,.0f} shots/s; cores "
         f"{batches.total() / core_seconds:.0%} in those batches, "
         f"{charged.total() / core_seconds:.0%} charged, "
-        f"{(last.idle_seconds - first.idle_seconds) / core_seconds:.0%} idle"
+        f"this machine {idle_fraction:.0%} idle"
     )
 
 
@@ -110,10 +112,10 @@ def print_report(
 ) -> None:
     print("latencies in seconds: p50 p95 p99 max")
     for phase, first, last in zip(options.phases, usages, usages[1:], strict=False):
-        print_usage(phase, first, last, options.users)
+        print_usage(phase, first, last, options)
         print_latencies(groups, first.time_s, last.time_s)
     if len(options.phases) > 1:
-        print_usage("all phases", usages[0], usages[-1], options.users)
+        print_usage("all phases", usages[0], usages[-1], options)
 
 
 def run_load(
@@ -124,7 +126,13 @@ def run_load(
     start_s = time.monotonic() + options.warm_up_seconds
     end_s = start_s + options.seconds * len(options.phases)
     traffic = Traffic(
-        options.seed, options.distance, options.shots, options.sweep_size, start_s, end_s
+        options.seed,
+        options.distance,
+        options.shots,
+        options.sweep_size,
+        start_s,
+        end_s,
+        options.topology,
     )
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(len(accounts), context) as pool, context.Manager() as manager:
@@ -165,7 +173,12 @@ def parse_options() -> argparse.Namespace:
     add("--defect", choices=DEFECT_NAMES, help="plant a defect that the checker must find")
     add("--cores", type=int)
     add("--seed", type=int, default=0)
-    return parser.parse_args()
+    add("--topology", help="the network.topology of all but the small jobs")
+    add("--client-file", type=Path, help="of an empty cluster, instead of a new local one")
+    options = parser.parse_args()
+    if options.client_file and set(options.phases) != {"healthy"}:
+        parser.error("--phases cannot kill the hosts of --client-file; kill them by other means")
+    return options
 
 
 def main() -> None:
@@ -175,10 +188,12 @@ def main() -> None:
         if options.defect:
             os.environ.update(build_preload_environment(options.defect))
         try:
-            with Client(launcher.start_local_cluster(directory, size)) as client:
+            settings = options.client_file or launcher.start_local_cluster(directory, size)
+            with Client(settings) as client:
                 calls, traffic = run_load(client, directory, options)
         finally:
-            launcher.stop_local_cluster(directory)
+            if not options.client_file:
+                launcher.stop_local_cluster(directory)
     violations = check_calls(calls, traffic, options.recompute_seconds)
     for violation in violations[:_SHOWN_VIOLATION_COUNT]:
         print(f"{violation.rule}: {violation.message}")

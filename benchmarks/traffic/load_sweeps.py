@@ -33,7 +33,12 @@ def _build_sweep(
 
 
 def create_sweep(
-    distance: int, shots: int, configuration_count: int = 1, name: str = "", seed: object = None
+    distance: int,
+    shots: int,
+    configuration_count: int = 1,
+    name: str = "",
+    seed: object = None,
+    overrides: dict | None = None,
 ) -> Sweep:
     """Return a sweep with the default plan options, which take longest to compile."""
     fidelities = _REFERENCE_AXES["link.fidelity"]
@@ -43,18 +48,21 @@ def create_sweep(
             "network.qpu_count": qpu_count + index // len(fidelities) % 5,
             "link.fidelity": fidelities[index % len(fidelities)],
             "seed": index,
+            **(overrides or {}),
         }
         for index in range(configuration_count)
     ]
     return _build_sweep(name or "sweep", distance, shots, cases, random.Random(seed))
 
 
-def create_reference_sweep(distance: int, shots: int, configuration_count: int, name: str) -> Sweep:
+def create_reference_sweep(
+    distance: int, shots: int, configuration_count: int, name: str, overrides: dict | None = None
+) -> Sweep:
     """Return some of the reference sweep's configurations. `name` seeds their order and noise."""
     generator = random.Random(name)
     products = list(itertools.product(*_REFERENCE_AXES.values()))
     cases = [
-        dict(zip(_REFERENCE_AXES, values, strict=True))
+        dict(zip(_REFERENCE_AXES, values, strict=True)) | (overrides or {})
         for values in generator.sample(products, configuration_count)
     ]
     for case in cases:

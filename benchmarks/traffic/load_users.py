@@ -10,6 +10,7 @@ import random
 import sys
 import threading
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -37,17 +38,27 @@ class Traffic:
     sweep_size: int
     start_s: float
     end_s: float
+    topology: str | None = None
 
     def get_shots(self, name: str) -> int:
         """Return the shots of each configuration of the sweep `name`."""
         return _SMALL_SHOTS if name.endswith("small") else self.shots
 
     def create_sweep(self, name: str) -> Sweep:
-        """Return the sweep `name`. Its last word is its kind: sweep, reference or small."""
+        """Return the sweep `name`. Its last word is its kind: sweep, reference, planned or small.
+
+        All planned jobs are one reference configuration with different seeds.
+        """
+        overrides: dict[str, object] = {"network.topology": self.topology} if self.topology else {}
         if name.endswith("sweep"):
-            return create_reference_sweep(self.distance, self.shots, self.sweep_size, name)
-        distance = _SMALL_DISTANCE if name.endswith("small") else self.distance
-        return create_sweep(distance, self.get_shots(name), name=name, seed=name)
+            return create_reference_sweep(
+                self.distance, self.shots, self.sweep_size, name, overrides
+            )
+        if name.endswith("small"):
+            return create_sweep(_SMALL_DISTANCE, _SMALL_SHOTS, name=name, seed=name)
+        overrides["seed"] = zlib.crc32(name.encode())
+        noise_seed = self.seed if name.endswith("planned") else name
+        return create_sweep(self.distance, self.shots, 1, name, noise_seed, overrides)
 
 
 class Account(NamedTuple):
@@ -92,7 +103,11 @@ class User:
                 (self._run_small_job, 0.5),
                 (self._add_reference_job, 0.1),
             ]
-        return [(self._run_small_job, 1), (self._start_reference_job, 0.15)]
+        return [
+            (self._run_small_job, 1),
+            (self._start_reference_job, 0.15),
+            (self.start_planned_job, 0.15),
+        ]
 
     def iterate_arrivals(self) -> Iterator[tuple[float, Callable[[float], None]]]:
         """Yield the time and the action of every arrival."""
@@ -168,6 +183,10 @@ class User:
     def _start_reference_job(self, arrival_s: float) -> None:
         self.client.cancel(self._wait_for_first_result("reference", arrival_s))
 
+    def start_planned_job(self, arrival_s: float) -> None:
+        """Wait for a first result. After the first such job, the cluster has the plan."""
+        self.client.cancel(self._wait_for_first_result("planned", arrival_s))
+
 
 def sleep_until(time_s: float) -> None:
     """Return once `time.monotonic()` has reached `time_s`."""
@@ -187,6 +206,8 @@ def run_users(
     gc.freeze()
     with ThreadPoolExecutor(_MAX_OPEN_REQUEST_COUNT) as pool:
         futures = [pool.submit(user.watch_backlog) for user in owners]
+        if not owners:
+            futures.append(pool.submit(users[0].start_planned_job, time.monotonic()))
         for time_s, action in sorted(arrivals, key=lambda arrival: arrival[0]):
             sleep_until(time_s)
             futures.append(pool.submit(action, time_s))
