@@ -91,15 +91,6 @@ def test_the_calls_for_each_batch_do_not_grow_with_the_machines():
     assert count_calls(500) < 1.1 * count_calls(50)
 
 
-def test_a_machine_compiles_no_more_members_than_fit_in_its_memory():
-    simulation = Simulation(hosts_per_machine=1, core_count=1)
-    jobs = simulation.submit_jobs(create_family([20] * 6, batch_bytes=40))
-    simulation.run(40)
-    assert sum(job.has_plan for job in jobs) == 2
-    simulation.run_until_idle(timeout=300)
-    assert all(job.finished_at for job in jobs)
-
-
 @pytest.mark.parametrize("user_count", [1, 8])
 def test_short_lived_workers_compile_few_programs(user_count):
     simulation = Simulation(machine_count=0)

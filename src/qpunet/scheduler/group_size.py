@@ -43,13 +43,11 @@ def needs_another_member(machine: Machine, family: Family, lifetime_s: float) ->
 
     A group of n spends the fraction `link_fraction / n` of its time on timelines. When the machine
     leaves, n compilations and half of n batches are lost. The group grows while that lowers the
-    sum of both, and while its batches fit in memory together.
+    sum of both.
     """
     works = [w for w in family.works if w in machine.held and w.find_pending_batch() is not None]
     if (count := len(works)) == 0:
         return True
-    if (count + 1) * machine.held[works[0]].memory_bytes > machine.memory_bytes:
-        return False
     batch_seconds = sum(work.batch_seconds for work in works) / count
     lost_seconds = family.sweep.estimate_compile_seconds() + batch_seconds / 2
     link_fraction = works[0].link_seconds / max(batch_seconds, 1e-9)
