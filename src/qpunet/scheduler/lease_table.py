@@ -75,6 +75,8 @@ class LeaseTable:
             assignment, executor, sweep, works, load, memory_bytes, seconds, user_count, now, now
         )
         lease.slot_fraction = fraction
+        if memory_bytes:
+            lease.max_resident_count = machine.held[works[0]].target_count * machine.runner_count
         executor.leases[assignment.lease_id] = lease
         self._count_lease(lease, 1)
         if lease.is_compilation:
@@ -178,7 +180,8 @@ class LeaseTable:
         machine.load += change * lease.member_load
         if machine.load < 1e-9:
             machine.load = 0.0
-        machine.used_bytes += change * lease.member_bytes
+        old_count, new_count = (min(n, lease.max_resident_count) for n in (count - change, count))
+        machine.used_bytes += (new_count - old_count) * lease.member_bytes
         if lease.is_compilation:
             machine.compile_count += lease_change * lease.slot_fraction
             lease.executor.compile_count += lease_change

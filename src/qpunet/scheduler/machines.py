@@ -58,6 +58,7 @@ class ActiveLease:
     Attributes:
         works: those of its members that the queue had at the start.
         member_load, member_bytes: what each running member takes of the machine.
+        max_resident_count: at most this many members hold `member_bytes` at once.
         expected_seconds: its estimated CPU time.
         user_count: the number of users at the start.
         slot_fraction: the part of a compile slot that a compilation takes.
@@ -78,6 +79,7 @@ class ActiveLease:
     started_at: float
     progressed_at: float
     slot_fraction: float = 1.0
+    max_resident_count: int = 1
     running_count: int = 0
     cpu_seconds: float = 0.0
     charged_seconds: float = 0.0
