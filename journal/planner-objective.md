@@ -75,7 +75,7 @@ can rank them below their own start. On 25 unseen cases with hyperedges, that co
 ### No count of faults suits every code
 
 Correlation of the logarithms of a count and of the sampled rate, over 11 to 16 plans a case.
-`experiments/fault_count_objectives.py` repeats this on two other networks.
+`experiments/fault_count_objectives.py` in commit e535cc0 repeats this on two other networks.
 
 | Count | Four bicycle cases | Two transversal CNOTs, d = 5 | Colour code, d = 7 |
 |---|---|---|---|

@@ -1,6 +1,7 @@
 # One search for the planner
 
 This replaces the strategies and schedules of `refinement.md`, whose levels and annealer remain.
+`planner-scatter.md` later changed the rungs, and took up the open points below.
 Figures are single runs on a loaded machine, and values of the objective unless called sampled.
 
 ## Problem
@@ -79,7 +80,7 @@ A periodic circuit is planned on its last 8 repetitions. A new reference plan, b
 tilings with 146 million units of work each gave 19,170 to 19,764. No general change that was tried reaches 19,000.
 
 Equal tiles cut through rows of the lattice, and all 79 spare slots go to the last QPUs. Spreading them over all
-40 QPUs gave 19,492. Choosing the sizes by dynamic programming (`experiments/unequal_tiles.py`) starts at 19,818
+40 QPUs gave 19,492. Choosing the sizes by dynamic programming (`experiments/unequal_tiles.py` in commit e535cc0) starts at 19,818
 instead of 20,358, but refines only to 19,386 instead of 19,439. That does not pay for its code. In both, the
 first rung makes nearly all the gain: annealing straightens borders, and cannot change the tiles' arrangement.
 

@@ -94,7 +94,7 @@ def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0)
     sections = {
         "network": {"qpu_count": 16},
-        "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
+        "plan": {"partition": "tiles", "remote_gate": "gate", "packing": "none"},
     }
     plan = compile_text(text, sections).plan
     ratios = []

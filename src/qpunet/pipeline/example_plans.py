@@ -9,9 +9,13 @@ EXAMPLE_CIRCUIT: dict[str, Any] = {
     "noise": 1e-3,
 }
 EXAMPLE_SETTINGS = tuple(
-    {"circuit": EXAMPLE_CIRCUIT | circuit, "network": network, "plan": {"effort": 0.1}}
-    for circuit, network in (
-        ({}, {"qpu_count": 2}),
-        ({"generator": "color_code:memory_xyz"}, {"qpu_count": 3, "topology": "line"}),
+    {
+        "circuit": EXAMPLE_CIRCUIT | {"generator": generator},
+        "network": {"qpu_count": 3, "topology": "line"},
+        "plan": {"partition": partition, "remote_gate": remote_gate, "effort": 0.1},
+    }
+    for generator, partition, remote_gate in (
+        ("repetition_code:memory", "tiles", "state"),
+        ("color_code:memory_xyz", "graph", "gate"),
     )
 )

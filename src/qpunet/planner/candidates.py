@@ -192,7 +192,7 @@ class CandidateBuilder:
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self._build_costs(problem, candidate)
+        costs = self._build_costs(problem, candidate, candidate.timing.round_values())
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
@@ -305,7 +305,7 @@ class CandidateBuilder:
             self._links[key] = _Links(hardware, network, tabulate_routes(hardware, network))
         return self._links[key]
 
-    def _build_costs(self, problem: Problem, candidate: Candidate) -> CostModel:
+    def _build_costs(self, problem: Problem, candidate: Candidate, timing: Timing) -> CostModel:
         hardware, _, routes = self._get_links(candidate.purification)
         qubit_count, faults = problem.planning.circuit.qubit_count, problem.faults
         # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
@@ -313,12 +313,12 @@ class CandidateBuilder:
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            faults, hardware, routes, self._options.objective, candidate.timing, qubit_count, weight
+            faults, hardware, routes, self._options.objective, timing, qubit_count, weight
         )
 
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:
         """Return the cost model of a candidate, and the resources that it uses."""
         problem = self.problem.sort_products(candidate.solution.placement)
-        costs = self._build_costs(problem, candidate)
+        costs = self._build_costs(problem, candidate, candidate.timing)
         nets, entries, _ = problem.pin_nets
         return costs, costs.create_usage(entries, nets, np.concatenate(candidate.solution))

@@ -35,6 +35,10 @@ class Timing(NamedTuple):
     local_s: float = 0.0
     load_factor: float = 1.0
 
+    def round_values(self) -> "Timing":
+        """Keep three significant bits, so that a pilot's noise does not redirect annealing."""
+        return Timing(*(math.ldexp(round(8 * x) / 8, power) for x, power in map(math.frexp, self)))
+
 
 def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
     """Return the `ROUTE` between each two QPUs."""
