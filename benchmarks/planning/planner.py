@@ -148,7 +148,12 @@ def judge_ebits(outcome: Outcome) -> Verdict:
 def judge_speed(outcome: Outcome) -> Verdict:
     """A new plan with its programs: 15 s at reference size, 5 minutes and 8 GiB at ten times."""
     result = outcome.variants[DEFAULT]
-    cells = {"seconds": result.planning_s, "target": outcome.target, "GiB": result.peak_gibibytes}
+    cells = {
+        "wall seconds": result.wall_s,
+        "seconds": result.planning_s,
+        "target": outcome.target,
+        "GiB": result.peak_gibibytes,
+    }
     return Verdict(result.planning_s <= outcome.target and result.peak_gibibytes <= 8, cells, {})
 
 
@@ -207,7 +212,7 @@ def measure_cases(benchmark: Benchmark, options: argparse.Namespace) -> list[Out
     outcomes = []
     with ProcessPoolExecutor(options.workers, initializer=load_kernels) as pool:
         futures = {
-            pool.submit(measure_case, _select_variants(case, options), limits): (
+            pool.submit(measure_case, _select_variants(case, options), limits, options.threads): (
                 index,
                 case.name,
                 case.target,
@@ -280,6 +285,7 @@ def main() -> None:
     add("--max-errors", type=int, default=1000, help="for each plan and basis")
     add("--max-seconds", type=float, default=10, help="for each plan and basis")
     add("--workers", type=int, default=3)
+    add("--threads", type=int, default=1, help="for each plan")
     add("--save", type=Path, help="write the measurements to this JSON file")
     add("--load", nargs="+", type=Path, help="report saved measurements")
     options = parser.parse_args()

@@ -103,6 +103,7 @@ class Measurement(NamedTuple):
     planning_s: float
     peak_gibibytes: float
     objective: float
+    wall_s: float = 0
 
     @property
     def rate(self) -> Rate:
@@ -110,14 +111,16 @@ class Measurement(NamedTuple):
 
 
 def compile_text(
-    text: str, *layers: Sections, cache_directory: Path | None = None
+    text: str, *layers: Sections, cache_directory: Path | None = None, thread_count: int = 1
 ) -> CompiledConfiguration:
     """Plan `text`. Later `layers` of sweep-file sections override single keys of earlier ones."""
     settings: Sections = {"circuit": {"digest": hash_circuit_text(text), "name": "benchmark"}}
     for layer in layers:
         for name, value in layer.items():
             settings[name] = settings.get(name, {}) | value if isinstance(value, dict) else value
-    return compile_configuration(Configuration.model_validate(settings), text, cache_directory)
+    return compile_configuration(
+        Configuration.model_validate(settings), text, cache_directory, thread_count=thread_count
+    )
 
 
 def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limits) -> Rate | None:
@@ -196,7 +199,7 @@ def _compile_earlier_plan(text: str, sections: Sections, command: str) -> Compil
     )
 
 
-def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
+def measure_case(case: Case, limits: Limits, thread_count: int = 1) -> dict[str, Measurement]:
     """Return the measurement of each variant that is not refused."""
     results: dict[str, Measurement] = {}
     rates_by_digest: dict[str, Rate] = {}
@@ -204,11 +207,19 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
 
     def measure_basis(name: str, text: str, measured: list[Measurement]) -> Measurement:
         sections = partitions.get(text, {}) if name == OWN_PARTITION else case.variants[name]
-        start = time.process_time()
+        start, wall_start = time.process_time(), time.monotonic()
         if name == EARLIER:
             compiled = _compile_earlier_plan(text, case.sections, sections["command"])
         else:
-            compiled = compile_text(text, case.sections, sections, cache_directory=Path(cache_name))
+            compiled = compile_text(
+                text,
+                case.sections,
+                sections,
+                cache_directory=Path(cache_name),
+                thread_count=thread_count,
+            )
+        compiled.build_outputs()
+        wall_s = time.monotonic() - wall_start
         digest, summary = compiled.program_digest, compiled.summary
         planning_s, pilot, rates = time.process_time() - start, compiled.plan.evaluation.pilot, []
         peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
@@ -227,7 +238,8 @@ def measure_case(case: Case, limits: Limits) -> dict[str, Measurement]:
             float(pilot.mean_duration_s),
             planning_s,
             peak,
-            summary["alternatives"][0]["objective"] or 0.0,
+            next((row["objective"] or 0.0 for row in summary["alternatives"]), 0.0),
+            wall_s,
         )
 
     with tempfile.TemporaryDirectory() as cache_name:
