@@ -69,7 +69,8 @@ was rejected: shots that were solved later had up to 16 after one leg, and hopel
 | Legs of 60 iterations | More errors than legs of 15 at equal work |
 
 No OSD follows a failure. On Golay, Hamming, concatenated Steane and product codes, where short cycles were
-expected to need it, the ensemble had 38 errors in all and `bposd` 67.
+expected to need it, the ensemble had 38 errors in all and `bposd` 67. That conclusion was wrong at low noise:
+see [error-floor.md](error-floor.md).
 
 ## The libraries
 

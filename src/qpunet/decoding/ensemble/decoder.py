@@ -59,7 +59,7 @@ class BpEnsemble:
 @kernel
 def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Array) -> None:
     """Add the faults of `sector` to `solutions`, which has one solution a shot."""
-    small_cluster = cluster = allocate_cluster(sector, _LANE_CLUSTER_CAPACITY)
+    cluster = allocate_cluster(sector, _LANE_CLUSTER_CAPACITY)
     for start in range(0, len(syndromes), LANES):
         end = min(start + LANES, len(syndromes))
         load_shots(sector, lanes, syndromes, solutions, start, end)
@@ -72,7 +72,7 @@ def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Arr
                 if ready_lanes >> lane & 1:
                     toggle_faults(sector, lanes, lane, solutions[start + lane])
                 if (ready_lanes ^ solved_lanes) >> lane & 1:
-                    cluster = _remove_violations(
+                    _remove_violations(
                         sector, lanes, lane, cluster, solutions[start + lane]
                     )
             unsolved_lanes ^= ready_lanes
@@ -81,20 +81,19 @@ def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Arr
         for shot in range(start, end):
             if unsolved_lanes >> shot - start & 1:
                 load_shots(sector, lanes, syndromes, solutions, shot, shot + 1)
-                _run_ensemble(sector, lanes, small_cluster, solutions[shot])
+                _run_ensemble(sector, lanes, cluster, solutions[shot])
                 for row, record in enumerate(lanes.forest):
                     lanes.violations[row * LANES] = -record["is_violated"]
-                cluster = _remove_violations(sector, lanes, 0, cluster, solutions[shot])
+                _remove_violations(sector, lanes, 0, cluster, solutions[shot])
 
 
 @kernel
 def _remove_violations(
     sector: Sector, lanes: Lanes, lane: int, cluster: Cluster, solution: Array
-) -> Cluster:
-    """Complete `solution` at any cost. Return `cluster`, or the larger one that this took."""
+) -> None:
+    """Complete `solution`, in a larger cluster where `cluster` does not suffice."""
     while not complete_solution(sector, lanes, lane, cluster, solution):
-        cluster = allocate_cluster(sector, 2 * len(cluster.rows))
-    return cluster
+        cluster = allocate_cluster(sector, min(8 * len(cluster.rows), 2 * len(sector.nodes)))
 
 
 @leaf_kernel

@@ -17,8 +17,8 @@ MAX_MEMORY = 4095
 _MAX_MESSAGE_SUM = 20_000
 """With `graph.MAX_WEIGHT`, these two bounds keep every marginal within int16."""
 
-_SOLUTION_WORK = 1 << 14
-_SOLUTION_COUNT_RANGE = (5, 32)
+_SOLUTION_WORK = 1 << 13
+_SOLUTION_COUNT_RANGE = (4, 32)
 """`stop_nconv = "auto"` divides the work by the entries, so small sectors get more."""
 
 _FOREST_NODE = np.dtype([("cost", "i8"), ("parent", "i4"), ("is_violated", "i4")])
