@@ -27,11 +27,11 @@ def _align_size(size: int) -> int:
 def pack_arrays(arrays: ArrayBundle) -> bytes:
     """Serialize `arrays`: magic, header length, JSON header, then 64-byte-aligned C-order data."""
     header = []
-    chunks: list[bytes] = []
+    chunks: list[bytes | memoryview] = []
     offset = 0
     for name, array in sorted(arrays.items()):
         header.append([name, dtype_to_descr(array.dtype), array.shape, offset])
-        chunks += [array.tobytes(), bytes(-array.nbytes % _ALIGNMENT)]
+        chunks += [array.ravel().view(np.uint8).data, bytes(-array.nbytes % _ALIGNMENT)]
         offset += _align_size(array.nbytes)
     text = json.dumps(header).encode()
     text = text.ljust(_align_size(_PREFIX_SIZE + len(text)) - _PREFIX_SIZE)

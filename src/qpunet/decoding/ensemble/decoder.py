@@ -72,9 +72,7 @@ def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Arr
                 if ready_lanes >> lane & 1:
                     toggle_faults(sector, lanes, lane, solutions[start + lane])
                 if (ready_lanes ^ solved_lanes) >> lane & 1:
-                    _remove_violations(
-                        sector, lanes, lane, cluster, solutions[start + lane]
-                    )
+                    _remove_violations(sector, lanes, lane, cluster, solutions[start + lane])
             unsolved_lanes ^= ready_lanes
             if not unsolved_lanes:
                 break

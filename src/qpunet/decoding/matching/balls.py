@@ -12,12 +12,12 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.decoding.matching.candidates import add_edge
-from qpunet.decoding.matching.paths import ARC, INFINITE_PATH, LABEL_BITS
+from qpunet.decoding.matching.paths import ARC, INFINITE_PATH
+from qpunet.decoding.matching.paths import LABEL_MASK as LABEL_MASK
 from qpunet.decoding.matching.state import LOW_HALF, State, get_length
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 
-LABEL_MASK = (1 << LABEL_BITS) - 1
 _REMOVED, _NOT_FOUND = -1, (1 << 31) - 1
 _LEVEL_COUNT = 26
 

@@ -21,7 +21,7 @@ MAX_EDGE_WEIGHT = (1 << 12) - 1
 INFINITE_DISTANCE = (1 << (30 - LABEL_BITS)) - 1
 INFINITE_PATH = INFINITE_DISTANCE << LABEL_BITS
 NO_NODE = -1
-_LABEL_MASK = (1 << LABEL_BITS) - 1
+LABEL_MASK = (1 << LABEL_BITS) - 1
 
 ARC = np.dtype([("target", "i4"), ("path", "i4")])
 _QUEUE_ENTRY = np.dtype([("node", "i4"), ("bucket", "i4"), ("next", "i4")])
@@ -62,9 +62,10 @@ def allocate_search(graph: Graph) -> PathSearch:
 
 
 @inline_int64_kernel
-def _join_paths(first: int, second: int) -> int:
+def join_paths(first: int, second: int) -> int:
+    """Return the path along both. `first` may be a vector."""
     label = (first ^ second) & PARITY_MASK | (first | second) & OTHER_OBSERVABLES
-    return (first & ~_LABEL_MASK) + (second & ~_LABEL_MASK) | label
+    return (first & ~LABEL_MASK) + (second & ~LABEL_MASK) | label
 
 
 @inline_int64_kernel
@@ -87,12 +88,12 @@ def _relax_arcs(graph: Graph, search: PathSearch, node: int, path: int, pushed_c
         arc = graph.arcs[index]
         search.shorter_arcs[shorter_count] = index
         # With the largest label, a path compares less only if its distance does.
-        shorter_count += (path | _LABEL_MASK) + (arc.path & ~_LABEL_MASK) < search.paths[arc.target]
+        shorter_count += (path | LABEL_MASK) + (arc.path & ~LABEL_MASK) < search.paths[arc.target]
     for position in range(shorter_count):
         index = search.shorter_arcs[position]
         target = graph.arcs[index].target
         pushed_count += 1
-        _push_node(search, pushed_count, target, _join_paths(path, graph.arcs[index].path))
+        _push_node(search, pushed_count, target, join_paths(path, graph.arcs[index].path))
         search.parent_arcs[target] = index
         prefetch(graph.arcs, graph.arc_offsets[target])
         prefetch(graph.arcs, graph.arc_offsets[target + 1] - 1)

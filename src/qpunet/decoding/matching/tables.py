@@ -7,11 +7,21 @@ The *reach* of a row is the distance of the first neighbour after it. Any two no
 than the near reach of either one appear in a near row, usually that of the lower node alone.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.matching.group_search import (
+    MAX_RADIUS,
+    GroupSearch,
+    allocate_group_search,
+    clear_group,
+    list_nearest,
+    search_group,
+    start_group,
+)
 from qpunet.decoding.matching.paths import (
     ARC,
     INFINITE_PATH,
@@ -28,7 +38,8 @@ from qpunet.decoding.matching.paths import (
 from qpunet.errors import QpunetError
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.intrinsics import get_pointers
-from qpunet.kernels.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.simd import allocate_aligned
 
 FORMAT_VERSION = 1
 ROW_SIZE = 14
@@ -45,8 +56,8 @@ _ROW = np.dtype(
         ("column_mask", "u2"),  # a bit for each column in use
     ]
 )
+_NEAR_SEARCH_COUNT = 3 * ROW_SIZE
 _MAX_ROW_OFFSET = np.iinfo(np.int16).max
-_MAX_ROW_PATH = np.iinfo(np.uint16).max
 
 
 class Tables(NamedTuple):
@@ -64,7 +75,9 @@ class Tables(NamedTuple):
 class _Arrays(NamedTuple):
     graph: Graph
     search: PathSearch
+    group: GroupSearch
     tables: Tables
+    reaches: Array  # uint16[nodes]: of the near rows, or 0 until they are filled
 
 
 def build_matching_tables(
@@ -97,15 +110,17 @@ def build_matching_tables(
         detector_count, edge_nodes, edge_weights << LABEL_BITS | _label_edges(edge_observables)
     )
     tables = Tables(
-        near_rows=np.zeros(detector_count, _ROW),
-        far_rows=np.zeros((level_count, detector_count, ROWS_PER_LEVEL), _ROW),
+        near_rows=_allocate_rows(detector_count),
+        far_rows=_allocate_rows(level_count, detector_count, ROWS_PER_LEVEL),
         boundary_arcs=np.zeros(detector_count, np.int32),
         arc_edges=arc_edges,
         edge_nodes=edge_nodes,
         edge_weights=edge_weights,
         edge_observables=edge_observables,
     )
-    _fill_tables(_Arrays(graph, allocate_search(graph), tables), detector_count, level_count)
+    searches = allocate_search(graph), allocate_group_search(graph)
+    reaches = np.zeros(detector_count, np.uint16)
+    _fill_tables(_Arrays(graph, *searches, tables, reaches), detector_count, level_count)
     arrays = {**graph._asdict(), **tables._asdict(), "matching_version": np.array([FORMAT_VERSION])}
     # Rows are stored as bytes, because the array format has no subarray fields.
     return {name: a.view(np.uint8) if a.dtype == _ROW else a for name, a in arrays.items()}
@@ -124,6 +139,12 @@ def check_range(name: str, values: Array, low: int, high: int) -> None:
     """Raise `ValueError` unless every one of `values` is from `low` to `high`."""
     if len(invalid := values[(values < low) | (values > high)]):
         raise ValueError(f"{name} contains {invalid[0]}, expected {low} to {high}")
+
+
+def _allocate_rows(*shape: int) -> Array:
+    rows = allocate_aligned(math.prod(shape) * _ROW.itemsize, np.uint8)
+    rows[:] = 0
+    return rows.view(_ROW).reshape(shape)
 
 
 def _select_edges(node_count: int, edge_nodes: Array, edge_weights: Array) -> Array:
@@ -157,55 +178,83 @@ def _build_graph(node_count: int, edge_nodes: Array, edge_paths: Array) -> tuple
 
 @int64_kernel
 def count_tabulated_nodes(level_count: int) -> int:
-    """Return how many neighbours are searched to fill a node's rows, which omit some."""
+    """Return the most neighbours that fill a node's rows, which omit some."""
     return (2 + ROWS_PER_LEVEL * level_count) * ROW_SIZE + 16
 
 
-@int64_kernel
+@inline_int64_kernel
 def _fill_row(
-    row: Any, near_rows: Any, node: int, results: Any, cursor: int, count: int, max_count: int
+    row: Any, reaches: Array, node: int, results: Any, cursor: int, count: int, limit: int
 ) -> int:
     """Fill `row` from `results[cursor:count]`, and return the first index that it does not cover.
 
-    The last of `max_count` results only bounds the reach. A neighbour that does not fit in 16
-    bits ends the node's rows, and the matcher then searches the graph instead.
+    The results have every path below `limit`. A neighbour whose offset does not fit in 16 bits
+    ends the node's rows, and the matcher then searches the graph instead.
     """
-    keep_code_compact()
     size = 0
-    reach = _MAX_ROW_PATH >> LABEL_BITS
     while cursor < count:
         target, path = results[cursor].target, results[cursor].path
-        is_covered = target < node and path >> LABEL_BITS < near_rows[target].reach
-        has_room = size < ROW_SIZE and abs(target - node) <= _MAX_ROW_OFFSET
-        if path > _MAX_ROW_PATH or cursor == max_count - 1 or not (is_covered or has_room):
-            reach = min(reach, path >> LABEL_BITS)
-            break
-        if not is_covered:
+        if path >> LABEL_BITS >= reaches[target]:
+            if (
+                size == ROW_SIZE
+                or path >> LABEL_BITS >= MAX_RADIUS
+                or abs(target - node) > _MAX_ROW_OFFSET
+            ):
+                limit = path
+                break
             row.offsets[size] = target - node
             row.paths[size] = path
             size += 1
         cursor += 1
-    row.reach = reach
+    row.reach = min(limit >> LABEL_BITS, MAX_RADIUS)
     row.column_mask = (1 << size) - 1
     return cursor
 
 
 @leaf_kernel
 def _fill_tables(arrays: _Arrays, node_count: int, level_count: int) -> None:
-    max_count = count_tabulated_nodes(level_count)
-    graph, search, tables = get_pointers(arrays)
+    graph, search, _, tables, reaches = get_pointers(arrays)
     near_rows, results = tables.near_rows, search.results
     for index in range(find_nearest(graph, search, node_count, node_count, NO_NODE)):
         node = results[index].target
         graph.boundary_paths[node] = results[index].path
         tables.boundary_arcs[node] = search.parent_arcs[node]
-    for node in range(node_count):
+    for node in range(node_count):  # In this order, every row omits about half of its neighbours.
+        count, limit = find_nearest(graph, search, node, _NEAR_SEARCH_COUNT, NO_NODE), INFINITE_PATH
+        if count == _NEAR_SEARCH_COUNT:
+            count, limit = count - 1, results[count - 1].path
+        _fill_row(near_rows[node], reaches, node, results, 0, count, limit)
         near_rows[node].boundary_path = graph.boundary_paths[node]
-        count = find_nearest(graph, search, node, max_count, NO_NODE)
-        cursor = _fill_row(near_rows[node], near_rows, node, results, 0, count, max_count)
-        for level in range(level_count):
-            first_row = (level * node_count + node) * ROWS_PER_LEVEL
-            for row in range(first_row, first_row + ROWS_PER_LEVEL):
-                cursor = _fill_row(
-                    tables.far_rows[row], near_rows, node, results, cursor, count, max_count
-                )
+        reaches[node] = near_rows[node].reach
+    _fill_far_rows(get_pointers(arrays), node_count, level_count)
+
+
+@int64_kernel
+def _fill_far_rows(pointers: _Arrays, node_count: int, level_count: int) -> None:
+    keep_code_compact()
+    graph, search, group, tables, reaches = pointers
+    results, max_count = search.results, count_tabulated_nodes(level_count)
+    # The radius grows in steps, so most sources get about `max_count` nodes.
+    radius, min_count = 0, 2 * max_count // 3
+    for first_node in range(node_count):
+        if group.was_source[first_node]:
+            continue
+        source_count, touched_count = start_group(graph, search, group, first_node, min_count)
+        touched_count, radius = search_group(
+            graph, group, touched_count, min_count, radius - radius // 32
+        )
+        for lane in range(source_count):
+            node, limit = group.touched[lane], group.limits[lane]
+            count = list_nearest(group, lane, touched_count, results)
+            if count >= max_count:
+                count, limit = max_count - 1, results[max_count - 1].path
+            cursor = 0
+            while cursor < count and results[cursor].path >> LABEL_BITS < reaches[node]:
+                cursor += 1
+            for level in range(level_count):
+                first_row = (level * node_count + node) * ROWS_PER_LEVEL
+                for row in range(first_row, first_row + ROWS_PER_LEVEL):
+                    cursor = _fill_row(
+                        tables.far_rows[row], reaches, node, results, cursor, count, limit
+                    )
+        clear_group(group, touched_count)
