@@ -104,3 +104,70 @@ default, it corrected every single fault. It missed up to 4 of 10,000 pairs at d
 The accepted ranges had been guessed. ldpc 2.4.1 reads `max_iter = 0` as the number of columns and `ms_scaling_factor = 0`
 as 1 - 2^-iteration. Its `serial_relative` schedule sorts a stored order in place, so 7 to 11 of 150 corrections depended on
 the shots before them. That order is now reset for each shot.
+
+## Result
+
+The gain in accuracy paid for one solution fewer (`stop_nconv` from 4 instead of 5, and half as many in small sectors), which
+returned most of the time. Errors, and CPU milliseconds a shot in three alternations:
+
+| Circuit | 0.2.0 | Now |
+|---|---|---|
+| [[72,12,6]] | 475; 0.19, 0.28, 0.25 | 460; 0.32, 0.31, 0.26 |
+| [[144,12,12]] | 54; 7.0, 6.7, 6.0 | 42; 7.4, 6.6, 8.3 |
+| CNOT d = 5 | 639; 0.060, 0.047, 0.042 | 611; 0.032, 0.035, 0.057 |
+| CNOT d = 9 | 105; 0.79, 0.69, 0.62 | 74; 0.57, 0.57, 0.86 |
+| Color d = 9 | 112; 0.26, 0.21, 0.16 | 94; 0.16, 0.16, 0.19 |
+| [[144,12,12]], every shot fails | 9.0, 10.2, 10.4 | 16.6, 17.1, 19.3 |
+
+The CNOTs of the problem have 8, 0 and 0 errors in 20,000,000 shots each.
+
+`python -m benchmarks.decoding.error_floor faults --shots 20000 --checks 20 --seed 2`, a seed that no tuning used. A cell has
+mispredictions, and in brackets those that Tesseract avoids, scaled from 20 of them. From four faults on, the ensemble
+still has up to several times Tesseract's failures. Matching loses about the same factor, as it ignores Y errors' correlations.
+
+| Family | QPUs | Distance | Decoder | Single faults | Pairs | Triples | Four faults |
+|---|--:|--:|---|--:|--:|--:|--:|
+| bicycle | 1 | 6 | bp-ensemble | 0 (0) | 0 (0) | 2 (0) | 24 (14) |
+| bicycle | 1 | 10 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 1 (1) |
+| bicycle | 1 | 12 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| bicycle | 3 | 6 | bp-ensemble | 0 (0) | 0 (0) | 3 (1) | 25 (9) |
+| bicycle | 3 | 10 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 1 (1) |
+| bicycle | 3 | 12 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| cnot | 1 | 5 | bp-ensemble | 0 (0) | 0 (0) | 203 (0) | 435 (44) |
+| cnot | 1 | 7 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 15 (8) |
+| cnot | 1 | 9 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| cnot | 3 | 5 | bp-ensemble | 0 (0) | 2 (0) | 185 (0) | 383 (77) |
+| cnot | 3 | 7 | bp-ensemble | 0 (0) | 0 (0) | 1 (0) | 22 (11) |
+| cnot | 3 | 9 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| color | 1 | 5 | bp-ensemble | 0 (0) | 274 (0) | 1116 (0) | 2494 (374) |
+| color | 1 | 7 | bp-ensemble | 0 (0) | 5 (0) | 42 (0) | 312 (187) |
+| color | 1 | 9 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 28 (20) |
+| color | 1 | 13 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| color | 3 | 5 | bp-ensemble | 0 (0) | 155 (0) | 705 (0) | 1639 (328) |
+| color | 3 | 7 | bp-ensemble | 0 (0) | 7 (0) | 35 (5) | 199 (90) |
+| color | 3 | 9 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 19 (16) |
+| color | 3 | 13 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| color-xyz | 1 | 5 | bp-ensemble | 0 (0) | 333 (0) | 1323 (0) | 2700 (0) |
+| color-xyz | 1 | 9 | bp-ensemble | 0 (0) | 0 (0) | 1 (0) | 26 (13) |
+| color-xyz | 1 | 13 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| color-xyz | 3 | 5 | bp-ensemble | 0 (0) | 256 (0) | 864 (0) | 1781 (178) |
+| color-xyz | 3 | 9 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 19 (13) |
+| color-xyz | 3 | 13 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| honeycomb | 1 | 3 | matching | 0 (0) | 570 (314) | 1198 (479) | 1855 (742) |
+| honeycomb | 1 | 4 | matching | 0 (0) | 29 (14) | 131 (46) | 268 (121) |
+| honeycomb | 1 | 6 | matching | 0 (0) | 0 (0) | 0 (0) | 4 (4) |
+| honeycomb | 3 | 3 | matching | 0 (0) | 309 (232) | 804 (322) | 1380 (552) |
+| honeycomb | 3 | 4 | matching | 0 (0) | 14 (8) | 88 (31) | 212 (106) |
+| honeycomb | 3 | 6 | matching | 0 (0) | 0 (0) | 0 (0) | 1 (0) |
+| surgery | 1 | 3 | matching | 0 (0) | 3388 (1186) | 4541 (1589) | 5754 (1726) |
+| surgery | 1 | 5 | matching | 0 (0) | 0 (0) | 387 (232) | 700 (350) |
+| surgery | 1 | 7 | matching | 0 (0) | 0 (0) | 0 (0) | 33 (31) |
+| surgery | 3 | 3 | matching | 0 (0) | 2929 (879) | 4081 (1224) | 5280 (1056) |
+| surgery | 3 | 5 | matching | 0 (0) | 0 (0) | 332 (266) | 620 (372) |
+| surgery | 3 | 7 | matching | 0 (0) | 0 (0) | 1 (1) | 34 (29) |
+| y-noise | 1 | 3 | bp-ensemble | 0 (0) | 1495 (0) | 2823 (0) | 3812 (0) |
+| y-noise | 1 | 5 | bp-ensemble | 0 (0) | 0 (0) | 95 (0) | 244 (12) |
+| y-noise | 1 | 7 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 8 (3) |
+| y-noise | 3 | 3 | bp-ensemble | 0 (0) | 1187 (0) | 2309 (0) | 3240 (0) |
+| y-noise | 3 | 5 | bp-ensemble | 0 (0) | 2 (0) | 98 (0) | 275 (55) |
+| y-noise | 3 | 7 | bp-ensemble | 0 (0) | 0 (0) | 0 (0) | 12 (5) |

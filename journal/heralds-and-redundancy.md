@@ -17,6 +17,7 @@ precomputed distance tables and cannot take a shot's own weights. Correlated mat
 boundary edge implies probability 1/2 for the erased edges. `auto` uses it. `bp-ensemble` was also tried:
 145 errors against 262 on a lattice surgery at 15% erasure, and 285 against 306 on a published seam. It
 was not made the default there, because surface codes are compared with PyMatching's rates.
+It later became the default: see [error-floor.md](error-floor.md).
 
 People also spell an erasure as a chain of correlated errors that flips a flag qubit.
 
