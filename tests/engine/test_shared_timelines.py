@@ -101,6 +101,14 @@ def test_whatever_affects_the_times_separates_timelines(common, layer):
         LinkRun(list(map(create_member, variants)), 0, 64)
 
 
+def test_fidelity_does_not_choose_between_equal_routes():
+    common = {"network": {"qpu_count": 25, "topology": "grid"}, "link": {"cutoff": 1}}
+    layers = [{"link": {"fidelity": fidelity}} for fidelity in np.linspace(0.95, 0.999, 8).tolist()]
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 5, 0.001)
+    variants = [compile_variant(layer, text=text, common=common) for layer in layers]
+    assert len({compiled.timeline_digest for compiled in variants}) == 1
+
+
 @pytest.mark.parametrize("other_seed", [0, 1])
 def test_two_configurations_are_correlated_through_their_waits_alone(other_seed):
     """Qubit 2 dephases during one pair's wait. Given that wait, its two flips are independent."""

@@ -56,6 +56,12 @@ def create_route_search(qpu_count: int) -> RouteSearch:
 
 
 @int64_kernel
+def _round_cost(cost: float) -> float:
+    """Make sums exact. Otherwise the fidelity breaks ties between routes, and splits timelines."""
+    return float(np.rint(cost * 2.0**40) * 2.0**-40)
+
+
+@int64_kernel
 def search_routes(
     graph: LinkGraph, source: int, target: int, repeater_costs: Array, search: RouteSearch
 ) -> int:
@@ -77,11 +83,11 @@ def search_routes(
             break
         if reached_count == len(depths) and depths[qpu] == depths[queue[reached_count - 1]]:
             break
-        base_cost = costs[qpu] + (repeater_costs[qpu] if position else 0.0)
+        base_cost = costs[qpu] + (_round_cost(repeater_costs[qpu]) if position else 0.0)
         if base_cost == np.inf:
             continue
         for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
-            neighbour, cost = graph.neighbours[entry], base_cost + graph.costs[entry]
+            neighbour, cost = graph.neighbours[entry], base_cost + _round_cost(graph.costs[entry])
             if depths[neighbour] < 0:
                 depths[neighbour], costs[neighbour] = depths[qpu] + 1, np.inf
                 queue[reached_count] = neighbour
