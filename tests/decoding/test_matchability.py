@@ -99,3 +99,18 @@ def test_auto_reads_both_bases_under_y_biased_noise(generator, channel, expected
         shots = sample_shots(text, 5000)
         errors, matching_errors = (tally_shots(text, n, shots).errors for n in ("auto", "matching"))
         assert 0 < 2 * errors < matching_errors
+
+
+@pytest.mark.parametrize(("size", "expected"), [(2, "matching"), (3, "bp-ensemble")])
+def test_auto_corrects_two_correlated_errors_that_split_into_edges(size, expected):
+    """Two errors on three qubits each flip the majority of 11 qubits."""
+    qubits = " ".join(map(str, range(11)))
+    errors = [" ".join(f"X{first + 2 * index}" for index in range(size)) for first in (1, 4)]
+    lines = [f"X_ERROR(0.001) {qubits}", *(f"E(0.03) {error}" for error in errors), f"M {qubits}"]
+    lines += [f"DETECTOR rec[-{index}] rec[-{index + 1}]" for index in range(1, 11)]
+    others = [f"E(0.02) X{qubit}" for qubit in (0, 2, 7, 9, 10)]
+    text = "\n".join([*others, *lines, "OBSERVABLE_INCLUDE(0) rec[-1]"])
+    assert get_decoder_name(create_model(text, "auto")) == expected
+    shots = sample_shots(text, 20_000)
+    assert tally_shots(text, "auto", shots).errors == 0
+    assert (tally_shots(text, "matching", shots).errors > 0) == (expected != "matching")

@@ -1,11 +1,10 @@
 """Reduces an error model to what a decoder must see: a check matrix, or a matching graph."""
 
 import numpy as np
-import scipy.sparse
-from scipy.sparse.csgraph import connected_components
 
 from qpunet.arrays import Array
 from qpunet.error_model.detector_model import ErrorModel
+from qpunet.error_model.graphs import label_components
 from qpunet.kernels.set_table import SetTable
 
 WEIGHT_SCALE = 16
@@ -80,19 +79,9 @@ def build_check_matrix(model: ErrorModel) -> dict[str, Array]:
     }
 
 
-def label_components(model: ErrorModel) -> Array:
-    """Return a label for each target. Targets that a chain of faults joins share theirs."""
-    faults, target_count = model.faults, model.detector_count + model.observable_count
-    links = (np.repeat(faults.elements[faults.offsets[:-1]], faults.sizes), faults.elements)
-    shape = (target_count, target_count)
-    adjacency = scipy.sparse.coo_matrix((np.ones(len(links[0]), np.bool_), links), shape)
-    labels: Array = connected_components(adjacency, directed=False)[1]
-    return labels
-
-
 def keep_connected_faults(model: ErrorModel) -> tuple[ErrorModel, Array]:
     """Return the faults that are joined to an observable, and the mask of their detectors."""
-    labels = label_components(model)
+    labels = label_components(model.faults, model.detector_count + model.observable_count)
     is_kept = np.isin(labels[: model.detector_count], labels[model.detector_count :])
     first_detectors = model.faults.elements[model.faults.offsets[:-1]]
     return model.select(np.flatnonzero(is_kept[first_detectors])), is_kept

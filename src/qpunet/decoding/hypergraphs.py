@@ -13,10 +13,10 @@ from qpunet.decoding.ensemble.sectors import build_sectors, project_faults
 from qpunet.decoding.graph import (
     build_check_matrix,
     keep_connected_faults,
-    label_components,
     remove_likely_faults,
 )
 from qpunet.error_model.detector_model import ErrorModel, build_error_model
+from qpunet.error_model.graphs import label_components
 from qpunet.errors import RefusalError
 
 MAX_ENTRY_COUNT = 1 << 22
@@ -103,7 +103,7 @@ def _label_parts(circuit: Circuit, is_herald: Array) -> Array:
         channels1=np.vstack((circuit.channels1, np.eye(4)[1:] / 4)),
     )
     parts, _ = remove_likely_faults(build_error_model(circuit, should_decompose=True))
-    return label_components(parts)
+    return label_components(parts.faults, parts.detector_count + parts.observable_count)
 
 
 def _check_size(error_model: ErrorModel) -> None:

@@ -7,6 +7,7 @@ one decoder, whichever hyperedges their shared pairs add.
 """
 
 import dataclasses
+import itertools
 
 import numpy as np
 
@@ -36,6 +37,7 @@ _MAX_AMBIGUITY_RATIO = 2
 _MAX_Y_SHARE = 0.4
 """Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
 
+_MAX_PAIRED_HYPEREDGE_COUNT = 128
 _MAX_SMALL_OPERATION_COUNT = 10_000
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
 
@@ -92,6 +94,11 @@ def is_matchable(circuit: Circuit) -> bool:
     part_failures = _sum_mispredicted_faults(parts, matcher, graph["node_detectors"])
     if parts.has_hyperedges() and part_failures > MAX_FAILURE_RATIO * _sum_ambiguous_faults(parts):
         return False
+    pairs = _pair_hyperedges(parts)
+    if pairs.probabilities.any() and _sum_mispredicted_faults(
+        pairs, matcher, graph["node_detectors"]
+    ):
+        return False
     if not tests_whole_faults:
         return True
     faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
@@ -102,6 +109,20 @@ def is_matchable(circuit: Circuit) -> bool:
     unresolved = _MAX_AMBIGUITY_RATIO * _sum_ambiguous_faults(faults)
     resolved = max(_sum_ambiguous_faults(parts) - unresolved, 0)
     return failures <= MAX_FAILURE_RATIO * (part_failures - resolved) + tolerance
+
+
+def _pair_hyperedges(parts: ErrorModel) -> ErrorModel:
+    """Return `parts` with probability 0, and the sums of two large hyperedges with 1.
+
+    A matcher counts each as three or more edges, so two of them can outweigh half of the distance.
+    """
+    sizes = parts.list_detectors().sizes
+    largest = np.argsort(-sizes, stable=True)[:_MAX_PAIRED_HYPEREDGE_COUNT]
+    hyperedges = [set(parts.faults.get_set(fault)) for fault in largest[sizes[largest] > 4]]
+    sums = [sorted(left ^ right) for left, right in itertools.combinations(hyperedges, 2)]
+    sums = [targets for targets in sums if targets and targets[0] < parts.detector_count]
+    probabilities = np.append(np.zeros(len(sizes)), np.ones(len(sums)))
+    return parts._replace(faults=parts.faults.append(sums), probabilities=probabilities)
 
 
 def _sum_mispredicted_faults(faults: ErrorModel, matcher: Matcher, node_detectors: Array) -> float:

@@ -120,20 +120,20 @@ class Tallier:
         ).merge(counts)
 
     def _count_errors(
-        self, mistakes: Array, kept: Array, syndromes: Array, first_bit: int
+        self, mispredictions: Array, kept: Array, syndromes: Array, first_bit: int
     ) -> Tally:
         """Decode the shots from `first_bit` on, and clear in `kept` those that are discarded."""
         if self._predict is not None:
             flips = self._predict(syndromes)
             if first_bit:
                 flips = np.pad(flips, [(first_bit, 0), (0, 0)])
-            packed_rows.apply_flips(mistakes, flips)
-            if 64 * (flips.shape[1] - 1) >= len(mistakes):
+            packed_rows.apply_flips(mispredictions, flips)
+            if 64 * (flips.shape[1] - 1) >= len(mispredictions):
                 discards = np.packbits(flips[:, -1] != 0, bitorder="little")
                 kept.view(np.uint8)[: len(discards)] &= ~discards
         return Tally(
-            errors=packed_rows.count_any(mistakes, kept),
-            observable_errors=packed_rows.count_rows(mistakes, kept).tolist(),
+            errors=packed_rows.count_any(mispredictions, kept),
+            observable_errors=packed_rows.count_rows(mispredictions, kept).tolist(),
         )
 
     def _count_outcomes(self, parities: Array, kept: Array, flips: Array, first_bit: int) -> Tally:
