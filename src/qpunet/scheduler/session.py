@@ -110,10 +110,11 @@ class Session:
         is_in_service = self.is_worker or self._gateway.is_in_service
         self.queue_event(self._availability if is_in_service else _UNAVAILABLE)
 
-    def queue_prepared(self, key: ConfigurationKey) -> None:
-        """Tell the leader again of the programs of `key`, if they are open."""
+    def queue_prepared(self, key: ConfigurationKey) -> bool:
+        """Tell the leader again of the programs of `key`, and return whether they are open."""
         if prepared := self._prepared.get(key):
             self.queue_event(prepared)
+        return prepared is not None
 
     def queue_state(self) -> None:
         """Describe this session to a leader that knows nothing of it."""

@@ -312,13 +312,13 @@ class SessionLease:
             self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")
 
     def _handle_end(self) -> None:
-        for key in self._members:
-            self._report_failure(key, "the lease ended without a result", is_transient=True)
-        self._is_running, self._members = False, {}
         key = self.assignment.keys[0]
-        if self.assignment.kind == "prepare":
-            self.session.queue_prepared(key)
-        elif self._run_count and key in self._progress:
+        if self.assignment.kind == "prepare" and self.session.queue_prepared(key):
+            self._members.clear()
+        for other in self._members:
+            self._report_failure(other, "the lease ended without a result", is_transient=True)
+        self._is_running, self._members = False, {}
+        if self._run_count and key in self._progress:
             seconds = self._progress[key].cpu_seconds / self._run_count / SHOTS_PER_RUN
             self._costs.append(ShotCost(key, seconds, 0.0))
         self._gateway.report_lease(self)
