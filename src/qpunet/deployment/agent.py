@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
+from qpunet.deployment.replay import verify_batch
 from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
@@ -90,7 +92,7 @@ class Agent:
         self.subprocesses = self.runtime.subprocesses
         self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         self._dispatcher = Dispatcher(self.host)
-        self._gateway = Gateway(self.host)
+        self._gateway = Gateway(self.host, functools.partial(verify_batch, self))
         self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)

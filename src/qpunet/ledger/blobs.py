@@ -8,12 +8,14 @@ import time
 from collections.abc import Set
 from pathlib import Path
 
+import cachetools
 import xxhash
 
 from qpunet.durable_files import create_private_directory, sync_path, write_durably
 from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 
 BLOB_DIRECTORY_NAME = "blobs"
+_CHECKSUM_CACHE_SIZE = 1024
 _SCRUB_INTERVAL_S = 3600.0
 
 _logger = logging.getLogger(__name__)
@@ -24,6 +26,8 @@ class BlobStore:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
+        """Of recently written files, whose contents were verified then."""
         create_private_directory(directory)
         for path in directory.glob("*.partial"):
             path.unlink()
@@ -73,15 +77,18 @@ class BlobStore:
         create_private_directory(self._directory)
         await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
         self._use_times[digest] = time.monotonic()
+        self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
     async def compute_checksum(self, digest: str) -> int | None:
         """Return the checksum of a blob's file, or None if that is absent or corrupt."""
 
         def read_checksum() -> int | None:
             compressed = self.get_path(digest).read_bytes()
-            is_correct = decompress_blob(digest, compressed) is not None
-            return xxhash.xxh3_64_intdigest(compressed) if is_correct else None
+            checksum = xxhash.xxh3_64_intdigest(compressed)
+            is_correct = checksum == expected or decompress_blob(digest, compressed) is not None
+            return checksum if is_correct else None
 
+        expected = self._checksums.get(digest)
         try:
             return await asyncio.to_thread(read_checksum) if digest in self else None
         except FileNotFoundError:

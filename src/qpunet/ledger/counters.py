@@ -70,12 +70,17 @@ class PackedCounters(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return replace(result, link_statistics=statistics, tally=tally)
 
 
+def list_counters(statistics: LinkStatistics, tally: Tally) -> list[list[int]]:
+    """Return the lists of `statistics` and `tally` in their stored order."""
+    lists = [getattr(statistics, name) for name in _STATISTICS_FIELDS]
+    return lists + [getattr(tally, name) for name in _TALLY_FIELDS]
+
+
 def pack_counters(
     statistics: LinkStatistics, tally: Tally
 ) -> tuple[LinkStatistics, Tally, PackedCounters | None]:
     """Move the lists of `statistics` and `tally` to `PackedCounters`, if all values fit."""
-    lists = [getattr(statistics, name) for name in _STATISTICS_FIELDS]
-    lists += [getattr(tally, name) for name in _TALLY_FIELDS]
+    lists = list_counters(statistics, tally)
     lengths = tuple(map(len, lists))
     try:
         data = struct.pack(f"<{sum(lengths)}Q", *chain(*lists))

@@ -100,6 +100,12 @@ class CommitPlan(_Entry, frozen=True):
         return {self.plan.decoder_digest} if self.plan.decoder_digest else set()
 
 
+class DiscardPlan(RequestEntry, frozen=True):
+    """Stops offering a plan to other configurations, and queues its own again if it has no shot."""
+
+    key: ConfigurationKey
+
+
 class ReuseConfiguration(_Entry, frozen=True):
     """Completes a configuration with the plan of `source` and reused batches, or does nothing."""
 
@@ -190,7 +196,7 @@ class CommitResults(_Entry, frozen=True):
     """Commits the packed batches and the runs that one host has collected, each by itself.
 
     Attributes:
-        worker_results: one that differs from the recorded result is dropped, and fails nothing.
+        worker_results: a batch that differs from the recorded one is dropped, and fails nothing.
         is_shared: whether other configurations may reuse its full-size batches one by one.
     """
 
@@ -283,6 +289,7 @@ Entry = (
     SubmitSweep
     | CancelSweep
     | CommitPlan
+    | DiscardPlan
     | CommitBatch
     | ReuseConfiguration
     | ReuseBatches

@@ -106,8 +106,8 @@ def _build_request(
     return replace(estimate, precision=entry.precision, state=active_state, reason=None)
 
 
-def commit_run(state: LedgerState, entry: CommitEstimateRun, is_trusted: bool = True) -> Outcome:
-    """Apply `entry`. A trusted repetition with another result fails even a finished estimate."""
+def commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
+    """Apply `entry`. A repeated run with a different result fails even a finished estimate."""
     estimate, runs = state.get_estimate(entry.key), state.get_estimate_runs(entry.runs_key)
     if estimate is None or not estimate.runs_key:  # A new request has superseded the run's.
         return DUPLICATE
@@ -120,8 +120,6 @@ def commit_run(state: LedgerState, entry: CommitEstimateRun, is_trusted: bool = 
         if recorded == entry.result:
             return DUPLICATE
         reason = f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"
-        if not is_trusted:
-            raise MismatchError(reason)
         del state.estimate_runs[entry.runs_key]
         for key in sharing_keys:
             precision = state.estimates[format_row_key(key)].precision

@@ -82,6 +82,22 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     return APPLIED
 
 
+def discard_plan(state: LedgerState, key: ConfigurationKey) -> Outcome:
+    """Apply a `DiscardPlan`."""
+    status = require_status(state, key)
+    if (plan := state.get_plan(key)) is None:
+        return DUPLICATE
+    if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
+        del state.plan_sources[plan.input_digest]
+    if status.is_active and not status.committed_shots:
+        del state.plans[format_row_key(key)]
+        state.batch_formats.pop(key, None)
+        add_blob_references(state, plan.decoder_digest, -1)
+        status = drop_held_batches(state, status)
+        update_status(state, replace(status, state="queued", batch_size=0))
+    return APPLIED
+
+
 def reuse_configuration(state: LedgerState, entry: ReuseConfiguration) -> Outcome:
     """Apply `entry`. The plan's decoder blob may be gone, so no batch may be left to run."""
     status, plan = require_status(state, entry.key), state.get_plan(entry.source)

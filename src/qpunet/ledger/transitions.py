@@ -17,6 +17,7 @@ from qpunet.ledger.entries import (
     CommitEstimateRun,
     CommitPlan,
     CommitResults,
+    DiscardPlan,
     EndConfiguration,
     EndEstimate,
     Entry,
@@ -74,6 +75,8 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return sampling.commit_batch(state, entry)
             case CommitPlan():
                 return sampling.commit_plan(state, entry)
+            case DiscardPlan():
+                return sampling.discard_plan(state, entry.key)
             case ReuseConfiguration():
                 return sampling.reuse_configuration(state, entry)
             case ReuseBatches():
@@ -121,7 +124,7 @@ def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
                 if isinstance(result, CommitBatch):
                     sampling.commit_batch(state, result, is_trusted, entry.is_shared)
                 else:
-                    estimates.commit_run(state, result, is_trusted)
+                    estimates.commit_run(state, result)
             except MismatchError as error:
                 reason = f"configuration {format_row_key(result.key)}: {error}"
             except RejectionError:  # The configuration has ended since its host checked it.

@@ -1,13 +1,9 @@
 """The transition to another engine version. One configuration never mixes two engines' shots."""
 
-from msgspec.structs import replace
-
 from qpunet.ledger import estimates
 from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome, SetEngineVersion
-from qpunet.ledger.model import ConfigurationStatus, Plan
-from qpunet.ledger.sampling import drop_held_batches, finish_configuration
-from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.statuses import add_blob_references, update_status
+from qpunet.ledger.sampling import discard_plan, finish_configuration
+from qpunet.ledger.state import LedgerState
 
 
 def describe_other_engine(sweep_id: str, plan_version: int, cluster_version: int) -> str:
@@ -35,15 +31,5 @@ def set_engine_version(state: LedgerState, entry: SetEngineVersion) -> Outcome:
         elif status.committed_shots:
             finish_configuration(state, key, "failed", reason)
         else:
-            _discard_plan(state, status, plan)
+            discard_plan(state, key)
     return APPLIED
-
-
-def _discard_plan(state: LedgerState, status: ConfigurationStatus, plan: Plan) -> None:
-    """Queue a configuration without committed shots again."""
-    del state.plans[format_row_key(status.key)]
-    state.batch_formats.pop(status.key, None)
-    add_blob_references(state, plan.decoder_digest, -1)
-    if plan.input_digest and state.plan_sources.get(plan.input_digest) == status.key:
-        del state.plan_sources[plan.input_digest]
-    update_status(state, replace(drop_held_batches(state, status), state="queued", batch_size=0))

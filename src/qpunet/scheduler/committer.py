@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from qpunet.errors import StorageFullError, UnavailableError
@@ -17,8 +17,11 @@ from qpunet.ledger.entries import (
     Entry,
     Outcome,
 )
+from qpunet.ledger.state import format_row_key
+from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.replication.storage import StorageSettings
+from qpunet.spec.plans import ConfigurationKey
 
 _logger = logging.getLogger(__name__)
 
@@ -33,14 +36,21 @@ _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
 _MAX_ENTRY_BYTES, _MAX_RESULT_COUNT = 1 << 20, 256
 """Applying a larger entry would delay reads."""
 
+_MAX_ENTRY_COUNT = 4
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each QPU record or outcome count."""
+
+
+VerifyBatch = Callable[[ConfigurationKey, int, str], Awaitable[bool]]
+"""Returns whether a replay of a configuration's batch on this host gives a shot digest."""
+
+_HandleCommit = Callable[[ConfigurationKey, str | None], None]
 
 
 class _Result(NamedTuple):
     entry: CommitBatch | CommitEstimateRun
     is_from_worker: bool
-    handle_commit: Callable[[], None]
+    handle_commit: _HandleCommit
 
 
 def _estimate_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
@@ -52,12 +62,15 @@ def _estimate_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
 
 
 class Committer:
-    """Keeps one entry in flight. The results that arrive meanwhile form the next one."""
+    """The results that arrive while an entry is in flight form the next one."""
 
-    def __init__(self, host: LedgerHost) -> None:
+    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
+        self._verify = verify_batch
         self._host = host
         self._results: deque[_Result] = deque()
-        self._has_results = asyncio.Event()
+        self._changed = Notifier()
+        self._tasks = TaskSet()
+        self._entry_count = 0
         self._shared_until = 0.0
         self._store_limits = [asyncio.Semaphore(_CONCURRENT_STORE_COUNT) for _ in range(2)]
         self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
@@ -66,33 +79,61 @@ class Committer:
         self,
         entry: CommitBatch | CommitEstimateRun,
         is_from_worker: bool,
-        handle_commit: Callable[[], None],
+        handle_commit: _HandleCommit,
     ) -> None:
-        """Queue a checked result. `handle_commit` is called once its outcome is known."""
+        """Queue a checked result. `handle_commit` later gets its key and any rejection."""
         self._results.append(_Result(entry, is_from_worker, handle_commit))
-        self._has_results.set()
+        if self._is_entry_due():
+            self._changed.notify()
 
     async def serve(self) -> None:
         """Commit the queued results, until cancelled."""
-        while True:
-            await self._has_results.wait()
-            results, size = list[_Result](), 0
-            while self._results and size < _MAX_ENTRY_BYTES and len(results) < _MAX_RESULT_COUNT:
-                results.append(self._results.popleft())
-                size += _estimate_bytes(results[-1].entry)
-            if not self._results:
-                self._has_results.clear()
+        try:
+            while True:
+                await self._changed.wait_until(self._is_entry_due)
+                results, size = list[_Result](), 0
+                while self._results and len(results) < _MAX_RESULT_COUNT:
+                    size += _estimate_bytes(self._results[0].entry)
+                    if results and size > _MAX_ENTRY_BYTES:
+                        break
+                    results.append(self._results.popleft())
+                self._entry_count += 1
+                self._tasks.start(self._commit_results(results, self._take_shared_bytes(size)))
+        finally:
+            await self._tasks.cancel()
+
+    def _is_entry_due(self) -> bool:
+        min_count = _MAX_RESULT_COUNT // 2 if self._entry_count else 1
+        return len(self._results) >= min_count and self._entry_count < _MAX_ENTRY_COUNT
+
+    async def _commit_results(self, results: list[_Result], is_shared: bool) -> None:
+        host_results = [result.entry for result in results if not result.is_from_worker]
+        worker_results = [result.entry for result in results if result.is_from_worker]
+        rejection = None
+        try:
             outcome = await self.append_entry(
-                CommitResults(
-                    [result.entry for result in results if not result.is_from_worker],
-                    [result.entry for result in results if result.is_from_worker],
-                    self._take_shared_bytes(size),
-                )
+                CommitResults(host_results, worker_results, is_shared)
             )
-            if outcome.reason:
-                _logger.error("the ledger dropped a result: %s", outcome.reason)
+            rejection = outcome.reason if outcome.status == "rejected" else None
+        finally:
+            self._entry_count -= 1
+            self._changed.notify()
             for result in results:
-                result.handle_commit()
+                result.handle_commit(result.entry.key, rejection)
+        if outcome.reason and not rejection:
+            _logger.error("the ledger dropped a result: %s", outcome.reason)
+            for entry in worker_results:
+                if isinstance(entry, CommitBatch):
+                    await self._settle_mismatch(entry)
+
+    async def _settle_mismatch(self, entry: CommitBatch) -> None:
+        """Let a worker's differing batch count as a host's, unless a replay disproves it."""
+        state, key, index = self._host.state, entry.key, entry.batch_index
+        status, digest = state.get_status(key), state.get_batch_digest(key, index)
+        if status and status.has_batch(index):
+            digest = digest or state.held_results[format_row_key(key, index)].shot_digest
+            if digest != entry.result.shot_digest and not await self._verify(key, index, digest):
+                await self.append_entry(CommitResults([entry], []))
 
     def _take_shared_bytes(self, size: int) -> bool:
         """Return whether results of `size` bytes are within the rate at which they are shared."""

@@ -9,7 +9,7 @@ from functools import partial
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
-from qpunet.ledger.entries import EndConfiguration, EndEstimate
+from qpunet.ledger.entries import DiscardPlan, EndConfiguration, EndEstimate
 from qpunet.ledger.reuse import find_batch
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
@@ -140,7 +140,9 @@ class Dispatcher:
         """If this fails, the scheduler's next review repeats the verdict."""
         if work.has_ended:
             return
-        if work.phase == "sample":
+        if work.has_worker_plan:  # The plan may be the cause, so a host plans again.
+            await self._host.append(DiscardPlan(work.key))
+        elif work.phase == "sample":
             await self._host.append(EndConfiguration(work.key, *verdict))
         else:
             request_id = secrets.token_hex(16)

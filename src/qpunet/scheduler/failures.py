@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from qpunet.leases.reports import MemberFailed
 from qpunet.scheduler.machines import Machine
 
-_WORKER_ATTEMPT_COUNT = 2
+WORKER_ATTEMPT_COUNT = 2
 _UNDELAYED_ATTEMPT_COUNT = 8
 """After more machines have failed, each further worker's attempt waits for longer."""
 
@@ -39,6 +39,8 @@ class Restriction:
         exclusions: until when each machine does not get the work.
         failures: the last one of each machine that is excluded for good.
         repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
+        unchecked_count: the failures of workers since a host last succeeded.
+        host_reason: that of the last failure of a host that was not transient.
         retry_time: no worker gets the work before it.
         needs_host: workers have failed, and a host is to check that.
         reason: that of the last failure.
@@ -51,6 +53,8 @@ class Restriction:
     failures: dict[str, MemberFailed] = field(default_factory=dict)
     repeated_indices: set[int] = field(default_factory=set)
     transient_count: int = 0
+    unchecked_count: int = 0
+    host_reason: str | None = None
     retry_time: float = -math.inf
     needs_host: bool = False
     reason: str | None = None
@@ -83,20 +87,23 @@ class Restriction:
         if machine.is_worker:  # Its claim may exclude only machines that are no larger.
             required_bytes = min(required_bytes, machine.memory_bytes + 1)
         self.memory_bytes = max(self.memory_bytes, required_bytes)
-        if not machine.is_worker and failure.cause != "unsupported":
+        if machine.is_worker:
+            self.unchecked_count += not failure.required_memory_bytes
+            return
+        self.host_reason = failure.reason
+        if failure.cause != "unsupported":
             self.verdict = self.verdict or Verdict(failure.cause, failure.reason)
 
     def update_needs_host(self, machines: Collection[Machine], hosts: Collection[Machine]) -> None:
         """Decide whether one of `hosts` is to check the failures of workers among `machines`."""
-        count = sum(failure.cause != "unsupported" for failure in self.failures.values())
+        count = self.unchecked_count
         self.needs_host = False
         if count and self.has_machine(hosts):
-            self.needs_host = count >= _WORKER_ATTEMPT_COUNT or not self.has_machine(machines)
+            self.needs_host = count >= WORKER_ATTEMPT_COUNT or not self.has_machine(machines)
 
     def record_host_success(self) -> None:
         """Keep the workers that failed excluded, but let the others run the work again."""
-        for name, failure in self.failures.items():
-            self.failures[name] = MemberFailed(0, failure.key, "unsupported", failure.reason)
+        self.unchecked_count = 0
         self.needs_host = False
 
     def has_machine(self, machines: Collection[Machine]) -> bool:

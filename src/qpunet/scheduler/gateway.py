@@ -12,12 +12,13 @@ from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.leases.orders import CancelLease, Programs
 from qpunet.leases.reports import ExecutorInfo
 from qpunet.ledger.model import Position
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.committer import Committer
+from qpunet.scheduler.committer import Committer, VerifyBatch
 from qpunet.scheduler.lease_builder import build_programs
 from qpunet.scheduler.protocol import UPDATE, WAKE, Empty, Event, Grant, HostUpdate, SessionClosed
+from qpunet.scheduler.result_checks import list_expected_lengths
 from qpunet.scheduler.searches import create_search_cache
 from qpunet.scheduler.session import Session
 from qpunet.scheduler.session_lease import SessionLease
@@ -39,6 +40,14 @@ class _TrackedKey:
     phase: Phase
     session_ids: set[int] = field(default_factory=set)
     programs: Programs | None = None
+    list_lengths: tuple[int, ...] = ()
+
+
+def _has_lost_plan(state: LedgerState, key: ConfigurationKey, tracked: _TrackedKey) -> bool:
+    if tracked.programs is None or tracked.phase == "estimate":
+        return False
+    current = state.get_batch_format(key)
+    return current is None or current.program_digest != tracked.programs.plan.program_digest
 
 
 class Gateway:
@@ -50,9 +59,10 @@ class Gateway:
         is_in_service: whether the host is a member and is not draining.
     """
 
-    def __init__(self, host: LedgerHost) -> None:
+    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
         self.host = host
-        self.tasks, self.committer = TaskSet(), Committer(host)
+        self._verify_batch = verify_batch
+        self.tasks, self.committer = TaskSet(), Committer(host, verify_batch)
         self.search_results = create_search_cache()
         self.changed_leases: set[SessionLease] = set()
         self.is_in_service = False
@@ -132,7 +142,12 @@ class Gateway:
         tracked = self._tracked[key]
         if tracked.programs is None or is_fresh:
             tracked.programs = build_programs(self.host.state, key)
+            tracked.list_lengths = list_expected_lengths(self.host.state.plans[format_row_key(key)])
         return tracked.programs
+
+    def get_list_lengths(self, key: ConfigurationKey) -> tuple[int, ...]:
+        """Return `list_expected_lengths` of the plan of `key`, after `get_programs`."""
+        return self._tracked[key].list_lengths
 
     async def wait_for_position(self, position: Position) -> None:
         """Wait until the replica has reached `position`. Concurrent callers share one read."""
@@ -202,7 +217,9 @@ class Gateway:
         if keys is None:
             self._update_due.set()
         for key in list(self._tracked) if keys is None else keys:
-            if (tracked := self._tracked.get(key)) and state.get_phase(key) != tracked.phase:
+            if (tracked := self._tracked.get(key)) and (
+                state.get_phase(key) != tracked.phase or _has_lost_plan(state, key, tracked)
+            ):
                 del self._tracked[key]
                 for session_id in tracked.session_ids & self._sessions.keys():
                     self._sessions[session_id].end_phase(key, tracked.phase)
@@ -213,6 +230,10 @@ class Gateway:
             for session in list(self._sessions.values()):
                 session.close()
         self._tracked.clear()
-        previous_tasks, self.tasks, self.committer = self.tasks, TaskSet(), Committer(self.host)
+        previous_tasks, self.tasks, self.committer = (
+            self.tasks,
+            TaskSet(),
+            Committer(self.host, self._verify_batch),
+        )
         self.tasks.start(previous_tasks.cancel())
         self.tasks.start(self.committer.serve())

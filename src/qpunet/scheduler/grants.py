@@ -96,6 +96,7 @@ class Granter:
             thread_count,
             search_key,
             plan_source,
+            work.traits.is_fresh,
         )
         grant.assignments.append((executor.session_id, assignment))
         return self._leases.add_lease(executor, assignment, task.works, self._placement.now)

@@ -67,6 +67,8 @@ class LedgerFeed:
             return
         if work is None or work.phase != phase:
             work = self._add_work(key, phase)
+        elif work.has_worker_plan and not self._state.active_statuses[key].batch_size:
+            work = self._scheduler.restart_work(work)
         previous_limit = work.batch_limit
         if phase == "estimate":
             self._update_estimate(work)
@@ -98,6 +100,7 @@ class LedgerFeed:
         assert plan is not None
         seconds = predict_shot_seconds(plan)
         if work.phase == "sample":
+            work.has_worker_plan = plan.is_from_worker
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
             self._scheduler.set_plan(work, plan.batch_size, seconds, timeline, plan.reuse_key)
         else:
@@ -110,6 +113,7 @@ class LedgerFeed:
             self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         work.batch_limit = get_batch_limit(status, totals.tally.errors if totals else 0)
+        work.has_worker_plan &= not status.committed_shots
         work.set_committed(status.prefix_length, status.later_batches)
 
     def _update_estimate(self, work: Work) -> None:

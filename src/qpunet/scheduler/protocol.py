@@ -46,6 +46,7 @@ class Assignment(_Event, frozen=True):
         indices: the batches to sample or to reuse, or the runs of an estimate.
         search_key: names the search of a plan lease.
         plan_source: a configuration whose serialized plan replaces that search.
+        is_fresh: no earlier plan may be used, because one has caused a failure.
     """
 
     lease_id: int
@@ -57,6 +58,7 @@ class Assignment(_Event, frozen=True):
     thread_count: int = 1
     search_key: str | None = None
     plan_source: ConfigurationKey | None = None
+    is_fresh: bool = False
 
 
 class SessionOpened(_Event, frozen=True):

@@ -1,23 +1,41 @@
 """What a host checks before it commits an executor's result. Each raises `RejectionError`."""
 
+import itertools
 import math
 
 import msgspec
 
+from qpunet.ledger.counters import list_counters
 from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.sampling import require_complete_batch
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.traits import predict_shot_seconds
+from qpunet.spec.batches import COST_NAMES
 from qpunet.spec.configuration import MAX_BATCH_SIZE
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
 
+_MAX_DIGEST_LENGTH = 64
+
 
 def _require_range(name: str, value: float, minimum: float, maximum: float) -> None:
     if not minimum <= value <= maximum:
         raise RejectionError(f"{name} = {value} is not in [{minimum}, {maximum}]")
+
+
+class _Summary(msgspec.Struct):
+    links: list[msgspec.Raw]
+    observable_count: int
+    measurement_count: int
+
+
+def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
+    """Return the `PackedCounters.lengths` of a batch of `plan`. The last list may also be empty."""
+    summary, qpu_count = msgspec.json.decode(plan.summary_json, type=_Summary), plan.qpu_count
+    tally_lengths = summary.observable_count, qpu_count, summary.measurement_count
+    return qpu_count, qpu_count, *[len(summary.links)] * 3, *tally_lengths
 
 
 def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -> None:
@@ -32,11 +50,12 @@ def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -
         raise RejectionError(f"decoder_digest = {plan.decoder_digest!r:.80} was not stored")
     try:
         predict_shot_seconds(plan)
+        list_expected_lengths(plan)
     except msgspec.DecodeError as error:
         raise RejectionError(f"summary_json is invalid: {error}") from error
 
 
-def check_batch(state: LedgerState, entry: CommitBatch) -> None:
+def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[int, ...]) -> None:
     """Check a packed batch of a configuration with a plan."""
     batch_format, result, counters = state.get_batch_format(entry.key), entry.result, entry.counters
     status = state.get_status(entry.key)
@@ -50,13 +69,16 @@ def check_batch(state: LedgerState, entry: CommitBatch) -> None:
     if result.reused_digest is not None:
         raise RejectionError("reused_digest is set")
     values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
-    lists = tally.observable_errors, tally.qpu_detection_events, tally.measurement_counts
-    for value in filter(None, (*msgspec.structs.astuple(statistics), *lists)):
-        values += value if isinstance(value, list) else (value,)
-    _require_range("the lowest count", min(values), 0, math.inf)
-    totals = state.get_packed_totals(entry.key).counters
-    if counters and totals and counters.lengths != totals.lengths:
-        raise RejectionError(f"the lists have lengths {counters.lengths}, not {totals.lengths}")
+    lists = [] if counters else list_counters(statistics, tally)
+    values += [value for value in msgspec.structs.astuple(statistics) if isinstance(value, int)]
+    _require_range("the lowest count", min(itertools.chain(values, *lists)), 0, math.inf)
+    lengths = counters.lengths if counters else tuple(map(len, lists))
+    if lengths not in (expected_lengths, (*expected_lengths[:-1], 0)):
+        raise RejectionError(f"the lists have lengths {lengths}, expected {expected_lengths}")
+    if result.costs.keys() - COST_NAMES:
+        raise RejectionError("costs has an unknown key")
+    if any(len(record.digest) > _MAX_DIGEST_LENGTH for record in result.qpu_records):
+        raise RejectionError(f"a record's digest has more than {_MAX_DIGEST_LENGTH} characters")
 
 
 def check_run(result: RunResult) -> None:

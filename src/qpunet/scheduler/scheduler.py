@@ -3,9 +3,11 @@
 import math
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from qpunet.leases.reports import Availability, LeaseEnded, MemberFailed, Prepared, Released
 from qpunet.scheduler.batch_policy import IsReusable
-from qpunet.scheduler.failures import Restriction, Verdict, get_retry_delay
+from qpunet.scheduler.failures import WORKER_ATTEMPT_COUNT, Restriction, Verdict, get_retry_delay
 from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.lease_table import LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, MachineTable, Task
@@ -76,6 +78,15 @@ class Scheduler:
         if traits.decoder:
             self._restrict_work(work).decoder = traits.decoder
         return work
+
+    def restart_work(self, work: Work) -> Work:
+        """Replace a work whose plan was discarded with one that a host plans."""
+        new_work = self.add_work(work.key, work.shot_count, "sample", work.traits.stop_sharing())
+        self.queue.isolate_work(new_work)
+        restriction = self._restrict_work(new_work)
+        restriction.unchecked_count = WORKER_ATTEMPT_COUNT
+        self._review_failures(new_work, restriction)
+        return new_work
 
     def remove_work(self, work: Work) -> None:
         """Remove a work that has ended. The hosts cancel its leases."""
@@ -151,7 +162,7 @@ class Scheduler:
         self._wait_reasons = {}
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
-            if hosts and not restriction.failures:
+            if hosts and not (restriction.failures or restriction.unchecked_count):
                 continue
             self._review_failures(work, restriction)
             if restriction.needs_host or restriction.verdict:
@@ -164,10 +175,10 @@ class Scheduler:
             if runnable[needs]:
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
-            if not may_gain_machines and restriction.reason:
+            if hosts and not may_gain_machines and restriction.host_reason:
                 is_refused = restriction.decoder and not restriction.memory_bytes
                 self.verdicts[work] = Verdict(
-                    "refused" if is_refused else "failed", restriction.reason
+                    "refused" if is_refused else "failed", restriction.host_reason
                 )
 
     def decay_recent_usage(self, now: float) -> None:
@@ -267,6 +278,20 @@ class Scheduler:
     ) -> None:
         machine, restriction = lease.executor.machine, self._restrict_work(work)
         is_first = restriction.reason is None
+        kind, search_key = lease.assignment.kind, work.traits.search_key
+        if failure.cause in ("failed", "unsupported") and not failure.required_memory_bytes:
+            self.searches.plan_sources.pop(work.traits.plan_key or "", None)
+            if kind == "plan" and not (
+                lease.has_search or work.traits.is_fresh or machine.is_worker
+            ):
+                # A search result or a plan from a worker may be the cause.
+                self.searches.results.pop(search_key or "", None)
+                work.traits, failure = (
+                    work.traits.stop_sharing(),
+                    replace(failure, cause="transient"),
+                )
+            elif work.has_worker_plan and not (machine.is_worker or work.traits.decoder):
+                failure = replace(failure, cause="failed")
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

@@ -182,7 +182,7 @@ class SessionLease:
         """Commit an identical configuration's plan, if that needs no decoder model or has one."""
         state, append_entry = self._gateway.host.state, self._gateway.committer.append_entry
         status, source_key = state.active_statuses.get(key), find_plan_source(state, key)
-        if status and status.state == "queued" and source_key:
+        if status and status.state == "queued" and source_key and not self.assignment.is_fresh:
             plan = self._plan_source = state.get_plan(source_key)
             if plan and can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
@@ -289,10 +289,15 @@ class SessionLease:
             self._run_count += 1
         else:
             entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
-            check_batch(self._gateway.host.state, entry)
+            check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
             self._measure_batch(member, report)
         self._pending_count += 1
-        self._gateway.committer.add_result(entry, self.session.is_worker, self._end_pending)
+        self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
+
+    def _handle_commit(self, key: ConfigurationKey, rejection: str | None) -> None:
+        if rejection:
+            self._report_failure(key, f"the ledger rejected a result: {rejection}")
+        self._end_pending()
 
     def _measure_batch(self, member: _Member, report: reports.BatchFinished) -> None:
         get_cost = report.result.costs.get
@@ -306,6 +311,7 @@ class SessionLease:
     async def _commit_plan(self, source: Source, plan: Plan) -> None:
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
+        plan = replace(plan, is_from_worker=self.session.is_worker)
         entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
         outcome = await self._gateway.committer.commit_plan(entry, self.assignment.is_urgent)
         if outcome.reason and source.key in self._gateway.host.state.active_statuses:

@@ -36,7 +36,9 @@ def predict_shot_seconds(plan: Plan) -> float:
 def find_plan_source(state: LedgerState, key: ConfigurationKey) -> ConfigurationKey | None:
     """Return an earlier configuration with the same input to the compiler as `key`."""
     input_digest = compute_input_digest(state.get_spec(key).configuration_json)
-    return state.plan_sources.get(input_digest) if input_digest else None
+    source_key = state.plan_sources.get(input_digest) if input_digest else None
+    status = state.get_status(source_key) if source_key else None
+    return source_key if status and status.state != "failed" else None
 
 
 def _compute_family_key(settings: Document, decoder: str | None) -> str:

@@ -34,12 +34,18 @@ class WorkTraits(NamedTuple):
         family_key: equal for configurations that may have the same timeline.
         search_key, plan_key: equal for configurations with the same search, or the same plan.
         decoder: the name of its decoder, if that needs an optional package.
+        is_fresh: see `stop_sharing`.
     """
 
     family_key: str | None = None
     search_key: str | None = None
     plan_key: str | None = None
     decoder: str | None = None
+    is_fresh: bool = False
+
+    def stop_sharing(self) -> WorkTraits:
+        """Return the traits with which the configuration is planned from its input alone."""
+        return self._replace(search_key=None, plan_key=None, is_fresh=True)
 
 
 @dataclass(eq=False, slots=True)
@@ -81,6 +87,7 @@ class Work:
     A run is scheduled as a batch of `SHOTS_PER_RUN` shots.
 
     Attributes:
+        has_worker_plan: its plan is from a worker, and has no committed shot.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
@@ -97,6 +104,7 @@ class Work:
     phase: Phase
     traits: WorkTraits
     has_ended: bool = False
+    has_worker_plan: bool = False
     batch_size: int = 0
     batch_limit: int = 0
     batch_seconds: float = 0.0

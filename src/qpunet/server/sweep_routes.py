@@ -9,12 +9,13 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 from msgspec.structs import replace
 
+from qpunet.deployment import replay
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
-from qpunet.server import models, replay
+from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.changes import ChangesDependency, IdempotencyHeader

@@ -9,6 +9,17 @@ import xxhash
 INFIDELITY_SCALE = 1 << 24
 """Infidelities are stored as multiples of 1 / `INFIDELITY_SCALE`."""
 
+COST_NAMES = (
+    *(f"{role}_cpu_ns" for role in ("qpu", "link", "decoder")),
+    *(
+        f"{plane}_{unit}"
+        for plane in ("correction", "link", "record")
+        for unit in ("bytes", "messages")
+    ),
+    "attempt_count",
+)
+"""The keys of `BatchResult.costs`."""
+
 
 def _add_lists(left: list[int], right: list[int]) -> list[int]:
     if not (left and right):

@@ -23,6 +23,7 @@ class Plan(msgspec.Struct, frozen=True):
         input_digest: equal for configurations that compile to this plan; None disables its reuse.
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
         timeline_digest: equal for plans whose batches can run together on one timeline.
+        is_from_worker: no host has compiled it, so it is discarded if it turns out to be unusable.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -36,3 +37,4 @@ class Plan(msgspec.Struct, frozen=True):
     input_digest: str | None = None
     reuse_key: str | None = None
     timeline_digest: str | None = None
+    is_from_worker: bool = False

@@ -1,6 +1,9 @@
-"""Rebuilds a committed plan's shots and plan file, for the HTTP API."""
+"""Rebuilds a committed plan's shots and plan file on a host."""
 
-from qpunet.deployment.agent import Agent
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
@@ -11,14 +14,21 @@ from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
 from qpunet.worker.subprocesses import CpuAccount, UnsupportedTaskError
 
+if TYPE_CHECKING:
+    from qpunet.deployment.agent import Agent
+
 
 async def replay_batch(
-    agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
+    agent: Agent,
+    key: ConfigurationKey,
+    batch_index: int,
+    kind: SampleKind,
+    digest: str | None = None,
 ) -> Samples:
-    """Return the shots of a committed batch, checked against its committed digest."""
+    """Return the shots of a committed batch, checked against `digest` or its committed one."""
     state = agent.host.state
     plan, status = state.get_plan(key), state.get_status(key)
-    digest = state.get_batch_digest(key, batch_index)
+    digest = digest or state.get_batch_digest(key, batch_index)
     assert plan and status and digest
     if plan.engine_version != ENGINE_VERSION:
         raise QpunetError(describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION))
@@ -45,6 +55,15 @@ async def replay_batch(
             str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
         )
         return await agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
+
+
+async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:
+    """Return whether this host reproduces the shot digest `digest` of a batch."""
+    try:
+        await replay_batch(agent, key, batch_index, "observables", digest)
+    except QpunetError:
+        return False
+    return True
 
 
 async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanExport:
