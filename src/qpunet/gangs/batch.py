@@ -9,7 +9,7 @@ from collections.abc import Hashable
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram
 from qpunet.gangs.slices import subtract_range
 from qpunet.nodes.messages import ROLES, Crash, DecoderResult, ShotRange, TaskHeader
-from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
+from qpunet.spec.batches import COST_NAMES, BatchResult, LinkStatistics, QpuRecord, Tally
 
 _ATTEMPT_BITS = 16
 _MAX_FAULTS = 3
@@ -17,14 +17,6 @@ _MAX_KILLS = 40
 _MAX_SHARED_ATTEMPTS = 2
 _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 1.0
-_COST_NAMES = (
-    *(f"{role}_cpu_ns" for role in ("qpu", "link", "decoder")),
-    *(
-        f"{plane}_{unit}"
-        for plane in ("correction", "link", "record")
-        for unit in ("bytes", "messages")
-    ),
-)
 
 
 def get_batch_token(attempt_id: int) -> int:
@@ -50,7 +42,7 @@ class Batch:
         self.shot_count = shot_count
         self.token = secrets.randbits(64 - _ATTEMPT_BITS) or 1
         self.untallied_shots = [ShotRange(0, shot_count)]
-        self.costs = Counter(dict.fromkeys(_COST_NAMES, 0))
+        self.costs = Counter(dict.fromkeys(COST_NAMES, 0))
         self.timeout_count = 0
         self.move_count = 0
         self.has_memory: asyncio.Future[None] = asyncio.get_running_loop().create_future()

@@ -40,6 +40,9 @@ _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
 
+_MAX_STREAM_COUNT = 1 << 32
+"""Of one process. Its stream IDs count up from a random number."""
+
 _SEARCH_COPY_COUNT = 5
 """This many hosts keep every search result, for the next leader."""
 
@@ -187,7 +190,9 @@ class Dispatcher:
         await self._load_named_works(update)
         term, host, now = self._get_term(), update.host, time.monotonic()
         scheduler = term.scheduler
-        if update.sequence_number == 0:
+        stream = term.streams.get(host)
+        is_delayed = stream and 0 <= stream.stream_id - update.stream_id < _MAX_STREAM_COUNT
+        if update.sequence_number == 0 and not is_delayed:
             scheduler.remove_host(host)
             term.streams[host] = _Stream(update.stream_id, now)
         stream = term.streams.get(host)

@@ -68,6 +68,7 @@ class Gateway:
         self.is_in_service = False
         self._sessions: dict[int, Session] = {}
         self._session_ids = itertools.count(secrets.randbits(24))
+        self._stream_ids = itertools.count(secrets.randbits(62))
         self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
         self._state: LedgerState | None = None
         self._events: list[tuple[int, Event]] = []
@@ -158,7 +159,7 @@ class Gateway:
         self._events, self._unsent_search_keys = [], list(self.search_results)
         for session in self._sessions.values():
             session.queue_state()
-        stream_id = secrets.randbits(63)
+        stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
             update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
             self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))

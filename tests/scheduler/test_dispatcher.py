@@ -1,0 +1,46 @@
+"""The leader's handling of updates that arrive late or twice, on a real host."""
+
+import pytest
+
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.errors import UnavailableError
+from qpunet.leases.reports import Availability, ExecutorInfo, Prepared
+from qpunet.replication.etcd.binary import find_etcd
+from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.dispatcher import Dispatcher
+from qpunet.scheduler.protocol import UPDATE, Empty, HostUpdate, SessionClosed, SessionOpened
+from qpunet.scheduler.status import GET_SCHEDULER_STATUS
+from tests.support.ledger_cluster import run_async, wait_until
+from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
+
+
+@run_async
+async def test_a_delayed_update_does_not_release_newer_leases(tmp_path):
+    host = LedgerHost(*create_local_hosts(tmp_path, 1), find_etcd())
+    Dispatcher(host)
+
+    def send_update(stream_id, sequence_number, *events):
+        update = HostUpdate(host.name, stream_id, sequence_number, [(0, x) for x in events])
+        return host.call_leader(UPDATE, update)
+
+    await host.start()
+    try:
+        await wait_until(lambda: host.is_leader)
+        await host.append(sweep := create_sweep("a", shots=4 * BATCH_SIZE))
+        await host.append(create_plan(get_key(sweep)))
+        opening_events = [
+            SessionOpened(ExecutorInfo("executor", "machine", 8, 8, 1 << 30), is_worker=False),
+            Prepared(get_key(sweep), "sample", 4),
+            Availability(accepts_compilations=True, accepts_runs=True),
+        ]
+        await send_update(2, 0, *opening_events)
+        await send_update(2, 1)
+        for position in [(1, 2), (2, 1), (2, 3), (1, 0), (2, 0)]:
+            events = [SessionClosed()] if position[1] else opening_events[:1]
+            with pytest.raises(UnavailableError, match="previous update"):
+                await send_update(*position, *events)
+        await send_update(2, 2)
+        status = await host.call_leader(GET_SCHEDULER_STATUS, Empty())
+        assert status.leased_batch_counts == {"alice": 4}
+    finally:
+        await host.stop()
