@@ -75,6 +75,7 @@ def main() -> None:
     for case in options.cases:
         members = create_members(case, options.members)
         groups = (members[:1], members)
+        time_tile(members)  # It may compile a kernel.
         rows = [[time_tile(group) / len(group) for group in groups] for _ in range(options.repeats)]
         for group, times in zip(groups, zip(*rows, strict=True), strict=True):
             figures = (f"{select(times):.1f}" for select in (min, statistics.median, max))
