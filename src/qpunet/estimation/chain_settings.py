@@ -23,7 +23,7 @@ from qpunet.spec.estimates import RATE_FLOOR
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
 _CHAIN_DEFECT_COUNT = 6
-_MAX_PILOT_PARTICLE_COUNT = 48
+_MAX_PILOT_PARTICLE_COUNT, _MINOR_PARTICLE_COUNT = 48, 16
 _NEGLIGIBLE_SHARE = 1e-6
 """Cores with this share of the rate are ignored, although each stands for many unlisted ones."""
 _START_RATE = 0.01
@@ -67,6 +67,9 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
         rates = estimate_chain_rates(sampler, chosen, planter)
         is_converged = rates.late_rate <= _MAX_UNLISTED_SHARE * max(split_rate, rates.rate)
         if is_converged or budget_s == _SEARCH_BUDGETS_S[-1]:  # The runs judge that again.
+            if split_rate < _MAX_SPLITTING_SHARE * rates.rate:  # Its variance no longer matters.
+                count = min(count, _MINOR_PARTICLE_COUNT)
+                chosen = chosen._replace(particle_count=count, start_failure_count=count)
             return chosen._replace(single_fault_rate=found.single_rate), found.chains
     raise RefusalError(
         "raised noise hides short chains of faults that are too many to list; those that were "
