@@ -42,7 +42,6 @@ FAMILIES = {
     ),
 }
 KINDS = ("chain", "burst", "bursts", "second code")
-CASE_COUNT = len(FAMILIES) * len(KINDS)
 
 
 def draw_logical_operator(code, generator):
@@ -117,3 +116,30 @@ def draw_chain_case(seed, index):
     text = family.generate_text(noise)
     rare_text = add_rare_faults(family.generate_text(0))
     return f"{name}, {kind}, #{index}", add_rare_faults(text), text, rare_text
+
+
+SMALL_CODES = {
+    "repetition 13": build_repetition_code(13),
+    "surface 5": css_codes.build_surface_code(5),
+    "toric 4": css_codes.build_toric_code(4),
+    "colour 5": css_codes.build_color_code(5),
+}
+
+
+def draw_enumerable_case(seed, index):
+    """Return a name and the text of a small code with ideal readout and random rare faults."""
+    name, generator = list(SMALL_CODES)[index % len(SMALL_CODES)], random.Random(f"{seed} {index}")
+    code, noise = SMALL_CODES[name], 10 ** generator.uniform(-6, -3)
+    qubits = range(code.data_count)
+    lines = [f"X_ERROR({noise:.3g}) {' '.join(map(str, qubits))}"]
+    for _ in range(generator.choice((1, 3, 10, 40))):
+        targets = generator.sample(qubits, generator.randint(2, 2 + index // len(SMALL_CODES) % 4))
+        probability = noise * 10 ** generator.uniform(-5, -2)
+        lines.append(f"E({probability:.3g}) X{' X'.join(map(str, targets))}")
+    lines.append(f"M {' '.join(map(str, qubits))}")
+    parities = [("DETECTOR", check.support) for check in code.checks if check.basis == "Z"]
+    for observable, support in enumerate(css_codes.find_logical_operators(code, "Z")):
+        parities.append((f"OBSERVABLE_INCLUDE({observable})", support))
+    for instruction, support in parities:
+        lines.append(" ".join([instruction, *(f"rec[{qubit - len(qubits)}]" for qubit in support)]))
+    return f"{name}, #{index}", "\n".join(lines)

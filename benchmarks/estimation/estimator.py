@@ -10,6 +10,7 @@ cases repeat them with other random streams, and the summary pools their sampled
     sampled    70 small cases, each sampled directly for --seconds
     large      the reference circuit at each --fidelity, sampled directly for --seconds
     hidden     7 sets of surface codes, in which raised noise hides the smaller one's failures
+    hyperedges small codes with random rare faults, drawn anew for each index, and enumerated
     chains     32 kinds of case with rare hyperedges, drawn anew for each index, each sampled by
                fault counts for --seconds
     reference  the 300 configurations of the reference sweep
@@ -27,7 +28,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from benchmarks.estimation import estimator_cases as cases
-from benchmarks.estimation.chain_cases import draw_chain_case
+from benchmarks.estimation.chain_cases import draw_chain_case, draw_enumerable_case
 from benchmarks.estimation.exact_rates import enumerate_error_rate, sample_stratified_rate
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
@@ -112,6 +113,9 @@ def run_job(options, index):
         elif options.suite == "hidden":
             distances = ((25,), (11,), (15,), (19,), (25, 11), (25, 15), (25, 19))[index % 7]
             name, compiled = f"distances {distances}", cases.compile_patches(distances)
+        elif options.suite == "hyperedges":
+            name, text = draw_enumerable_case(options.seed, index)
+            compiled, row["exact_rate"] = compile_text(text, cases.UNCUT), None
         elif options.suite == "chains":
             name, text, *texts = draw_chain_case(options.seed, index)
             # One hyperedge can make "auto" choose a decoder that is slow on so large a code.
@@ -123,7 +127,7 @@ def run_job(options, index):
         row["name"] = name
         if not options.no_estimate:
             row |= measure_estimate(compiled, directory, key)
-        if options.suite == "exact" and row["exact_rate"] is None:
+        if row.get("exact_rate", 0) is None:
             row["exact_rate"] = enumerate_error_rate(
                 compiled.export(), map_arrays(directory / "decoder.bin")
             )
@@ -192,7 +196,17 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
-        "suite", choices=("exact", "sampled", "large", "hidden", "chains", "reference", "summary")
+        "suite",
+        choices=(
+            "exact",
+            "sampled",
+            "large",
+            "hidden",
+            "hyperedges",
+            "chains",
+            "reference",
+            "summary",
+        ),
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--indices", default="0:1", help="START:STOP[:STEP]")

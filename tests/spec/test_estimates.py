@@ -96,3 +96,9 @@ def test_missed_rate_counts_only_if_most_runs_have_one(missed_rates, expected_ra
 @pytest.mark.parametrize(("errors", "expected"), [(0, True), (55, True), (70, False)])
 def test_only_wide_sampled_intervals_need_an_estimate(errors, expected):
     assert needs_estimate(errors, 10**6, 1.3) == expected
+
+
+def test_small_missed_rate_counts_if_nearly_every_run_has_it():
+    runs = [RunResult(1e-9, 1e-9, 0.0, 1, missed_rate=3e-11)] * 12
+    estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
+    assert estimate["logical_error_rate"] == pytest.approx(1.03e-9, rel=1e-6, abs=0)

@@ -19,11 +19,11 @@ from qpunet.estimation.settings import (
 )
 from qpunet.estimation.splitting import Population, sample_failures
 from qpunet.estimation.weight_bands import estimate_chain_rates
-from qpunet.spec.estimates import RATE_FLOOR
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
 _CHAIN_DEFECT_COUNT = 6
 _MAX_PILOT_PARTICLE_COUNT, _MINOR_PARTICLE_COUNT = 48, 16
+_MIN_RATE = 1e-60
 _NEGLIGIBLE_SHARE = 1e-6
 """Cores with this share of the rate are ignored, although each stands for many unlisted ones."""
 _START_RATE = 0.01
@@ -47,7 +47,7 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
     """
     if settings.start_scale == 1:
         return settings, ChainList()
-    negligible_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, RATE_FLOOR)
+    negligible_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, _MIN_RATE)
     decode_s = predict_shot_seconds(sampler, 0.0, _CHAIN_DEFECT_COUNT)
     search, population = ChainSearch(sampler, decode_s, negligible_rate / 1000), None
     count = min(settings.particle_count, _MAX_PILOT_PARTICLE_COUNT)
@@ -90,7 +90,7 @@ def _choose_limits(
     count = choose_planted_count(8 * predict_shot_seconds(sampler, 1.0, _CHAIN_DEFECT_COUNT))
     planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
     # The largest weight is erratic.
-    first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), RATE_FLOOR**2)
+    first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
     limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
     max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
     while BAND_RATIO * limit < 1 and max_rate >= math.fsum(

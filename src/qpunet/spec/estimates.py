@@ -167,8 +167,9 @@ def predict_estimate_cpu_seconds(
 
 def _has_hidden_mode(runs: Sequence[RunResult]) -> bool:
     """Without one, `missed_rate` is skewed so that its median is at most 0."""
-    missed_rate = statistics.median(run.missed_rate for run in runs)
-    return missed_rate > 0.05 * statistics.fmean(run.rate for run in runs)
+    missed_rates = [run.missed_rate for run in runs]
+    is_large = statistics.median(missed_rates) > 0.05 * statistics.fmean(run.rate for run in runs)
+    return is_large or sum(rate > 0 for rate in missed_rates) >= MIN_RUN_COUNT - 2
 
 
 def _compute_student_quantile(degrees: int) -> float:
