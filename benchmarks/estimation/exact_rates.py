@@ -85,11 +85,12 @@ def list_faults(text, decoder_model):
     """Return the probabilities of Stim's error model, and its nodes and observables as bit rows."""
     model = stim.Circuit(text).detector_error_model().flattened()
     errors = [line for line in model if line.type == "error"]
-    bits = np.zeros((len(errors), model.num_detectors + model.num_observables), np.uint8)
+    detector_count = model.num_detectors  # Stim counts them again at each access.
+    bits = np.zeros((len(errors), detector_count + model.num_observables), np.uint8)
     for row, error in zip(bits, errors, strict=True):
         for target in error.targets_copy():
-            row[target.val + model.num_detectors * target.is_logical_observable_id()] = 1
-    sections = bits[:, decoder_model["node_detectors"]], bits[:, model.num_detectors :]
+            row[target.val + detector_count * target.is_logical_observable_id()] = 1
+    sections = bits[:, decoder_model["node_detectors"]], bits[:, detector_count:]
     bits = np.hstack([np.pad(part, [(0, 0), (0, -part.shape[1] % 64)]) for part in sections])
     rows = np.ascontiguousarray(np.packbits(bits, axis=1, bitorder="little")).view(np.uint64)
     return np.array([error.args_copy()[0] for error in errors]), rows, model.num_observables

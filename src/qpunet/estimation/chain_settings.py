@@ -7,6 +7,7 @@ import math
 
 import numpy as np
 
+from qpunet.arrays import Array
 from qpunet.errors import RefusalError
 from qpunet.estimation.chain_search import ChainSearch, FoundChains
 from qpunet.estimation.chains import ChainList, ChainPlanter
@@ -18,7 +19,7 @@ from qpunet.estimation.settings import (
     predict_shot_seconds,
 )
 from qpunet.estimation.splitting import Population, sample_failures
-from qpunet.estimation.weight_bands import estimate_chain_rates
+from qpunet.estimation.weight_bands import BAND_RANGE, estimate_chain_rates
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
 _CHAIN_DEFECT_COUNT = 6
@@ -32,6 +33,7 @@ _HIDDEN_SHARE_RATIO = 16
 """A core is hidden if its share of the rate is this many times lower where splitting starts."""
 _MAX_UNLISTED_SHARE = 0.1
 _MIN_PARTICLE_COUNT = 64
+_MAX_RAISED_STEP_COUNT = 48
 _MAX_TIMELINE_WORK = 1 << 24
 _FIRST_LIMIT_FACTOR = 16
 """The first limit on chains' weights, relative to their mean."""
@@ -59,11 +61,13 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
             return settings, ChainList()
         population = population or sample_failures(sampler, pilot_settings)
         split_rate = math.fsum(population.weights)
-        unlisted_rate = _estimate_hidden_unlisted_rate(found, settings.start_scale, split_rate)
+        hidden_rates = _list_hidden_rates(found, settings.start_scale, split_rate)
+        unlisted_rate = math.fsum(hidden_rates * found.unlisted_counts)
         if unlisted_rate > _MAX_UNLISTED_SHARE * max(split_rate, listed_rate, settings.path_rate):
             continue
         planter = ChainPlanter(sampler.model, found.chains)
-        chosen = _choose_limits(sampler, settings, planter, population)
+        is_hidden = math.fsum(hidden_rates) > listed_rate / 2
+        chosen = _choose_limits(sampler, settings, planter, population, is_hidden=is_hidden)
         rates = estimate_chain_rates(sampler, chosen, planter)
         is_converged = rates.late_rate <= _MAX_UNLISTED_SHARE * max(split_rate, rates.rate)
         if is_converged or budget_s == _SEARCH_BUDGETS_S[-1]:  # The runs judge that again.
@@ -77,15 +81,20 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
     )
 
 
-def _estimate_hidden_unlisted_rate(found: FoundChains, scale: float, split_rate: float) -> float:
+def _list_hidden_rates(found: FoundChains, scale: float, split_rate: float) -> Array:
+    """Return the probability of each core that is hidden at the start `scale`, and 0 for others."""
     rates = found.intensities.prod(axis=1)
     start_rates = np.minimum(found.intensities * scale, 1).prod(axis=1)
-    is_hidden = _HIDDEN_SHARE_RATIO * start_rates * split_rate < rates * _START_RATE
-    return math.fsum((rates * found.unlisted_counts)[is_hidden])
+    return np.where(_HIDDEN_SHARE_RATIO * start_rates * split_rate < rates * _START_RATE, rates, 0)
 
 
 def _choose_limits(
-    sampler: Sampler, settings: RunSettings, planter: ChainPlanter, population: Population
+    sampler: Sampler,
+    settings: RunSettings,
+    planter: ChainPlanter,
+    population: Population,
+    *,
+    is_hidden: bool,
 ) -> RunSettings:
     count = choose_planted_count(8 * predict_shot_seconds(sampler, 1.0, _CHAIN_DEFECT_COUNT))
     planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
@@ -103,6 +112,12 @@ def _choose_limits(
         first_chain_limit=first_limit,
         chain_limit=limit,
     )
-    count = int(8 * count / (4 + estimate_chain_rates(sampler, settings, planter).step_count))
+    rates = estimate_chain_rates(sampler, settings, planter)
+    # The pilot's splitting can see a hidden mode by chance, and must not keep it for that.
+    for _ in range(2 * is_hidden):
+        if rates.checked_rate > 1.02 * rates.rate and rates.step_count < _MAX_RAISED_STEP_COUNT:
+            settings = settings._replace(chain_limit=BAND_RANGE * settings.chain_limit)
+            rates = estimate_chain_rates(sampler, settings, planter)
+    count = int(8 * count / (4 + rates.step_count))
     count = min(count, _MAX_TIMELINE_WORK // (sampler.timeline_sampler.size + 1))
     return settings._replace(chain_particle_count=max(count, _MIN_PARTICLE_COUNT))
