@@ -133,7 +133,7 @@ def sample_stratified_rate(texts, decoder_model, shot_count=math.inf, seconds=ma
             break
         # Every second step looks for the first failure of some counts.
         is_open = (errors == 0) & (shots < 8 * combination_counts) & (weights > shots * rate / 100)
-        gains = is_open * np.minimum(weights, 1e6 * rate + 1e-12) / (shots + 1)
+        gains = is_open * np.minimum(weights, 1e3 * rate + 1e-12) / (shots + 1)
         if errors.any() and (step % 2 or gains.max() < rate / 1000):
             gains = weights * np.sqrt(errors) / (shots + 1) ** 1.5
         index, rows = gains.argmax(), 0
