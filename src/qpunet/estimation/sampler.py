@@ -90,15 +90,15 @@ class Sampler:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""
         rows = compute_rows(self.model, shots.faults)
         sections = [self._node_words, self.model.observable_start // 64]
-        syndromes, postselected, mistakes = np.hsplit(rows, sections)
+        syndromes, postselected, mispredictions = np.hsplit(rows, sections)
         is_kept: Array = np.count_nonzero(postselected, axis=1) == 0
         if self._predict is not None and len(kept := np.flatnonzero(is_kept)):
-            flips, discards = np.hsplit(self._predict(syndromes[kept]), [mistakes.shape[1]])
-            mistakes[kept] ^= flips
+            flips, discards = np.hsplit(self._predict(syndromes[kept]), [mispredictions.shape[1]])
+            mispredictions[kept] ^= flips
             is_kept[kept] = ~discards.any(axis=1)
             self.decode_count += len(kept)
         self.has_discards |= not is_kept.all()
-        return is_kept, is_kept & mistakes.any(axis=1)
+        return is_kept, is_kept & mispredictions.any(axis=1)
 
     def find_failures(self, shots: FaultShots) -> Array:
         """Return whether each shot is kept and mispredicted."""
