@@ -38,6 +38,36 @@ their part of those, but were skipped because planting looked negligible beside 
 shots lie in planting's share. The final version gives 0.93, 0.83 and 0.97 of the three sums, in 99, 60 and 552 s. So
 part of the distance-15 mode is probably still lost.
 
+A later repetition gave 0.67 and 0.84 for the first two sums, and ten runs of the older code show the same skewed bands: their
+median is near the 5% that switches them on. So 0.93 was partly luck. The return times below were not tried on these bands.
+
+## Chains with hyperedges
+
+The path graph has no fault with more than two detectors. Two such faults with equal syndromes gave a completed
+estimate of 4e-12 for a rate of 1.04e-8.
+
+| Option | Outcome |
+|---|---|
+| A path graph over whole syndromes | Not built: a fault with ten defects has too many states. |
+| A second ladder that raises rare faults more | Not built: dividing shots between two ladders needs a calibration for each mode. |
+| **List chains, test them with the decoder, and plant them** | Kept. The decoder's verdict ranks them, because matching splits a hyperedge into edges and can fail on far less than half of a chain. |
+
+**The search** is in `error_model`, and shared with the planner and `plan --distance`. Windows of the nearest detectors gave the bicycle codes of
+distance 6 and 12 bounds of 7 and 24. Additional windows of consecutive detectors gave 6 and 11.
+
+**Unlisted chains.** A list holds a fifth of the rate of a hidden distance-5 transversal CNOT (reference 1.3e-11).
+
+| Way to the rest | Estimate |
+|---|---|
+| Raise the weight limit in steps of 4 (335ab74) | 2.8e-12 in four runs. A shot's weight jumps by 1 / p when it leaves the list, so only three steps can move the population. |
+| Count each shot's steps until it returns to the list (e6097b6) | 1.6e-11, within a factor of 1.3 |
+
+Returns take up to hundreds of steps. If over 15% of the rate comes from the second half of the 1,024 allowed, the estimate is a conflict.
+
+**Wrong guesses.** I let splitting keep every mode that the pilot's splitting saw. It sees some modes in only half of its runs, which then
+spread by a factor of 13. Such a mode is now recognized by its low share at the start, and three runs spread by 1.3. Intervals of 1.5% also missed
+a strict lower bound by 3%. So a difference that 10 of 12 runs report now counts however small it is, and chains give a run a deviation of at least 15% of their share.
+
 ## Not built
 
 - Raising each fault by how far it carries a path would boost all modes alike. One irrelevant long jump would then dominate the start and hide the main mode.

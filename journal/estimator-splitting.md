@@ -66,6 +66,31 @@ planted paths, the waits and the allowance for few, skewed runs.
 Not tried: moving faults more often near the chain. The window must be a function of the shot, and the far moves are only a quarter
 of the time.
 
+## Systematic sweeps
+
+The target for the reference sweep was 15 core-hours instead of 25. Random removals test some faults twice and others never, and
+nearly all hops move faults that do not matter. A sweep now removes each fault exactly once, and only a fault that cannot be removed hops.
+The table has about 96 shots at distance 31 and 2e-10, from scale 2.4 to 1 without resampling. Variances are uncertain by a fifth.
+
+| Levels x sweeps, hops | Seconds a shot | Variance of the log weight | Product |
+|---|---|---|---|
+| Random, 14 x 2 | 1.26 | 2.3 | 2.95 |
+| Systematic, 14 x 2, 4 | 0.73 | 2.5 | 1.79 |
+| 14 x 1, 0 | 0.32 | 6.7 | 2.13 |
+| **14 x 1, 4** | 0.40 | 3.2 | 1.27 |
+| 14 x 1, 12 | 0.44 | 4.4 | 1.90 |
+| 7 x 1, 4 | 0.18 | 8.6 | 1.53 |
+
+| Other change | Its own gain |
+|---|---|
+| Screen the start with the real decoder, and retest one in 8 of the other shots | The start takes 2.3 s instead of 6.9 s (one run each). |
+| Start further runs in proportion to the interval's excess, not its square | In a simulation with log-normal runs, 1% are surplus instead of 8 to 12%. |
+| Listed chains | They cost 1.4 s of the pilot. |
+
+Eight reference configurations took 1,343 core-seconds, against 2,208 at e535cc0, once each and with each version's own plans. The six that need an
+estimate gained 1.59x. That extrapolates to 15.7 core-hours, or 14.3 without the surplus runs. A ladder through the fidelities was not built: their plans
+differ, and one configuration's runs would depend on the others.
+
 ## Waits
 
 A pool of sampled timelines is not enough. If a whole code waits for one pair, failures at distance 25 come from
@@ -87,7 +112,7 @@ Stopping biases the mean by at most -3%.
 
 ## Validation
 
-The figures in [the manual](../docs/estimates.md#measurements) use seeds drawn after 9984a29. One later change (a635da1) only
+The figures in the manual at e535cc0 use seeds drawn after 9984a29. One later change (a635da1) only
 plants fewer shots where the path graph is large: erasure circuits spent 10 s a run on weights and 0.6 s on decoding.
 
 - The worst sampled case, erasures with state teleportation, had the ratio 1.44 for one estimate against 100 errors. Three estimates against 4,888 errors gave 1.09.
