@@ -27,19 +27,18 @@ WORKLOADS = {
 """By name: the shots and the swept keys."""
 
 
-def build_sweep(name: str, qpu_count: int) -> Sweep:
+def build_sweep(name: str, qpu_count: int, max_shots: int) -> Sweep:
     shots, axes = WORKLOADS[name]
     return Sweep(
         circuit={"distance": 31, "rounds": 54, "noise": 0.001},
-        shots=shots,
+        shots=min(shots, max_shots),
         network={"qpu_count": qpu_count},
         qpu={"t2": "60 s"},
         sweep=axes,
     )
 
 
-def time_sweep(name: str, qpu_count: int) -> None:
-    sweep = build_sweep(name, qpu_count)
+def time_sweep(name: str, sweep: Sweep) -> None:
     with LocalCluster() as cluster:
         start_s = time.monotonic()
         sweep_id = cluster.client.submit(sweep)
@@ -65,9 +64,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=WORKLOADS)
     parser.add_argument("--qpu-count", type=int, default=52)
+    parser.add_argument("--max-shots", type=int, default=1_000_000)
     options = parser.parse_args()
     for name in options.names:
-        time_sweep(name, options.qpu_count)
+        time_sweep(name, build_sweep(name, options.qpu_count, options.max_shots))
 
 
 if __name__ == "__main__":
