@@ -1,5 +1,6 @@
 """A restore that keeps client files valid. Each machine is a directory with its own ports."""
 
+import asyncio
 import os
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
 from qpunet.network.identity import list_identities
+from qpunet.worker.connection import HostConnector
+from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import create_sweep, get_outcomes, run_command, wait_until
 
 ADDRESS = f"127.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
@@ -42,6 +45,7 @@ def test_client_files_survive_two_restores_and_replaced_hosts_stop(directories, 
     start_host(old, 7420, "init")
     with Client(old / "client.toml", retry_timeout=2) as client:
         results = client.run(create_sweep())
+        client.create_worker_file(tmp_path / "worker.toml")
         run_cluster_command("backup", "--data-dir", old, "--output", tmp_path / "backup")
         client.submit(create_sweep(seed=1))
         launcher.stop_local_cluster(old)
@@ -64,3 +68,5 @@ def test_client_files_survive_two_restores_and_replaced_hosts_stop(directories, 
     for directory in (old, restored, restored_again):
         with Client(directory / "client.toml") as client:
             assert get_outcomes(client.get_results(results.sweep_id)) == get_outcomes(results)
+    connector = HostConnector(read_worker_file(tmp_path / "worker.toml"))
+    asyncio.run(asyncio.wait_for(connector.check_admission(), 60))
