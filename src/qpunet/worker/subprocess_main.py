@@ -15,16 +15,23 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
 
 from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+from qpunet.estimation import model_file
 from qpunet.processes.fork_server import fork_child, run_fork_server
 from qpunet.processes.supervisor import ChildExit, ChildReaper
 from qpunet.worker import subprocess_operations
-from qpunet.worker.subprocess_tasks import URGENT_MARKER, Failure, SubprocessReply, Task
+from qpunet.worker.subprocess_tasks import (
+    ESTIMATE_MARKER,
+    URGENT_MARKER,
+    Failure,
+    SubprocessReply,
+    Task,
+)
 
 TaskHandler = Callable[[bytes], msgspec.Struct]
 """Returns the result of an encoded task."""
@@ -68,6 +75,17 @@ async def _serve_tasks(
         with contextlib.suppress(ConnectionError):
             control.send(json.dumps([pid, child_exit.result().exit_code]).encode())
 
+    @cache
+    def load_estimation_kernels() -> None:
+        """A child loads them first, because compiling them here would block every task."""
+
+        def load_from_cache(child_exit: asyncio.Future[ChildExit]) -> None:
+            if child_exit.result().exit_code == 0:
+                with contextlib.suppress(OSError):  # Each run can still load them itself.
+                    model_file.load_kernels()
+
+        reaper.watch_child(fork_child(model_file.load_kernels)).add_done_callback(load_from_cache)
+
     def start_subprocess() -> None:
         try:
             marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
@@ -82,6 +100,8 @@ async def _serve_tasks(
             os.close(descriptors[0])
             reaper.watch_child(pid).add_done_callback(partial(report_exit, pid))
             control.send(json.dumps([pid, None]).encode())
+            if marker == ESTIMATE_MARKER:
+                load_estimation_kernels()
         except OSError as error:
             # The agent matches PIDs to tasks by their order, so no task may be skipped.
             sys.exit(f"cannot start a subprocess: {error}")

@@ -15,6 +15,8 @@ MANIFEST_FILE_NAME = "manifest.json"
 
 URGENT_MARKER = b"!"
 """The packet of a task that gets its own session, and so its own scheduling autogroup."""
+ESTIMATE_MARKER = b"e"
+"""The packet of an `EstimateTask`. The first one makes the fork server load its kernels."""
 
 AnyResult = TypeVar("AnyResult", bound=msgspec.Struct)
 ExtraFile = Literal["decoder_model", "reference_sample", "estimation"]

@@ -21,8 +21,10 @@ from qpunet.processes import supervisor
 from qpunet.processes.linux import create_memory_file
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.worker.subprocess_tasks import (
+    ESTIMATE_MARKER,
     URGENT_MARKER,
     AnyResult,
+    EstimateTask,
     Failure,
     SubprocessReply,
 )
@@ -177,12 +179,13 @@ class SubprocessPool:
         self, task: msgspec.Struct, result_type: Any, account: CpuAccount
     ) -> SubprocessReply[Any]:
         crash_count = 0
+        marker = ESTIMATE_MARKER if isinstance(task, EstimateTask) else b"."
         for _ in range(_MAX_KILL_COUNT):
             with open(create_memory_file("task"), "r+b") as file:
                 file.write(msgspec.msgpack.encode(task))
                 file.seek(0)
                 subprocess = _Subprocess(asyncio.get_running_loop().create_future(), account)
-                if (exit_code := await self._run_subprocess(subprocess, file)) == 0:
+                if (exit_code := await self._run_subprocess(subprocess, file, marker)) == 0:
                     size = os.fstat(file.fileno()).st_size
                     content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
                     reply = msgspec.msgpack.decode(content, type=SubprocessReply[result_type])
@@ -195,12 +198,14 @@ class SubprocessPool:
         cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
         raise TaskFailedError(f"its subprocess died repeatedly ({cause})")
 
-    async def _run_subprocess(self, subprocess: _Subprocess, task_file: IO[bytes]) -> int:
+    async def _run_subprocess(
+        self, subprocess: _Subprocess, task_file: IO[bytes], marker: bytes
+    ) -> int:
         if (server := self._server) is None:
             raise SubprocessUnavailableError("the compiler process is starting")
         try:
             subprocess.has_priority_group = subprocess.account.is_urgent
-            marker = URGENT_MARKER if subprocess.has_priority_group else b"."
+            marker = URGENT_MARKER if subprocess.has_priority_group else marker
             socket.send_fds(server.control, [marker], [task_file.fileno()])
         except OSError as error:
             raise SubprocessUnavailableError(
