@@ -91,7 +91,7 @@ def test_coordinators_of_a_machine_share_few_of_many_qpu_nodes(program, tmp_path
         ):
             pools = (first, second)
             await wait_until(lambda: len(set(count_sockets(pools))) == 1 and second.can_run_batches)
-            await asyncio.sleep(1)  # Both coordinators receive the last nodes' greetings.
+            await asyncio.sleep(1)  # Both coordinators receive the last nodes' handshake frames.
             idle_count = max(count_sockets(pools))
             batches = [pool.run_batch(program, 0, 5000) for pool in pools for _ in range(4)]
             results = await asyncio.gather(*batches)

@@ -31,7 +31,7 @@ def send_bytes(socket_name, content):
                 pass
 
 
-def receive_greeting(socket_name):
+def receive_handshake_frame(socket_name):
     with socket.socket(socket.AF_UNIX) as stream:
         stream.connect(socket_name)
         stream.sendall(encode_requests())
@@ -54,6 +54,6 @@ def test_malformed_frames_and_unknown_ids_do_not_end_a_node(tmp_path, monkeypatc
             for content in contents:
                 await asyncio.to_thread(send_bytes, path.name, content)
             # A restarted node would listen under another name.
-            assert await asyncio.to_thread(receive_greeting, path.name)
+            assert await asyncio.to_thread(receive_handshake_frame, path.name)
 
     asyncio.run(run())

@@ -53,8 +53,10 @@ def test_dephasing_moves_pairs_away_from_the_slowest_qpu():
         "link": {"fidelity": 0.99},
     }
     text = generate_circuit_text("surface_code:rotated_memory_x", 7, 5, 0.001)
-    hurried, relaxed = (compile_text(text, sections, {"qpu": {"t2": t2}}) for t2 in (5, "inf"))
-    assert 1.5 * get_duration(hurried) < get_duration(relaxed)
+    short_t2_plan, long_t2_plan = (
+        compile_text(text, sections, {"qpu": {"t2": t2}}) for t2 in (5, "inf")
+    )
+    assert 1.5 * get_duration(short_t2_plan) < get_duration(long_t2_plan)
 
 
 @pytest.mark.parametrize(("bias", "copies_ancilla"), [([0, 0, 1], True), ([1, 0, 0], False)])
@@ -75,18 +77,18 @@ def test_copied_operand_turns_pair_errors_into_measurement_errors(bias, copies_a
 @pytest.mark.parametrize("values", [{"t2": 0.3}, {"protocol_error": 0.1}])
 def test_plan_for_a_poor_qpu_beats_the_plan_that_ignores_it(values):
     sections = {"network": {"qpu_count": 3}, "qpu": {"t2": 100}, "plan": {"effort": 0.3}}
-    ignorant_plans, aware_rate, ignorant_rate = compile_memories(5, sections), 0, 0
+    baseline_plans, aware_rate, baseline_rate = compile_memories(5, sections), 0, 0
     for qpu in range(3):
         override = {"qpu": {"override": [{"qpus": [qpu]} | values]}}
         for aware, ignorant in zip(
-            compile_memories(5, sections, override), ignorant_plans, strict=True
+            compile_memories(5, sections, override), baseline_plans, strict=True
         ):
             replayed = compile_configuration(
                 aware.configuration, aware.circuit_text, serialized_plan=ignorant.serialized_plan
             )
             aware_rate += sample_error_rate(aware, 20_000)
-            ignorant_rate += sample_error_rate(replayed, 20_000)
-    assert 1.25 * aware_rate < ignorant_rate
+            baseline_rate += sample_error_rate(replayed, 20_000)
+    assert 1.25 * aware_rate < baseline_rate
 
 
 def test_only_the_poor_link_purifies():

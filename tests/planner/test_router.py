@@ -65,9 +65,9 @@ def test_random_assignments_pass_the_verifier(data_qubits, comm_qubits, topology
         interactions = extract_interactions(circuit)
         random = np.random.default_rng(seed)
         placement = np.arange(circuit.qubit_count, dtype=np.int32) % 4
-        wanders = random.random(len(interactions.qubits)) < 0.3
-        shifts = random.integers(4, size=len(wanders))
-        roots = ((placement[interactions.qubits] + wanders * shifts) % 4).astype(np.int32)
+        is_reassigned = random.random(len(interactions.qubits)) < 0.3
+        shifts = random.integers(4, size=len(is_reassigned))
+        roots = ((placement[interactions.qubits] + is_reassigned * shifts) % 4).astype(np.int32)
         sites = roots[np.arange(0, len(roots), 2) + random.integers(2, size=len(roots) // 2)]
         roots = roots if may_copy else np.repeat(sites, 2)
         assignment = Assignment(placement, roots, sites, random.random(len(roots)) < 0.7)

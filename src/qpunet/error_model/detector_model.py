@@ -20,7 +20,7 @@ from qpunet.kernels.set_pool import (
     extend_array,
     get_table,
     grow_pool,
-    has_room,
+    has_free_slot,
     run_with_pool,
     xor_sets,
 )
@@ -220,7 +220,7 @@ def _add_sites(
     """Add the sites from `position` on to `probabilities`, by set id, while `pool` has room."""
     generator_sets, case_count = sites.generator_sets, sites.probabilities.shape[1]
     sets = SetTable(pool.offsets, pool.elements)
-    while position < len(sites.rows) and has_room(pool):
+    while position < len(sites.rows) and has_free_slot(pool):
         row = sites.rows[position]
         _count_detectors(sets, generator_sets, position, patterns, counts)
         _find_first_parts(counts, cases, case_count)
@@ -250,7 +250,7 @@ def _list_parts(
     """Fill `parts` for the sites from `position` on, while `pool` has room."""
     generator_sets, case_count = sites.generator_sets, sites.probabilities.shape[1]
     sets = SetTable(pool.offsets, pool.elements)
-    while position < len(sites.rows) and has_room(pool):
+    while position < len(sites.rows) and has_free_slot(pool):
         _count_detectors(sets, generator_sets, position, patterns, counts)
         _find_first_parts(counts, cases, case_count)
         for case in range(1, case_count):

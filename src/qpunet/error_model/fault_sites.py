@@ -14,7 +14,7 @@ from qpunet.circuit import model
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
 from qpunet.error_model.sensitivities import Sensitivities
 from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.set_pool import SetPool, has_room, run_with_pool, xor_sets
+from qpunet.kernels.set_pool import SetPool, has_free_slot, run_with_pool, xor_sets
 
 _TOLERANCE = 1e-13
 
@@ -147,7 +147,7 @@ def _add_remote_targets(circuit: Circuit, sensitivities: Sensitivities) -> SetPo
 
 @leaf_kernel
 def _add_sets(pool: SetPool, position: int, pairs: Array, sets: Array) -> int:
-    while position < len(pairs) and has_room(pool):
+    while position < len(pairs) and has_free_slot(pool):
         destination, source = pairs[position, 0], pairs[position, 1]
         sets[destination] = xor_sets(pool, sets[destination], sets[source])
         position += 1

@@ -21,7 +21,7 @@ from qpunet.kernels.set_pool import (
     add_set,
     create_pool,
     get_table,
-    has_room,
+    has_free_slot,
     run_with_pool,
     xor_sets,
 )
@@ -99,7 +99,7 @@ def _list_record_targets(circuit: Circuit) -> SetTable:
 
 @leaf_kernel
 def _add_record_sets(pool: SetPool, position: int, targets: SetTable, record_sets: Array) -> int:
-    while position < len(record_sets) and has_room(pool):
+    while position < len(record_sets) and has_free_slot(pool):
         start, end = targets.offsets[position], targets.offsets[position + 1]
         record_sets[position] = add_set(pool, targets.elements, start, end)
         position += 1
@@ -162,7 +162,7 @@ def _undo_operation(pool: SetPool, sets: Array, record_sets: Array, operation: A
 @leaf_kernel
 def _undo_operations(pool: SetPool, position: int, operations: Array, state: _State) -> int:
     """Continue the backward walk, of which `position` operations are done."""
-    while position < len(operations) and has_room(pool):
+    while position < len(operations) and has_free_slot(pool):
         index = len(operations) - 1 - position
         position += 1
         operation = operations[index]

@@ -25,7 +25,7 @@ from qpunet.kernels.set_pool import (
     EMPTY_SET,
     SetPool,
     get_table,
-    has_room,
+    has_free_slot,
     run_with_pool,
     xor_sets,
 )
@@ -220,7 +220,7 @@ def _list_case_sets(pool: SetPool, generator_sets: Array) -> tuple[SetPool, Arra
 
 @leaf_kernel
 def _combine_sets(pool: SetPool, site: int, set_ids: Array) -> int:
-    while site < len(set_ids) and has_room(pool):
+    while site < len(set_ids) and has_free_slot(pool):
         for case in range(3, set_ids.shape[1]):
             parts = set_ids[site, case & -case], set_ids[site, case & case - 1]
             set_ids[site, case] = xor_sets(pool, *parts)

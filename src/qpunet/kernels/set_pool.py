@@ -1,7 +1,7 @@
 """An append-only store of interned sets of integers: equal sets have equal ids.
 
-Kernels cannot grow the pool. They check `has_room` between units of work and return their position,
-and `run_with_pool` grows the pool and resumes them.
+Kernels cannot grow the pool. They check `has_free_slot` between units of work and return their
+position, and `run_with_pool` grows the pool and resumes them.
 """
 
 from collections.abc import Callable
@@ -18,7 +18,7 @@ EMPTY_SET = 0
 MAX_ELEMENT_COUNT = 1 << 27
 
 _SETS_PER_STEP = 32
-"""An upper bound on the sets that a kernel adds between two `has_room` checks."""
+"""An upper bound on the sets that a kernel adds between two `has_free_slot` checks."""
 _BUCKET_BITS = 5
 _END_OF_SET = (1 << 31) - 1
 _HASH_MULTIPLIER = 0x5851F42D4C957F2D
@@ -71,7 +71,7 @@ def grow_pool(pool: SetPool) -> SetPool:
         offsets = extend_array(pool.offsets, 2 * len(pool.offsets) - 1)
         pool = pool._replace(offsets=offsets, slots=np.zeros(2 * len(pool.slots), np.int32))
         _fill_slots(pool)
-    while not has_room(pool):
+    while not has_free_slot(pool):
         if len(pool.elements) >= MAX_ELEMENT_COUNT:
             raise RefusalError(
                 f"the circuit's error model has more than {MAX_ELEMENT_COUNT:,} entries; "
@@ -91,7 +91,7 @@ def extend_array(array: Array, length: int) -> Array:
 
 
 @leaf_kernel
-def has_room(pool: SetPool) -> bool:
+def has_free_slot(pool: SetPool) -> bool:
     """Return whether a kernel may take another step."""
     # A step's sets are sums of at most four sets that existed before it.
     element_end = pool.offsets[pool.counts[0]] + 4 * _SETS_PER_STEP * pool.counts[1]
