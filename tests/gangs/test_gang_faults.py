@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import signal
 
@@ -31,7 +32,9 @@ from tests.support.node_pools import (
 
 @pytest.fixture(scope="module")
 def program(tmp_path_factory):
-    return build_program(tmp_path_factory.mktemp("program"))
+    """Without a timeline digest each batch has its own link tasks, so every link node gets one."""
+    program = build_program(tmp_path_factory.mktemp("program"))
+    return dataclasses.replace(program, timeline_digest="")
 
 
 @pytest.fixture

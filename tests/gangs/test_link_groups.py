@@ -134,6 +134,29 @@ def test_cancelled_member_and_killed_node_change_no_other_result(programs, tmp_p
     assert_lone_results(programs[1:], results, 50_000)
 
 
+def test_group_leaves_a_paused_link_node_together(programs, tmp_path, monkeypatch, group_sizes):
+    paused_pids, send = [], NodeHandle.send
+
+    def pause_first_link_node(node, request):
+        if isinstance(request, RunLinks) and not paused_pids:
+            paused_pids.append(node.address.pid)
+            os.kill(node.address.pid, signal.SIGSTOP)
+        send(node, request)
+
+    monkeypatch.setattr(NodeHandle, "send", pause_first_link_node)
+
+    async def run():
+        async with start_pool(tmp_path) as pool:
+            results = await gather_outcomes(start_group(pool, programs, 4000))
+            assert [p.pid for p in pool.list_processes() if p.state == "stalled"] == paused_pids
+            os.kill(paused_pids[0], signal.SIGCONT)
+            return results
+
+    results = asyncio.run(run())
+    assert group_sizes == [4, 4]
+    assert_lone_results(programs, results, 4000)
+
+
 def test_members_beyond_the_memory_share_the_timeline_and_then_wait(
     tmp_path, monkeypatch, group_sizes
 ):
