@@ -111,3 +111,9 @@ def test_shared_waits_of_any_pooled_seed_widen_the_interval():
     cases = [{"circuit.generator": BASES[seed // 2], "seed": seed} for seed in range(3)]
     results = build_results(build_sweep({"case": cases}), [(100,)] * 3)
     assert measure_width("abb") == measure_width("aba") > 1.1 * measure_width("abc")
+
+
+def test_a_sum_with_one_estimate_is_marked_as_estimated():
+    results = build_results(build_sweep({"circuit.generator": BASES}), [(9,), {"estimated": 1e-5}])
+    (row,) = results.compare()["combined"]["configurations"]
+    assert row["points"]["rate"].is_estimated

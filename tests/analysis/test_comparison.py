@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import stim
 from rich.console import Console
+from scipy import stats
 
 from qpunet import Sweep
 from qpunet.analysis.ranking import are_distinguishable
@@ -255,3 +256,9 @@ def test_table_shows_users_text_literally():
     assert "[bold]name" in text
     assert r"#1 refused: line 3: \x1b[2J [red]" in text
     assert "below 3.7e-4" in text
+
+
+@pytest.mark.parametrize("counts", [(0, 5), (0, 6), (1, 7), (1, 8), (3, 10), (3, 12)])
+def test_few_errors_are_distinguished_as_by_the_exact_test(counts):
+    points = [Point(n / 10**6, *compute_confidence_interval(n, 10**6)) for n in counts]
+    assert are_distinguishable(*points) == (stats.binomtest(counts[0], sum(counts)).pvalue < 0.05)

@@ -72,7 +72,9 @@ def test_csv_without_observables_counts_impossible_shots(outcome_count):
     (configuration,) = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}).configurations
     outcomes = dict.fromkeys(range(outcome_count), 500)
     totals = CommittedTotals(
-        Tally(500 * outcome_count, outcome_counts=outcomes, impossible_shots=96)
+        Tally(
+            600 * outcome_count, 100 * outcome_count, outcome_counts=outcomes, impossible_shots=96
+        )
     )
     plan = build_plan(observable_count=0, measurement_count=16)
     result = build_configuration_result(0, configuration, "completed", plan=plan, totals=totals)

@@ -152,3 +152,15 @@ def test_fit_names_what_the_results_lack():
         sample_results(build_sweep(), compute_power_law).fit(x_key="t2")
     with pytest.raises(InvalidInputError, match=r"two or more values of circuit\.distance"):
         sample_results(build_sweep(), compute_power_law).fit(min_distance=7)
+
+
+def test_threshold_of_a_coherence_time_on_a_coarse_grid():
+    """The slope falls along the key, and is curved, so interpolation dominates the error."""
+
+    def compute_rate(configuration):
+        return 0.01 * np.exp(configuration.circuit.distance * (3 - configuration.qpu.t2) / 10)
+
+    sweep = Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES, "qpu.t2": [1, 2, 4, 8]})
+    threshold = sample_results(sweep, compute_rate, shots=10**11).fit()["fits"][0]["threshold"]
+    assert threshold["value"] == pytest.approx(3, rel=0.01)
+    assert covers_value(threshold, 3, "sampling_interval")

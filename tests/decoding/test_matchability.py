@@ -114,3 +114,12 @@ def test_auto_corrects_two_correlated_errors_that_split_into_edges(size, expecte
     shots = sample_shots(text, 20_000)
     assert tally_shots(text, "auto", shots).errors == 0
     assert (tally_shots(text, "matching", shots).errors > 0) == (expected != "matching")
+
+
+def test_y_bias_of_two_qubit_channels_counts():
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=5, rounds=3, after_clifford_depolarization=1e-4
+    )
+    only_yy = f"PAULI_CHANNEL_2({'0, ' * 9}0.01{', 0' * 5})"
+    text = str(memory).replace("DEPOLARIZE2(0.0001)", only_yy)
+    assert get_decoder_name(create_model(text, "auto")) == "bp-ensemble"

@@ -102,3 +102,10 @@ def test_small_missed_rate_counts_if_nearly_every_run_has_it():
     runs = [RunResult(1e-9, 1e-9, 0.0, 1, missed_rate=3e-11)] * 12
     estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
     assert estimate["logical_error_rate"] == pytest.approx(1.03e-9, rel=1e-6, abs=0)
+
+
+def test_runs_that_agree_by_chance_keep_their_own_variance():
+    runs = [RunResult(1e-9, 0.0, 1e-10**2, 1)] * MIN_RUN_COUNT
+    _, high = decide_estimate(runs, INPUTS).document["confidence_interval"]
+    half_width = stats.t.ppf(0.975, MIN_RUN_COUNT - 1) * 0.1 / MIN_RUN_COUNT**0.5
+    assert np.log(high / 1e-9) == pytest.approx(half_width, rel=0.02)
