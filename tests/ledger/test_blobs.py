@@ -63,3 +63,13 @@ async def test_only_old_unreferenced_blobs_are_collected(tmp_path):
 def test_digest_cannot_name_another_path(tmp_path):
     with pytest.raises(ValueError, match="hexadecimal"):
         BlobStore(tmp_path).get_path("../key")
+
+
+@run_async
+async def test_a_corrupt_file_is_deleted_instead_of_being_sent_to_an_executor(tmp_path):
+    blobs = BlobStore(tmp_path)
+    path = blobs.get_path(digest := await blobs.put(b"circuit" * 1000))
+    assert await blobs.get_compressed(digest) == path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(b"circuit", b"circuiT"))
+    assert await blobs.get_compressed(digest) is None
+    assert digest not in blobs

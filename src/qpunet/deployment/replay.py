@@ -37,7 +37,7 @@ async def replay_batch(
     async def fetch_file(file_digest: str) -> bytes:
         if file_digest == programs.serialized_plan_digest:
             return compress_blob(plan.serialized_plan)
-        return await agent.host.get_compressed_blob(file_digest)
+        return await agent.host.get_blob(file_digest, is_compressed=True)
 
     try:
         directory = await agent.runtime.programs.open_replay_programs(

@@ -5,7 +5,7 @@ import logging
 import os
 import re
 import time
-from collections.abc import Set
+from collections.abc import Callable, Set
 from pathlib import Path
 
 import cachetools
@@ -27,7 +27,7 @@ class BlobStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
-        """Of recently written files, whose contents were verified then."""
+        """Of recently verified files."""
         create_private_directory(directory)
         for path in directory.glob("*.partial"):
             path.unlink()
@@ -80,27 +80,35 @@ class BlobStore:
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
     async def compute_checksum(self, digest: str) -> int | None:
-        """Return the checksum of a blob's file, or None if that is absent or corrupt."""
+        """Return the checksum of `get_compressed`."""
+        compressed = await self.get_compressed(digest)
+        return None if compressed is None else xxhash.xxh3_64_intdigest(compressed)
 
-        def read_checksum() -> int | None:
-            compressed = self.get_path(digest).read_bytes()
-            checksum = xxhash.xxh3_64_intdigest(compressed)
-            is_correct = checksum == expected or decompress_blob(digest, compressed) is not None
-            return checksum if is_correct else None
+    async def get_compressed(self, digest: str) -> bytes | None:
+        """Return the verified file of a blob. See `get`."""
+
+        def verify_file(compressed: bytes) -> bytes | None:
+            is_known = xxhash.xxh3_64_intdigest(compressed) == expected
+            is_correct = is_known or decompress_blob(digest, compressed) is not None
+            return compressed if is_correct else None
 
         expected = self._checksums.get(digest)
-        try:
-            return await asyncio.to_thread(read_checksum) if digest in self else None
-        except FileNotFoundError:
-            return None
+        if content := await self._read_file(digest, verify_file):
+            self._checksums[digest] = xxhash.xxh3_64_intdigest(content)
+        return content
 
     async def get(self, digest: str) -> bytes | None:
         """Return a blob, or None if it is absent. A corrupt blob is deleted and so is absent."""
+        return await self._read_file(digest, lambda content: decompress_blob(digest, content))
+
+    async def _read_file(
+        self, digest: str, decode_file: Callable[[bytes], bytes | None]
+    ) -> bytes | None:
         if digest not in self:
             return None
         path = self.get_path(digest)
         try:
-            data = await asyncio.to_thread(lambda: decompress_blob(digest, path.read_bytes()))
+            data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
         except FileNotFoundError:
             data = None
         if data is None and digest in self:

@@ -326,26 +326,16 @@ class LedgerHost:
 
         return await self._retry(attempt, timeout)
 
-    async def get_blob(self, digest: str) -> bytes:
+    async def get_blob(self, digest: str, *, is_compressed: bool = False) -> bytes:
         """Return a blob, from another host if this one lacks it or its copy is corrupt."""
         driver = self._driver
-        data = await driver.blobs.get(digest)
-        if data is None:
+        read_blob = driver.blobs.get_compressed if is_compressed else driver.blobs.get
+        if (data := await read_blob(digest)) is None:
             await driver.transfer.fetch_blobs([digest], driver.leader)
-            data = await driver.blobs.get(digest)
+            data = await read_blob(digest)
         if data is None:
             raise UnavailableError(f"host {self.name} cannot read blob {digest}")
         return data
-
-    async def get_compressed_blob(self, digest: str) -> bytes:
-        """Return the stored form of a blob, unverified. See `get_blob`."""
-        driver = self._driver
-        if not driver.blobs.retain(digest):
-            await driver.transfer.fetch_blobs([digest], driver.leader)
-        try:
-            return await asyncio.to_thread(driver.blobs.get_path(digest).read_bytes)
-        except OSError as error:
-            raise UnavailableError(f"host {self.name} cannot read a blob: {error}") from error
 
     async def put_compressed_blob(self, digest: str, compressed: bytes) -> None:
         """Verify and store a blob on this host, for a later `append` of an entry that names it."""

@@ -131,7 +131,7 @@ class SessionLease:
             source, programs = member.source, member.programs
             decoder_digest = programs and programs.plan.decoder_digest
             if digest in (source.circuit_digest, source.plan_file_digest, decoder_digest):
-                return await host.get_compressed_blob(digest)
+                return await host.get_blob(digest, is_compressed=True)
             if programs and digest == programs.serialized_plan_digest:
                 plan = host.state.get_plan(key)
                 assert plan is not None
