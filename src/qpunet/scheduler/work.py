@@ -177,7 +177,7 @@ class Work:
         """Undo `claim_batches`, and return the works for which a batch is pending again."""
         for index in indices:
             add_count(self.group.lease_counts, index, -1)
-        works = [work for work in self.group.works if any(map(work.is_pending, indices))]
-        for work in works:
-            work._cursor = min(work._cursor, indices[0])
-        return works
+        for work in self.group.works:  # Also beyond its `batch_limit`, which may still rise.
+            if any(i >= work._prefix_length and i not in work._later_batches for i in indices):
+                work._cursor = min(work._cursor, indices[0])
+        return [work for work in self.group.works if any(map(work.is_pending, indices))]
