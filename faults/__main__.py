@@ -31,7 +31,7 @@ from qpunet.deployment.client_file import read_client_file
 
 _EXPECTED_RESULTS_FILE_NAME = "expected_results.json"
 _SHOWN_VIOLATION_COUNT = 5
-_CORES_PER_CLUSTER = 2
+_CLUSTER_COUNT = max(1, len(os.sched_getaffinity(0)) // 2)
 _ISOLATION_VARIABLE = "FAULTS_IS_ISOLATED"
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
@@ -105,6 +105,7 @@ def run_campaign(
     seed: int = 1,
     seconds: Annotated[float, typer.Option(help="The length of each random schedule.")] = 140,
     scenario: Annotated[list[str] | None, typer.Option(help="Replaces the default set.")] = None,
+    clusters: Annotated[int, typer.Option(min=1, help="How many run at once.")] = _CLUSTER_COUNT,
 ) -> None:
     """Run the scenarios, several at once, each on its own cluster."""
     if output.exists() and any(output.iterdir()):
@@ -125,7 +126,7 @@ def run_campaign(
         report = (output / f"{name}-{seed}" / REPORT_FILE_NAME).read_bytes()
         return msgspec.json.decode(report, type=Report)
 
-    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER)) as executor:
+    with ThreadPoolExecutor(clusters) as executor:
         _print_reports(dict(zip(names, executor.map(run_process, names), strict=True)))
 
 
