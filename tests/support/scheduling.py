@@ -76,6 +76,7 @@ def create_reference_jobs(user, family_count=30, seed=0):
 class Simulation:
     """Each machine shares its cores between its leases, in proportion to what they can use.
 
+    All batches together compete with compilations as one process for each core.
     Urgent compilations have scheduling groups of their own, and so can get at least half.
     """
 
@@ -194,6 +195,9 @@ class Simulation:
             for lease in executor.leases.values()
         }
         core_count = executors[0].info.core_count if executors else 0
+        runs = [key for key in demands if key[1].assignment.indices]
+        node_scale = min(core_count / max(sum(demands[key] for key in runs), 1), 1)
+        demands |= {key: demands[key] * node_scale for key in runs}
         urgent = sum(demand for (_, x), demand in demands.items() if x.assignment.is_urgent)
         other = sum(demands.values()) - urgent
         urgent_cores = min(urgent, max(core_count / 2, core_count - other))
