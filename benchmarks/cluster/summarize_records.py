@@ -125,7 +125,7 @@ def main() -> None:
     add("records", type=Path, nargs="+", help="of record_cluster")
     add("--workers", type=Path, nargs="+", default=[], help="the records of record_worker")
     add("--period", type=float, nargs=2, action="append", help="Unix times; may be repeated")
-    add("--cores", type=int, help="by default, the most cores that workers had in the period")
+    add("--cores", type=int, help="by default, the mean of the connected workers' cores")
     options = parser.parse_args()
     records = [record for path in options.records for record in read_records(path)]
     kinds, times = group_records(records, "kind"), [record["time"] for record in records]
@@ -134,7 +134,7 @@ def main() -> None:
         period = max(start, min(times)), min(end, max(times))
         print(f"\n{period[1] - period[0]:.0f} s from {period[0]:.0f}")
         hosts = group_records(select_period(kinds["metrics"], period), "host").values()
-        core_count = sum(max(record["worker_cores"] for record in host) for host in hosts)
+        core_count = sum(np.mean([record["worker_cores"] for record in host]) for host in hosts)
         print_throughput(kinds["costs"], period, options.cores or core_count or math.nan)
         print_hosts(kinds["metrics"], period)
         print_requests(select_period(kinds["request"], period))

@@ -106,3 +106,23 @@ def test_short_lived_workers_compile_few_programs(user_count):
         workers.append(simulation.add_machine(1, is_worker=True))
     assert simulation.compile_counts.total() <= 2.5 * 15
     assert len(simulation.cpu_seconds) == user_count
+
+
+def test_a_new_worker_commits_before_it_has_compiled_a_whole_family():
+    simulation = Simulation(hosts_per_machine=1, core_count=1)
+    jobs = simulation.submit_jobs(create_reference_jobs("ada", family_count=2))
+    simulation.run(100)
+    assert not any(job.has_plan for job in jobs[1::2])
+    simulation.add_machine(1, is_worker=True)
+    simulation.run(30)
+    assert jobs[1].committed
+    assert not jobs[-1].has_plan
+
+
+def test_small_machines_do_not_trade_whole_families_to_even_out_small_lags():
+    simulation = Simulation(20, hosts_per_machine=1, core_count=1, oversubscription=2)
+    for index in range(8):
+        simulation.submit_jobs(create_reference_jobs(f"user-{index}", family_count=10))
+    simulation.run(400)
+    assert simulation.compile_counts.total() < 2 * 10 * 20  # Two families of ten on each machine.
+    assert max(simulation.cpu_seconds.values()) < 1.4 * min(simulation.cpu_seconds.values())

@@ -87,6 +87,7 @@ class LeaseTable:
                 lease.has_search, sweep.searched_at = True, now
                 self._searches.begin_search(works[0].traits.search_key, lease)
         else:
+            machine.has_run = True
             for work in works:
                 work.claim_batches(assignment.indices)
         self._set_running_count(lease, len(works))
@@ -141,6 +142,8 @@ class LeaseTable:
             sweep.search_seconds = update_cost_estimate(sweep.search_seconds, lease.cpu_seconds)
         elif not lease.is_cached and lease.cpu_seconds:
             sweep.compile_seconds = update_cost_estimate(sweep.compile_seconds, lease.cpu_seconds)
+            member_count = len(lease.works[0].family.works)
+            sweep.user.family_compile_seconds = member_count * sweep.compile_seconds
 
     def release_work(self, lease: ActiveLease) -> None:
         """Let other leases have the work of `lease`, which may keep running."""

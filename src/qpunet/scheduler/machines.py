@@ -117,6 +117,7 @@ class Machine:
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
+        has_run: whether it has ever had a lease of batches.
         failure_count: the leases that have failed on it since the last result.
         suspended_until: it gets no lease before this time.
     """
@@ -137,6 +138,7 @@ class Machine:
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
+    has_run: bool = False
     failure_count: int = 0
     suspended_until: float = -math.inf
     next_priority_time: float = -math.inf

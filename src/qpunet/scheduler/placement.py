@@ -8,6 +8,7 @@ inspects only the machine's own families and each user's foreground, never the o
 import math
 from collections.abc import Iterable
 from itertools import islice
+from operator import attrgetter
 
 from qpunet.scheduler.batch_policy import IsReusable, build_batch_task
 from qpunet.scheduler.group_size import LifetimeEstimate, needs_another_member
@@ -25,6 +26,9 @@ _MAX_CREDIT_WALL_SECONDS = 10.0
 
 _MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS = 60.0, 5.0
 """A machine turns to new programs for a user who lags by this CPU time, and this long a share."""
+
+_SWITCH_COST_FACTOR, _MAX_SWITCH_COST_SECONDS = 5, 100.0
+"""The user must also lag by this many times the CPU time of compiling a family, up to a limit."""
 
 _MAX_PROGRAM_COUNT = 120
 """For each executor, which keeps 128 open."""
@@ -73,13 +77,19 @@ class Placement:
     def max_credit(self) -> float:
         """The CPU time by which a user may fall behind."""
         credit = _MAX_CREDIT_WALL_SECONDS * self.core_count / max(len(self._queue.users) - 1, 1)
-        return max(credit, MIN_CREDIT_SECONDS + self._switch_lag)
+        seconds = max(
+            map(attrgetter("family_compile_seconds"), self._queue.users.values()), default=0
+        )
+        return max(credit, MIN_CREDIT_SECONDS + self._get_switch_lag(seconds))
 
-    @property
-    def _switch_lag(self) -> float:
+    def _get_switch_lag(self, compile_seconds: float) -> float:
         if self.machine_count == 1:
             return 0.0
-        return max(_MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS * self.cores_per_user)
+        return max(
+            _MIN_SWITCH_LAG_SECONDS,
+            _SWITCH_LAG_WALL_SECONDS * self.cores_per_user,
+            _SWITCH_COST_FACTOR * min(compile_seconds, _MAX_SWITCH_COST_SECONDS),
+        )
 
     def invalidate_order(self) -> None:
         """Sort the users again before the next choice."""
@@ -87,7 +97,8 @@ class Placement:
 
     def _get_start_time(self, user: UserQueue) -> float:
         """Return the virtual time with which `user` competes for a further machine."""
-        lag = self._switch_lag if user.core_count >= self.cores_per_user else 0.0
+        has_share = user.core_count >= self.cores_per_user
+        lag = self._get_switch_lag(user.family_compile_seconds) if has_share else 0.0
         return self._queue.get_virtual_time(user) + lag
 
     def choose_task(self, machine: Machine) -> Task | None:
@@ -260,7 +271,7 @@ class Placement:
         user = held_sweep.user
         max_rank = user.get_rank(held_sweep)
         for sweep in user.list_foreground():
-            lag = self._switch_lag if sweep.active else 0.0
+            lag = self._get_switch_lag(user.family_compile_seconds) if sweep.active else 0.0
             if (False, user.get_rank(sweep)[1] + lag) < max_rank and (
                 task := self.start_family(machine, sweep)
                 or self._join_family(machine, sweep, _MIN_COPY_RATIO)
@@ -271,7 +282,16 @@ class Placement:
     def _continue_family(
         self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
     ) -> Task | None:
-        """Batches wait for the family's compilations, or their timelines would be run twice."""
+        """Batches wait for the family's compilations, or their timelines would be run twice.
+
+        Only a worker's first batch does not, so that the worker soon shows a result.
+        """
+        if (
+            machine.is_worker
+            and not machine.has_run
+            and (task := self.choose_batches(machine, family.works, allows_long))
+        ):
+            return task
         if family.machines[machine] < len(family.works) and needs_another_member(
             machine, family, self.lifetime.estimate_remaining_seconds(machine, self.now)
         ):

@@ -134,6 +134,7 @@ class UserQueue:
         core_count: of the machines that hold or compile any of the user's programs.
         next_start_time: until then, a busy machine does not look for new work of this user.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
+        family_compile_seconds: the latest estimate of the compilations of a whole family.
     """
 
     def __init__(self, name: str) -> None:
@@ -141,7 +142,7 @@ class UserQueue:
         self.priority_sweeps: list[SweepQueue] = []
         self.urgent_count = self.core_count = 0
         self.next_start_time = -math.inf
-        self.shot_seconds = 0.0
+        self.shot_seconds = self.family_compile_seconds = 0.0
         self._by_age = SortedKeyList(key=_get_age_key)
         self._by_size = SortedKeyList(key=_get_size_key)
         self._waiting_by_size = SortedKeyList(key=_get_size_key)
