@@ -9,7 +9,6 @@ Times are CPU seconds.
 """
 
 import argparse
-import functools
 import itertools
 import statistics
 import sys
@@ -202,15 +201,16 @@ def load_outcomes(paths: list[Path]) -> list[Outcome]:
     return [outcome for outcome in outcomes.values() if list(outcome.variants) != [EARLIER]]
 
 
+def _load_kernels() -> None:
+    compile_text(generate_memory(5, 5), {"network": {"qpu_count": 3}}).build_outputs()
+
+
 def measure_cases(benchmark: Benchmark, options: argparse.Namespace) -> list[Outcome]:
     """Measure the selected cases, and save those that have finished after each one."""
     cases = list(enumerate(benchmark.list_cases(options)))
     limits = Limits(options.max_errors, options.max_seconds * benchmark.has_rates)
-    load_kernels = functools.partial(
-        compile_text, generate_memory(5, 5), {"network": {"qpu_count": 3}}
-    )
     outcomes = []
-    with ProcessPoolExecutor(options.workers, initializer=load_kernels) as pool:
+    with ProcessPoolExecutor(options.workers, initializer=_load_kernels) as pool:
         futures = {
             pool.submit(measure_case, _select_variants(case, options), limits, options.threads): (
                 index,
