@@ -254,6 +254,7 @@ def compile_configuration(
     *,
     search_result: bytes | None = None,
     thread_count: int = 1,
+    is_verified: bool = False,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
 
@@ -265,6 +266,8 @@ def compile_configuration(
         plan_file_text: the text of `configuration.plan.file`.
         search_result: from `run_search`. It is ignored unless it is that of the same search.
         thread_count: the most threads to use.
+        is_verified: skips `verify_plan`, because the caller compares `program_digest` with that
+            of a verified plan.
 
     Raises:
         InvalidInputError: the circuit is malformed, or the configuration does not match it.
@@ -288,7 +291,8 @@ def compile_configuration(
         plan = SelectedPlan(
             routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
         )
-    verify_plan(plan.evaluation)
+    if not is_verified:
+        verify_plan(plan.evaluation)
     return CompiledConfiguration(
         configuration, circuit, plan, circuit_text, used_search_result, thread_count
     )

@@ -127,6 +127,7 @@ def _compile_programs(task: CompileTask) -> Compilation:
         plan_file_text=task.plan_file,
         search_result=task.search_result,
         thread_count=task.thread_count,
+        is_verified=task.is_committed,
     )
     if not task.is_committed:
         compiled.build_outputs()
