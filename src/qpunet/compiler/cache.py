@@ -1,17 +1,23 @@
-"""A cache of compiler stages on disk, which the subprocesses of a sweep share."""
+"""Caches of compiler stages on disk, which the subprocesses of a sweep share."""
 
 import contextlib
+import dataclasses
 import fcntl
 import hashlib
 import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVarTuple
 
+import numpy as np
 import psutil
+import xxhash
 
 from qpunet.arrays import Array, map_arrays, pack_arrays
 from qpunet.spec.code_digest import hash_installation
+
+_Arguments = TypeVarTuple("_Arguments")
 
 MAX_CACHE_BYTES = 2 << 30
 MAX_ENTRY_COUNT = 1024
@@ -21,6 +27,10 @@ _SMALL_ENTRY_BYTES = 1 << 20
 """Only one in 16 entries up to this size triggers an eviction, which takes longer than they do."""
 
 _LOCK_POLL_INTERVAL_S = 0.01
+
+_MAX_CALL_CACHE_BYTES = 512 << 20
+_MIN_ARGUMENT_BYTES = 1 << 20
+"""A call with smaller arguments takes about as long as storing its result."""
 
 
 class StageCache:
@@ -58,8 +68,47 @@ class StageCache:
         key = self.compute_key(key_parts)
         if key not in self._entries:
             directory = self._directory
-            self._entries[key] = _load_or_build(directory / key, build) if directory else build()
+            self._entries[key] = (
+                _load_or_build(directory / key, build, MAX_CACHE_BYTES, should_sync=True)
+                if directory
+                else build()
+            )
         return self._entries[key]
+
+
+def call_cached(
+    directory: Path | None,
+    function: Callable[[*_Arguments], dict[str, Array]],
+    *arguments: *_Arguments,
+) -> dict[str, Array]:
+    """Return `function(*arguments)`, computed once for equal contents of `arguments`.
+
+    Args:
+        directory: None disables the cache. Entries are not synced and name no code version, so
+            it must be empty when a cluster or a worker starts.
+        function: a module's function that reads nothing but its arguments.
+    """
+    if directory is not None:
+        digest = xxhash.xxh3_128(f"{function.__module__} {function.__qualname__}".encode())
+        if _hash_value(digest, arguments) >= _MIN_ARGUMENT_BYTES:
+            path, build = directory / digest.hexdigest(), lambda: function(*arguments)
+            return _load_or_build(path, build, _MAX_CALL_CACHE_BYTES, should_sync=False)
+    return function(*arguments)
+
+
+def _hash_value(digest: xxhash.xxh3_128, value: object) -> int:
+    """Add nested tuples and dataclasses of arrays and numbers. Returns the arrays' byte count."""
+    if dataclasses.is_dataclass(value):
+        value = tuple(getattr(value, field.name) for field in dataclasses.fields(value))
+    if isinstance(value, np.ndarray) and value.dtype.isalignedstruct:  # Padding is uninitialized.
+        value = tuple(value[name] for name in value.dtype.names or ())
+    if isinstance(value, tuple):
+        digest.update(f"tuple {len(value)}\n".encode())
+        return sum(_hash_value(digest, item) for item in value)
+    array = np.asarray(value)
+    digest.update(f"{array.dtype} {array.shape}\n".encode())
+    digest.update(array.ravel().view(np.uint8).data)  # Raises for an array of objects.
+    return array.nbytes
 
 
 def _wait_for_builder(lock_descriptor: int) -> None:
@@ -78,7 +127,9 @@ def _wait_for_builder(lock_descriptor: int) -> None:
         os.write(lock_descriptor, b"%d" % os.getpid())
 
 
-def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[str, Array]:
+def _load_or_build(
+    path: Path, build: Callable[[], dict[str, Array]], max_bytes: int, *, should_sync: bool
+) -> dict[str, Array]:
     path.parent.mkdir(parents=True, exist_ok=True)
     lock_path = path.with_suffix(".lock")
     with lock_path.open("a+b", buffering=0) as lock:
@@ -90,31 +141,32 @@ def _load_or_build(path: Path, build: Callable[[], dict[str, Array]]) -> dict[st
             arrays = build()
             # The cache is optional, so a full disk is no failure.
             with contextlib.suppress(OSError):
-                _write_entry(path, content := pack_arrays(arrays))
+                _write_entry(path, content := pack_arrays(arrays), should_sync)
                 if len(content) > _SMALL_ENTRY_BYTES or path.name.startswith("0"):
-                    _evict_oldest(path.parent)
+                    _evict_oldest(path.parent, max_bytes)
         finally:
             lock_path.unlink(missing_ok=True)
     return arrays
 
 
-def _write_entry(path: Path, content: bytes) -> None:
-    """Sync before the rename, so that a power loss cannot leave an entry with wrong contents."""
+def _write_entry(path: Path, content: bytes, should_sync: bool) -> None:
+    """With `should_sync`, a power loss cannot leave an entry with wrong contents."""
     temporary_path = path.with_suffix(f".{os.getpid()}")
     try:
         with temporary_path.open("wb") as file:
             file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
+            if should_sync:
+                file.flush()
+                os.fsync(file.fileno())
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
 
 
-def _evict_oldest(directory: Path) -> None:
+def _evict_oldest(directory: Path, max_bytes: int) -> None:
     entries = [(path.stat(), path) for path in directory.iterdir() if path.is_file()]
     total_size = 0
     for index, (status, path) in enumerate(sorted(entries, key=lambda entry: -entry[0].st_mtime)):
         total_size += status.st_size
-        if total_size > MAX_CACHE_BYTES or index >= MAX_ENTRY_COUNT:
+        if total_size > max_bytes or index >= MAX_ENTRY_COUNT:
             path.unlink(missing_ok=True)

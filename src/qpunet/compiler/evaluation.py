@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 
@@ -180,8 +181,12 @@ def evaluate_routing(
     routing: Routing,
     hardware: Hardware,
     options: ScheduleOptions = _DEFAULT_OPTIONS,
+    cache_directory: Path | None = None,
 ) -> Evaluation:
     """Write the protocols, schedule them and run the pilot.
+
+    Args:
+        cache_directory: the `directory` of `call_cached`.
 
     Raises:
         RefusalError: a pair has no route, or can never meet the cutoff or the minimum fidelity.
@@ -189,7 +194,7 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    graph, pools, schedule = schedule_circuit(protocols, hardware)
+    graph, pools, schedule = schedule_circuit(protocols, hardware, cache_directory)
     routes = order_routes(protocols, graph.tasks["pair"][schedule.request_tasks], hardware)
     check_links(routes, hardware)
     problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)

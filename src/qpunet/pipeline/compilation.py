@@ -56,6 +56,7 @@ class CompiledConfiguration:
     Attributes:
         search_result: as from `run_search`; None if a serialized plan or a plan file was given.
         thread_count: the most threads that `build_outputs` uses.
+        call_cache_directory: the `directory` of `call_cached`.
     """
 
     configuration: Configuration
@@ -64,6 +65,7 @@ class CompiledConfiguration:
     circuit_text: str | bytes
     search_result: bytes | None = None
     thread_count: int = 1
+    call_cache_directory: Path | None = None
     engine_version: int = ENGINE_VERSION
 
     @property
@@ -191,7 +193,7 @@ class CompiledConfiguration:
 
     @cached_property
     def _sampling_files(self) -> SamplingFiles:
-        return lower_sampling_files(self.plan.evaluation)
+        return lower_sampling_files(self.plan.evaluation, self.call_cache_directory)
 
     @cached_property
     def _sampling_digest(self) -> bytes:
@@ -255,6 +257,7 @@ def compile_configuration(
     search_result: bytes | None = None,
     thread_count: int = 1,
     is_verified: bool = False,
+    call_cache_directory: Path | None = None,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
 
@@ -268,6 +271,7 @@ def compile_configuration(
         thread_count: the most threads to use.
         is_verified: skips `verify_plan`, because the caller compares `program_digest` with that
             of a verified plan.
+        call_cache_directory: where schedules and program templates are shared; see `call_cached`.
 
     Raises:
         InvalidInputError: the circuit is malformed, or the configuration does not match it.
@@ -282,17 +286,25 @@ def compile_configuration(
         plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
     elif serialized_plan is None:
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
-        planner = Planner(circuit, circuit_text, cache, ThreadPool(thread_count), search_result)
+        pool = ThreadPool(thread_count)
+        planner = Planner(circuit, circuit_text, cache, pool, search_result, call_cache_directory)
         plan = planner.choose_plan(configuration)
         used_search_result = planner.search_results.serialize()
     else:
         routing, options = deserialize_plan(serialized_plan)
         sorted_circuit = sort_products(circuit, routing.placement)
-        plan = SelectedPlan(
-            routing, options, evaluate_routing(sorted_circuit, routing, hardware, options), []
+        evaluation = evaluate_routing(
+            sorted_circuit, routing, hardware, options, call_cache_directory
         )
+        plan = SelectedPlan(routing, options, evaluation, [])
     if not is_verified:
         verify_plan(plan.evaluation)
     return CompiledConfiguration(
-        configuration, circuit, plan, circuit_text, used_search_result, thread_count
+        configuration,
+        circuit,
+        plan,
+        circuit_text,
+        used_search_result,
+        thread_count,
+        call_cache_directory,
     )

@@ -71,6 +71,7 @@ class ProgramCache:
 
     def __init__(self, directory: Path) -> None:
         self.stage_directory = Path(os.environ.get(PLAN_CACHE_VARIABLE) or directory / "stages")
+        self.call_directory = directory / "calls"
         self._program_directory = directory / "programs"
 
     def open_directory(self, name: str) -> ProgramDirectory | None:

@@ -162,5 +162,10 @@ class ProgramBuilder:
         )
         stage_directory = str(self._cache.stage_directory)
         return CompileTask(
-            source.configuration_json, circuit, "", stage_directory, plan_file=plan_file
+            source.configuration_json,
+            circuit,
+            "",
+            stage_directory,
+            plan_file=plan_file,
+            call_cache_directory=str(self._cache.call_directory),
         )

@@ -128,6 +128,7 @@ def _compile_programs(task: CompileTask) -> Compilation:
         search_result=task.search_result,
         thread_count=task.thread_count,
         is_verified=task.is_committed,
+        call_cache_directory=Path(task.call_cache_directory) if task.call_cache_directory else None,
     )
     if not task.is_committed:
         compiled.build_outputs()

@@ -39,6 +39,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         extra_files: what to build besides the programs.
         search_result: the `Search.content` of a configuration with the same search.
         is_committed: the ledger has the plan, so the result needs none.
+        call_cache_directory: as in `compile_configuration`.
     """
 
     configuration_json: str
@@ -51,6 +52,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     search_result: bytes | None = None
     thread_count: int = 1
     is_committed: bool = False
+    call_cache_directory: str | None = None
 
 
 class SearchTask(msgspec.Struct, frozen=True, tag=True):

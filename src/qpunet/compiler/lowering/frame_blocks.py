@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
-from qpunet.compiler.lowering.frame_channels import OperationChannels, select_channels
+from qpunet.compiler.lowering.frame_channels import OperationChannels
 from qpunet.engine.frame_format import MAX_BLOCK_SITES, NOISE_BLOCK
 from qpunet.engine.streams import TILE_SHOTS
 
@@ -50,10 +50,10 @@ def _group_sites(
     return blocks, operation_blocks, operation_indices
 
 
-def build_noise(
+def build_blocks(
     channels: OperationChannels, qpu_flips: Sequence[Array], sparse_counts: Array
-) -> list[tuple[dict[str, Array], int]]:
-    """Return the noise arrays of each QPU program, and its mean number of events in a tile.
+) -> list[tuple[Array, Array]]:
+    """Return each QPU's `NOISE_BLOCK` rows, and the rows of `channels` that they index.
 
     Args:
         qpu_flips: each QPU's `FLIP` rows. Their sites are the arguments of `NOISE` nodes, and are
@@ -76,9 +76,12 @@ def build_noise(
         sites[local] = first_sites[operation_blocks[sources]] + operation_indices[sources]
         flips["site"] = sites
         rows, blocks["channel"] = np.unique(blocks["channel"], return_inverse=True)
-        # Integers keep the program's digest independent of the order of summation.
-        site_events = np.ceil(channels.probabilities[rows] * TILE_SHOTS * 1024).astype(np.int64)
-        event_count = int(site_events[blocks["channel"]] @ blocks["site_count"]) // 1024
-        arrays = {"flips": flips, "blocks": blocks, **select_channels(channels, rows)}
-        results.append((arrays, event_count))
+        results.append((blocks, rows))
     return results
+
+
+def count_events(blocks: Array, probabilities: Array) -> int:
+    """Return the mean number of events in a tile, for `blocks` of channels with `probabilities`."""
+    # Integers keep the program's digest independent of the order of summation.
+    site_events = np.ceil(probabilities * TILE_SHOTS * 1024).astype(np.int64)
+    return int(site_events[blocks["channel"]] @ blocks["site_count"]) // 1024

@@ -1,18 +1,26 @@
 """Lowers the frame dataflow graph to one program per QPU (`engine.frame_format`)."""
 
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.lowering.frame_blocks import build_noise
-from qpunet.compiler.lowering.frame_channels import collect_channels
+from qpunet.compiler.cache import call_cached
+from qpunet.compiler.lowering.frame_blocks import build_blocks, count_events
+from qpunet.compiler.lowering.frame_channels import (
+    OperationChannels,
+    collect_channels,
+    select_channels,
+)
 from qpunet.compiler.lowering.frame_dataflow import UNUSED, build_dataflow
 from qpunet.compiler.lowering.frame_instructions import build_instructions
 from qpunet.compiler.lowering.link_sites import LinkSites
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
-from qpunet.engine.frame_format import MESSAGE, SIZES
+from qpunet.engine.frame_format import INSTRUCTION, MESSAGE, SIZES
 from qpunet.kernels.sorting import sort_by_key
 
 
@@ -106,10 +114,11 @@ def _order_nodes(nodes: Array, qpu_count: int) -> list[Array]:
     return np.split(used[order], offsets[1:-1])
 
 
-def lower_frames(distributed: DistributedCircuit, link_sites: LinkSites) -> list[dict[str, Array]]:
-    """Return the arrays of each QPU's program."""
+def _build_templates(
+    distributed: DistributedCircuit, channels: OperationChannels, link_sites: LinkSites
+) -> dict[str, Array]:
+    """Return the part of the programs that no probability affects, with keys "<qpu> <name>"."""
     circuit, qpu_count = distributed.circuit, len(link_sites.packed_offsets) - 1
-    channels = collect_channels(circuit)
     nodes = build_dataflow(distributed, channels, link_sites.operation_sites)
     record_qpus = distributed.record_qpus[: circuit.output_record_count]
     record_counts = np.bincount(record_qpus, minlength=qpu_count)
@@ -118,21 +127,57 @@ def lower_frames(distributed: DistributedCircuit, link_sites: LinkSites) -> list
     )
     incoming, outgoing = _assign_ports(nodes, record_qpus, packed_counts)
     codes = build_instructions(nodes, _order_nodes(nodes, qpu_count))
-    noises = build_noise(channels, [code.flips for code in codes], sparse_counts)
-    programs = []
-    for qpu, (code, (noise, event_count)) in enumerate(zip(codes, noises, strict=True)):
+    del nodes
+    qpu_blocks = build_blocks(channels, [code.flips for code in codes], sparse_counts)
+    templates: dict[str, Array] = {}
+    for qpu, (code, (blocks, channel_rows)) in enumerate(zip(codes, qpu_blocks, strict=True)):
         for messages in (incoming[qpu], outgoing[qpu]):
             messages["phase"] = np.searchsorted(code.phases, messages["phase"])
-        site_counts = (packed_counts[qpu], sparse_counts[qpu])
-        sizes = (code.row_count, record_counts[qpu], *site_counts, event_count)
-        programs.append(
-            {
-                "instructions": code.instructions,
-                "phase_stops": code.phase_stops,
-                "incoming": incoming[qpu],
-                "outgoing": outgoing[qpu],
-                "sizes": np.array([sizes], SIZES),
-                **noise,
-            }
-        )
-    return programs
+        sizes = (code.row_count, record_counts[qpu], packed_counts[qpu], sparse_counts[qpu], 0)
+        template = {
+            "instructions": code.instructions,
+            "phase_stops": code.phase_stops,
+            "incoming": incoming[qpu],
+            "outgoing": outgoing[qpu],
+            "sizes": np.array([sizes], SIZES),
+            "flips": code.flips,
+            "blocks": blocks,
+            "channel_rows": channel_rows,
+            "bernoulli_indices": np.flatnonzero(code.instructions["opcode"] == opcodes.BERNOULLI),
+        }
+        templates |= {f"{qpu} {name}": array for name, array in template.items()}
+    return templates
+
+
+def _insert_probabilities(
+    program: dict[str, Array], channels: OperationChannels
+) -> dict[str, Array]:
+    """Return one QPU's template as its program."""
+    rows, indices = program.pop("channel_rows"), program.pop("bernoulli_indices")
+    # Writing to a cached template would copy its pages one fault at a time.
+    instructions = program["instructions"].view(np.uint8).copy().view(INSTRUCTION)
+    instructions["density"][indices] = channels.densities[instructions["argument"][indices]]
+    program["sizes"]["local_events"] = count_events(program["blocks"], channels.probabilities[rows])
+    return program | select_channels(channels, rows) | {"instructions": instructions}
+
+
+def lower_frames(
+    distributed: DistributedCircuit, link_sites: LinkSites, cache_directory: Path | None
+) -> Iterator[dict[str, Array]]:
+    """Yield the arrays of each QPU's program. `cache_directory` is that of `call_cached`."""
+    circuit, channels = distributed.circuit, collect_channels(distributed.circuit)
+    # Without probabilities, the arguments are equal at other fidelities and noise strengths.
+    empty = np.zeros(0)
+    circuit = replace(circuit, channels1=empty, channels2=empty, correlated_probabilities=empty)
+    structure = channels._replace(
+        densities=np.minimum(channels.densities, 1),
+        probabilities=empty,
+        thresholds=channels.thresholds[:0],
+    )
+    distributed = replace(distributed, circuit=circuit)
+    arrays = call_cached(cache_directory, _build_templates, distributed, structure, link_sites)
+    templates: list[dict[str, Array]] = [{} for _ in link_sites.packed_offsets[1:]]
+    for key, array in arrays.items():
+        qpu, name = key.split()
+        templates[int(qpu)][name] = array
+    return (_insert_probabilities(template, channels) for template in templates)

@@ -1,5 +1,6 @@
 """Lowers a plan to the files that determine its shots, and hashes them for the random streams."""
 
+from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
@@ -29,10 +30,13 @@ def hash_timeline(pilot: Pilot) -> bytes:
     return xxhash.xxh3_128_digest(b"%d " % pilot.tick + pack_arrays(pilot.timeline._asdict()))
 
 
-def lower_sampling_files(evaluation: Evaluation) -> SamplingFiles:
-    """Return the link program and the QPU programs."""
+def lower_sampling_files(
+    evaluation: Evaluation, cache_directory: Path | None = None
+) -> SamplingFiles:
+    """Return the link and QPU programs. `cache_directory` is that of `call_cached`."""
     link_arrays, link_sites = lower_link_program(evaluation)
-    qpu_files = list(map(pack_arrays, lower_frames(evaluation.distributed, link_sites)))
+    qpu_programs = lower_frames(evaluation.distributed, link_sites, cache_directory)
+    qpu_files = list(map(pack_arrays, qpu_programs))
     key = hash_to_key(hash_sampling_files([pack_arrays(link_arrays), *qpu_files]))
     link_arrays["timeline_key_mask"][...] = key ^ hash_to_key(hash_timeline(evaluation.pilot))
     return SamplingFiles([pack_arrays(link_arrays), *qpu_files], key)

@@ -1,14 +1,17 @@
 """Runs the stages of scheduling."""
 
 import math
+from pathlib import Path
 
 import numpy as np
 
+from qpunet.arrays import Array
 from qpunet.circuit import model
+from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes, order_routes
-from qpunet.compiler.schedule.clocks import Schedule, assign_clocks
+from qpunet.compiler.schedule.clocks import INPUT, Schedule, assign_clocks
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests
 from qpunet.compiler.schedule.slots import Pools, lock_comm_qubits, size_pools
@@ -43,8 +46,19 @@ def _choose_resolution(routes: Routes, hardware: Hardware) -> int:
     return resolution
 
 
+def _schedule_tasks(
+    graph: TaskGraph, routes: Routes, pools: Pools, limits: tuple[int, int, int]
+) -> dict[str, Array]:
+    """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
+    order = order_requests(graph, routes, pools)
+    schedule = assign_clocks(graph, order, routes.pair_times * PICOSECONDS, limits)
+    arrays = group_steps(schedule, graph.tasks, routes)._asdict()
+    del arrays["resolution"]
+    return arrays
+
+
 def schedule_circuit(
-    distributed: DistributedCircuit, hardware: Hardware
+    distributed: DistributedCircuit, hardware: Hardware, cache_directory: Path | None = None
 ) -> tuple[TaskGraph, Pools, Schedule]:
     """Return a deadlock-free schedule of a circuit from `write_protocols`."""
     routes = order_routes(distributed, np.arange(len(distributed.route_offsets) - 1), hardware)
@@ -59,7 +73,11 @@ def schedule_circuit(
     # A reset and a change of basis always wait until their qubit is needed.
     tolerance = int(times[model.RESET_TIME] + times[model.ONE_QUBIT_GATE_TIME])
     tolerance = max(tolerance, int(pair_times.min(initial=2.0**62) * _BLOCK_TOLERANCE))
-    order = order_requests(graph, routes, pools)
     limits = (tolerance, get_protocol_time(hardware), _choose_resolution(routes, hardware))
-    schedule = assign_clocks(graph, order, pair_times, limits)
-    return graph, pools, group_steps(schedule, graph.tasks, routes)
+    # Without its operations, the graph is equal in circuits that differ only in noise or basis.
+    task_graph = graph._replace(
+        operation_tasks=graph.operation_tasks[:0], operation_offsets=graph.operation_offsets[:0]
+    )
+    arrays = call_cached(cache_directory, _schedule_tasks, task_graph, routes, pools, limits)
+    arrays["inputs"] = arrays["inputs"].view(INPUT)  # Files drop the flag `align`; Numba reads it.
+    return graph, pools, Schedule(**arrays, resolution=limits[2])
