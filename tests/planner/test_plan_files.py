@@ -263,3 +263,18 @@ def test_plan_of_one_round_repeats_in_every_round():
     assert compile_plan_file(text, plan, {"network": NETWORK}).summary["ebits_per_shot"] == 7
     with pytest.raises(InvalidInputError, match="not another number of the same rounds"):
         compile_plan_file(text + "\nCX 1 2 0 1", plan, {"network": NETWORK})
+
+
+@pytest.mark.parametrize(("reset", "data_qubits", "expected"), [("R", 3, 6), ("I", 2, 10)])
+def test_plan_that_ends_in_other_slots_restarts(reset, data_qubits, expected):
+    """Qubits 0 and 3 change QPUs in each round. They return at their resets, or with two pairs."""
+    before = [
+        {"action": action, "qubit": qubit, "qpu": qpu}
+        for action in ("move", "store")
+        for qubit, qpu in ((0, 1), (3, 0))
+    ]
+    plan = {"gate_count": 2, "placement": [0, 0, 1, 1], "gates": [{"gate": 0, "before": before}]}
+    text = f"REPEAT 3 {{\n{reset} 0 3\nH 0 3\nCX 0 2 3 1\nM 0 3\n}}"
+    network = {"qpu_count": 2, "data_qubits": data_qubits}
+    sections = {"network": network, "link": {"cutoff": "inf"}}
+    assert compile_plan_file(text, plan, sections).summary["ebits_per_shot"] == expected

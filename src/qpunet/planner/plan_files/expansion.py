@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import sys
 from collections import deque
 from collections.abc import Hashable, Iterator
 
@@ -54,7 +55,11 @@ def iterate_events(interactions: Interactions) -> Iterator[tuple[int, int, int]]
 
 
 class _Expander:
-    """`entry_name` names the entry being expanded, and `sources` that of each of `actions`."""
+    """`entry_name` names the entry being expanded, and `sources` that of each of `actions`.
+
+    Args:
+        restart_period: the number of gates after which the qubits return to `placement`.
+    """
 
     def __init__(
         self,
@@ -63,7 +68,10 @@ class _Expander:
         placement: Array,
         hardware: Hardware,
         plan_file: PlanFile,
+        restart_period: int = sys.maxsize,
     ) -> None:
+        self.placement: list[int] = placement.tolist()
+        self.restart_period, self.is_restarting = restart_period, False
         self.plan_file, self.hardware = plan_file, hardware
         self.interactions = interactions
         self.pin_qubits: list[int] = self.interactions.qubits.tolist()
@@ -229,8 +237,39 @@ class _Expander:
             self._add_explicit_actions("after", self.plan_file.gates[index].after, range(0))
         for pin, qubit in zip(pins, qubits, strict=True):
             if self.state.copy_counts[qubit] and self.interactions.relations[pin] < SAME_SEGMENT:
-                for qpu in self.state.list_copies(qubit):
-                    self._add_action(CLOSE_COPY, qubit, qpu)
+                self._close_copies(qubit)
+
+    def _close_copies(self, qubit: int) -> None:
+        for qpu in self.state.list_copies(qubit):
+            self._add_action(CLOSE_COPY, qubit, qpu)
+
+    def _begin_restart(self) -> None:
+        """Close every copy. The resets before the next gate then move qubits without pairs."""
+        self.is_restarting = True
+        self.return_qpus.clear()
+        for qubit in np.flatnonzero(self.state.copy_counts).tolist():
+            self._close_copies(qubit)
+
+    def _finish_restart(self, gate: int) -> None:
+        """Teleport each qubit that is not yet in a data slot of its QPU in `placement`."""
+        self.is_restarting, self.entry_name = False, f"the return to placement before gate {gate}"
+        state = self.state
+        targets = {
+            qubit: qpu
+            for qubit, qpu in enumerate(self.placement)
+            if state.get_slot_kind(qubit, qpu) != "data"
+        }
+        if NO_QPU in state.locations:
+            raise self._build_error("a qubit is released; save the plan from more rounds")
+        while targets:
+            # If all targets are full, a qubit leaves one of them and waits in a comm slot.
+            ready = [qubit for qubit, qpu in targets.items() if state.free_counts[qpu]]
+            blocking = (q for q in targets if targets[q] != state.locations[q] in targets.values())
+            qpu = targets[qubit := next(itertools.chain(ready, blocking))]
+            if state.locations[qubit] != qpu:
+                self._add_action(TELEPORT, qubit, qpu)
+            if ready:
+                self._add_action(STORE, qubit, targets.pop(qubit))
 
     def _expand_reset(self, pin: int, index: int | None) -> None:
         qubit = self.pin_qubits[pin]
@@ -239,6 +278,8 @@ class _Expander:
         if index is not None:
             self.entry_name, qpu = f"resets[{index}]", self.plan_file.resets[index].qpu
             self._add_explicit_actions("before", self.plan_file.resets[index].before, range(0))
+        elif self.is_restarting and self.state.free_counts[self.placement[qubit]]:
+            qpu = self.placement[qubit]
         elif qpu == NO_QPU:
             raise self._build_error('the qubit is released, so it needs an entry in "resets"')
         if (location := self.state.locations[qubit]) != qpu:
@@ -257,7 +298,11 @@ class _Expander:
         for position, gate, pin in iterate_events(self.interactions):
             self.position, index = position, indices.pop((gate, pin), None)
             if pin == NO_PIN:
+                if self.is_restarting:
+                    self._finish_restart(gate)
                 self._expand_gate(gate, index)
+                if (gate + 1) % self.restart_period == 0:
+                    self._begin_restart()
                 yield gate + 1
             else:
                 self._expand_reset(pin, index)
@@ -280,14 +325,20 @@ def expand_entries(
     interactions = extract_interactions(circuit)
     build_expander = functools.partial(_Expander, circuit, interactions, placement, hardware)
     planned_count, gate_count = plan_file.gate_count, len(interactions.positions)
+    restart_period = sys.maxsize
     if planned_count is not None and planned_count != gate_count:
         period, cycle = find_period(interactions.qubits, planned_count), range(planned_count)
+        if planned_count < min(period, gate_count):
+            raise InvalidInputError(
+                f"gate_count = {planned_count} is one round, but the circuit's rounds alternate"
+            )
         if planned_count < gate_count:
             expander = build_expander(plan_file)
             counts = itertools.chain([0], itertools.islice(expander.expand_gates(), planned_count))
             states = [expander.describe_state() for count in counts if count % period == 0]
-            cycle = find_cycle(states, period)
+            if not (cycle := find_cycle(states, period)):
+                cycle = range(restart_period := planned_count // period * period)
         plan_file = repeat_entries(plan_file, cycle, gate_count)
-    expander = build_expander(plan_file)
+    expander = build_expander(plan_file, restart_period)
     deque(expander.expand_gates(), maxlen=0)
     return np.array(expander.actions, ACTION), expander.sources

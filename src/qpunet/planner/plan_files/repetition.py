@@ -35,19 +35,16 @@ def find_period(pin_qubits: Array, planned_count: int) -> int:
 
 
 def find_cycle(states: Sequence[Hashable], period: int) -> range:
-    """Return the gates between the two most distant equal `states`, which are `period` apart."""
+    """Return the gates between the two most distant equal `states`, which are `period` apart.
+
+    The range is empty if no state recurs.
+    """
     first_indices: dict[Hashable, int] = {}
     cycles = [
         range(first_indices.setdefault(state, index) * period, index * period)
         for index, state in enumerate(states)
     ]
-    if not (cycle := max(cycles, key=len)):
-        raise InvalidInputError(
-            "gate_count is below the circuit's, but the plan cannot be repeated: it never has its "
-            f"qubits in the same slots after two multiples of {period} gates; save it from a "
-            "circuit with more rounds"
-        )
-    return cycle
+    return max(cycles, key=len)
 
 
 def repeat_entries(plan_file: PlanFile, cycle: range, gate_count: int) -> PlanFile:
