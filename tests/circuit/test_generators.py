@@ -81,11 +81,22 @@ def test_circuit_distance(experiment, distance, qubit_count, circuit_distance, n
     assert circuit.num_qubits == qubit_count
 
 
-@pytest.mark.parametrize("rounds", [1, 4, 5])
-def test_honeycomb_faults_are_matchable(rounds):
-    text = generate_circuit_text("honeycomb_code:memory_x", 3, rounds, 0.001)
+@pytest.mark.parametrize("basis", "xz")
+@pytest.mark.parametrize("distance", [2, 3, 5])
+@pytest.mark.parametrize("rounds", [1, 2, 4, 5])
+def test_honeycomb_faults_are_matchable(rounds, distance, basis):
+    text = generate_circuit_text(f"honeycomb_code:memory_{basis}", distance, rounds, 0.001)
     model = stim.Circuit(text).detector_error_model(decompose_errors=True)
-    assert len(model.shortest_graphlike_error()) == 3
+    assert len(model.shortest_graphlike_error()) == distance
+
+
+def test_both_honeycomb_bases_get_one_plan():
+    sweep = Sweep(
+        circuit={"distance": 3, "noise": 0.001},
+        network={"qpu_count": 3},
+        sweep={"circuit.generator": ["honeycomb_code:memory_x", "honeycomb_code:memory_z"]},
+    )
+    assert sweep.export_plan(0) == sweep.export_plan(1)
 
 
 def test_lattice_surgery_observes_its_merge_result():

@@ -2,7 +2,8 @@
 
 Hexagons are the points of a three-coloured triangular lattice, and qubits are its triangles. Two
 adjacent qubits form an edge. Its colour is that of the hexagons at its ends. Step t measures the
-edges of colour t mod 3: in the memory's basis if t is even, and otherwise in the other basis.
+edges of colour t mod 3: in X if t is even, and otherwise in Z. Both memories have these steps, so
+that they get one plan.
 """
 
 import itertools
@@ -22,7 +23,7 @@ class _HoneycombMemory(ExperimentText):
 
     def __init__(self, distance: int, basis: str, noise: float) -> None:
         super().__init__(noise)
-        self._bases, self._step = (basis, "XZ".replace(basis, "")), 0
+        self._basis, self._step = basis, 0
         self._hexagons: dict[_Point, list[int]] = defaultdict(list)
         # By colour, and then by the two hexagons that it borders: the qubits of each edge.
         self._edges: list[dict[frozenset[_Point], list[int]]] = [{}, {}, {}]
@@ -43,14 +44,15 @@ class _HoneycombMemory(ExperimentText):
                     cycle.add(qubit)
         self._qubits = range(6 * distance**2)
         # Each logical operator lies on a cycle, and commutes with the next step in the other basis.
+        color = 2 if basis == "X" else 0  # Of the step before the first one in `basis`.
         self._operators = [
-            {qubit for edge in self._edges[2].values() if cycle.issuperset(edge) for qubit in edge}
+            {q for edge in self._edges[color].values() if cycle.issuperset(edge) for q in edge}
             for cycle in self._cycles
         ]
         # By basis and hexagon: the records whose parity is that stabilizer, while it is one.
         # Preparation and readout use two colours, as the bulk does, so that faults stay matchable.
         self._predictions: dict[tuple[str, _Point], list[int]] = {
-            (basis, point): [] for point in self._hexagons if _get_color(point) != 2
+            (basis, point): [] for point in self._hexagons if _get_color(point) != color
         }
         self.add_resets(basis, self._qubits)
 
@@ -60,7 +62,7 @@ class _HoneycombMemory(ExperimentText):
         self._predictions[basis, point] = records
 
     def _add_step(self) -> None:
-        basis, color = self._bases[self._step % 2], self._step % 3
+        basis, color = "XZ"[self._step % 2], self._step % 3
         self._step += 1
         pairs = [f"{first} {second}" for first, second in self._edges[color].values()]
         self.add_line("TICK")
@@ -76,8 +78,8 @@ class _HoneycombMemory(ExperimentText):
             if point in parities:
                 self._compare_hexagon(basis, point, parities[point])
             else:
-                self._predictions.pop((self._bases[self._step % 2], point), None)
-        for index, cycle in enumerate(self._cycles if basis == self._bases[0] else []):
+                self._predictions.pop(("XZ"[self._step % 2], point), None)
+        for index, cycle in enumerate(self._cycles if basis == self._basis else []):
             on_cycle = {record: edge for (_, edge), record in results if cycle.issuperset(edge)}
             self.add_to_observable(index, on_cycle)
             self._operators[index] ^= set(itertools.chain(*on_cycle.values()))
@@ -89,10 +91,10 @@ class _HoneycombMemory(ExperimentText):
 
     def finish_text(self) -> str:
         self.add_line("TICK")
-        records = self.add_measurements(self._bases[0], self._qubits)
+        records = self.add_measurements(self._basis, self._qubits)
         for point, qubits in self._hexagons.items():
-            if self._step % 2 == 0 or _get_color(point) != 0:
-                self._compare_hexagon(self._bases[0], point, [records[qubit] for qubit in qubits])
+            if "XZ"[self._step % 2] == self._basis or _get_color(point) != 0:
+                self._compare_hexagon(self._basis, point, [records[qubit] for qubit in qubits])
         for index, support in enumerate(self._operators):
             self.add_to_observable(index, (records[qubit] for qubit in sorted(support)))
         return self.format_text()
