@@ -27,3 +27,11 @@ the noise from a reversed CZ circuit, adds it again by the model, and compares t
 CPU time for 54 rounds: 0.24 s at distance 31. At distance 101, `Circuit.to_tableau` took 12.4 s in all, and a
 `TableauSimulator` 2.6 s, because it needs no inversion. The first version refused every surface code above distance 2:
 `to_pauli_string` of Stim 1.16 rejected an identity tableau of 17 qubits that the simulator had grown, also after `set_num_qubits`.
+
+## Two later corrections
+
+- Stim writes `before_round_data_depolarization` in the first gate layer. In a repetition code that is a `CX` layer, so the
+  noise moved with it into the middle of each reversed round. Noise of a kind that precedes no other layer now stays in front.
+- A plan file was extended only by a run of rounds that returns every qubit and copy to its slot. Of 25 default plans of 3 to 9 rounds at
+  distances 5 to 9, with and without alternation, 8 had none, because annealing treats each round separately. Letting the run start
+  at any gate would have left 2. Restarting from the placement extends all 25, with at most 8% more ebits per round than the saved plan.

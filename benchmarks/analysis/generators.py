@@ -67,7 +67,7 @@ def measure_timelike_errors(client: Client) -> None:
         shots=400_000,
         qpu={"t2": "60 s"},
         sweep={
-            "network": [{"qpu_count": 1, "data_qubits": 300}, {"qpu_count": 5}],
+            "network": [{"qpu_count": 1, "data_qubits": 300}, {"qpu_count": 5}, {"qpu_count": 6}],
             "circuit.rounds": [3, 4, 5, 7],
             "circuit.alternate_rounds": [False, True],
         },

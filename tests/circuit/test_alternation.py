@@ -131,6 +131,7 @@ def test_folded_and_flattened_text_give_one_circuit():
         ),
         ("CX 0 2;I[delay=1ms] 0 1;CX 1 2", "CX 1 2;I[delay=1ms] 0 1;CX 0 2"),
         ("CX 0 2 1 2", "CX 1 2 0 2"),
+        ("TICK;Z_ERROR(0.1) 0 1;CX 0 2;TICK;CX 1 2", "TICK;Z_ERROR(0.1) 0 1;CX 1 2;TICK;CX 0 2"),
         ("CX 0 2;TICK;X 0;TICK;CX 1 2", "CX 1 2;TICK;X 0;TICK;CX 0 2;X 2"),
     ],
 )

@@ -133,6 +133,22 @@ def _detach_outer_noise(steps: list[_Step], direction: int) -> _Step:
     )
 
 
+def _separate_round_noise(steps: list[_Step]) -> None:
+    """Give noise that precedes only the first gates a step of its own, so that it stays in front.
+
+    Stim's `before_round_data_depolarization` is such noise: it belongs to the round, not to a gate.
+    """
+
+    def list_leading_noise(step: _Step) -> _Step:
+        return list(itertools.takewhile(lambda item: item.is_noise, step))
+
+    index, *others = (i for i, step in enumerate(steps) if any(map(_is_gate, step)))
+    kinds = {item.name for i in others for item in list_leading_noise(steps[i])}
+    noise = list_leading_noise(steps[index])
+    if noise and all(item.gate.is_single_qubit_gate and item.name not in kinds for item in noise):
+        steps[index : index + 1] = noise, steps[index][len(noise) :]
+
+
 def _mirror_steps(steps: Iterable[_Step]) -> _Step:
     """Return the inverse of `steps`, with all noise on the same side of its gates as before."""
     result: _Step = []
@@ -212,7 +228,10 @@ def _iterate_reversals(steps: list[_Step]) -> Iterator[_Step]:
         *_exchange_edge(after, before, exchanged),
     ]
     # Gates such as SQRT_XX change bases themselves, but a whole round is its own inverse.
-    yield _mirror_steps(steps)
+    first = next(i for i, step in enumerate(steps) if any(map(_is_gate, step)))
+    last = max(i for i, step in enumerate(steps) if any(map(_is_gate, step)))
+    mirrored = _mirror_steps(steps[first : last + 1])
+    yield [*itertools.chain(*steps[:first], mirrored, *steps[last + 1 :])]
 
 
 def _find_pauli_correction(original: _Step, reversal: _Step) -> _Step | None:
@@ -254,6 +273,7 @@ def reverse_round(operations: list[Instruction]) -> list[Instruction]:
             raise IrreversibleRoundError(item.line, "it has a gate on a Pauli product")
     steps = _split_steps(operations)
     first_noise, last_noise = _detach_outer_noise(steps, 1), _detach_outer_noise(steps, -1)
+    _separate_round_noise(steps)
     _check_correlated_errors([*steps, last_noise])
     for reversal in _iterate_reversals(steps):
         if (correction := _find_pauli_correction(operations, reversal)) is not None:
