@@ -69,3 +69,29 @@ def test_range_on_one_side_of_the_target_has_no_value(scale, sufficient):
     requirement = Requirement("qpu.t2", 1.0, 100.0, 1e-6, 1.3)
     answer, _ = run_search(requirement, lambda t2: scale / t2, random.Random(0))
     assert (answer.value, answer.sufficient) == (None, sufficient)
+
+
+@pytest.mark.parametrize(("target", "expected"), [(3e-4, 4), (3e-7, 7), (3e-12, 12)])
+def test_refused_end_does_not_hide_the_first_value_that_suffices(target, expected):
+    requirement = Requirement("circuit.distance", 3, 25, target, 1.3)
+    answer, _ = run_search(requirement, lambda d: 0.1**d if d < 14 else None, random.Random(0))
+    assert (answer.value, answer.interval) == (expected, (expected, expected))
+
+
+def test_refused_end_does_not_hide_an_end_at_the_target():
+    requirement = Requirement("circuit.distance", 3, 25, 1e-3, 1.3)
+    answer, _ = run_search(requirement, lambda d: 0.1**d if d < 14 else None, random.Random(0))
+    assert answer.interval == (3, 4)
+
+
+def test_only_valid_integers_are_measured():
+    rates = {distance: 0.3**distance for distance in (6, 10, 12, 18, 24)}
+    requirement = Requirement("circuit.distance", 6, 24, 2e-6, 1.3, list(rates))
+    assert run_search(requirement, rates.__getitem__, random.Random(0))[0].value == 12
+
+
+def test_optimum_at_the_target_is_not_placed_at_a_failing_end():
+    requirement = Requirement("link.cutoff", 1e-4, 1.0, 2e-7, 1.3)
+    answer, _ = run_search(requirement, lambda t: 1e-9 / t + 1e-5 * t, random.Random(0))
+    assert answer.sufficient is None
+    assert 0.003 < answer.value < 0.03

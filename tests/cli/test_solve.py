@@ -3,7 +3,8 @@ import json
 import pytest
 
 from benchmarks.analysis.solve import build_known_case
-from qpunet import Client
+from qpunet import Client, Sweep
+from qpunet.analysis.solutions import Solutions
 from tests.support.browser import open_page, read_traces
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -34,6 +35,20 @@ def test_interval_holds_the_closed_form(shared_cluster, key, size, expected):
 
 
 @pytest.mark.xdist_group("shared_cluster")
+def test_color_code_distance_is_odd_and_has_its_own_rounds(shared_cluster):
+    sweep = Sweep(
+        circuit={"generator": "color_code:memory_z", "distance": 3, "noise": 0.001},
+        network={"qpu_count": 1, "data_qubits": 40},
+        shots=50_000,
+    )
+    with Client(shared_cluster.directory.client_file) as client:
+        solutions = client.solve(sweep, vary=("circuit.distance", 3, 9), target=5e-4, precision=3)
+    (solution,) = solutions["solutions"]
+    assert solution["value"] == solution["parameters"]["circuit.rounds"] == 5
+    assert "circuit.distance = 9 has no rate" in solution["reason"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
 def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
     (tmp_path / "study.toml").write_text(SWEEP)
     command = ["solve", tmp_path / "study.toml", "--vary", "link.fidelity=0.7:0.999"]
@@ -51,6 +66,27 @@ def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
         page.goto((tmp_path / "report.html").as_uri())
         (boundary,) = read_traces(page, "boundary").values()
     assert boundary == ([0.1, 20, 100], [None, short_t2["value"], long_t2["value"]])
+
+
+def test_report_orders_categories_and_spreads_a_range_from_zero(tmp_path):
+    def build_solution(t2, value):
+        rates = {0: 1e-4, value or 1e-3: 5e-4, 0.1: 0.1}
+        points = [
+            {"value": x, "logical_error_rate_per_round": y, "confidence_interval_per_round": [y, y]}
+            for x, y in rates.items()
+        ]
+        answer = {"value": value, "sufficient_value": value, "confidence_interval": None}
+        names = {"indices": [0], "parameters": {"circuit": "a.stim", "qpu.t2": t2}}
+        return names | answer | {"reason": None, "plan_changes": [], "points": points}
+
+    solutions = [build_solution(0.05, None), build_solution(5, 1e-4), build_solution("inf", 2e-3)]
+    question = {"name": "a", "key": "link.attempt_time", "range": [0, 0.1], "target": 1e-3}
+    Solutions(question, swept_keys=["qpu.t2"], solutions=solutions).write_files(tmp_path)
+    with open_page("file:") as page:
+        page.goto((tmp_path / "report.html").as_uri())
+        plot = page.locator("#boundary .plot")
+        assert plot.locator(".xtick").all_text_contents() == ["0.05", "5", "inf"]
+        assert plot.evaluate("plot => plot.layout.yaxis.type") == "log"
 
 
 @pytest.mark.parametrize(

@@ -69,6 +69,8 @@ def _format_scalar(key: str, value: object) -> str:
     if isinstance(value, float):
         is_round_time = key.endswith(_TIME_SUFFIXES) and float(f"{value:.3g}") == value
         return format_time(value) if is_round_time else f"{value:.12g}"
+    if isinstance(value, bool):
+        return json.dumps(value)
     if value is None:
         return MISSING
     return make_printable(str(value)[: _DIGEST_LENGTH if key.endswith("digest") else None])

@@ -5,6 +5,7 @@ runs from a value measured to miss the target to a value measured to meet it, an
 measurement that contradicts that order or is too close to the target to tell.
 """
 
+import bisect
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -51,17 +52,29 @@ class Answer(NamedTuple):
 
 @dataclass(frozen=True)
 class Requirement:
-    """The question. `low` and `high` are integers if the key takes integers."""
+    """The question. `low` and `high` are integers if the key takes integers.
+
+    Attributes:
+        valid_integers: in ascending order, for a key that does not take every integer.
+    """
 
     key: str
     low: float
     high: float
     target: float
     precision: float
+    valid_integers: Sequence[int] = ()
 
     @property
     def is_integer(self) -> bool:
         return isinstance(self.low, int)
+
+    def list_nearest_integer(self, value: float, low: float, high: float) -> list[float]:
+        """Return the valid integer nearest to `value` strictly between `low` and `high`, if any."""
+        integers = self.valid_integers or range(int(self.low), int(self.high) + 1)
+        inner = integers[bisect.bisect_right(integers, low) : bisect.bisect_left(integers, high)]
+        index = bisect.bisect_left(inner, value)
+        return [*sorted(inner[max(index - 1, 0) : index + 1], key=lambda x: abs(x - value))[:1]]
 
     @property
     def _strengths(self) -> tuple[float, float, float]:
@@ -80,7 +93,7 @@ class Requirement:
         first, last, offset = self._strengths
         exact = convert_to_strength(self.key, first * math.pow(last / first, position) - offset)
         if self.is_integer:
-            return round(exact)
+            return self.list_nearest_integer(exact, self.low - 1, self.high + 1)[0]
         for digit_count in range(1, 16):
             value = min(max(float(f"{exact:.{digit_count}g}"), self.low), self.high)
             if abs(self.convert_to_position(value) - position) < _RESOLUTION / 16:
@@ -103,9 +116,14 @@ class RequirementSearch:
         ordered = [latest[value] for value in sorted(latest)]
         if self._get_excess(ordered[0]) < self._get_excess(ordered[-1]):
             ordered.reverse()
-        while any(map(requirement.is_met, ordered)) and not requirement.is_met(ordered[-1]):
-            ordered.pop()  # The key has an optimum, and only one of its sides is searched.
-        self._ordered = ordered
+        last = ordered[-1]
+        has_optimum = any(map(requirement.is_met, ordered)) and not requirement.is_met(last)
+        if ordered[0].rate is None and last.rate and (has_optimum or requirement.is_missed(last)):
+            ordered.reverse()  # A rate crosses the target only on the side that is not refused.
+        # If the key has an optimum, only one of its sides is searched.
+        met = [index for index, m in enumerate(ordered) if requirement.is_met(m)]
+        not_missed = [index for index, m in enumerate(ordered) if not requirement.is_missed(m)]
+        self._ordered = ordered = ordered[: max(met or not_missed, default=len(ordered)) + 1]
         """From the worse end of the range to the better one."""
         self._positions = [requirement.convert_to_position(m.value) for m in ordered]
         self._excesses = [*map(self._get_excess, ordered)]
@@ -158,16 +176,26 @@ class RequirementSearch:
         position = self._interpolate_position(index, excess, 1 / 16 if has_rates else 1 / 2)
         value, (low, high) = requirement.convert_to_value(position), sorted(m.value for m in pair)
         if requirement.is_integer:
-            return [min(max(value, low + 1), high - 1)] if high - low > 1 else []
+            return requirement.list_nearest_integer(value, low, high)
         is_wide = abs(self._positions[index + 1] - self._positions[index]) > _RESOLUTION
         return [value] if is_wide and low < value < high else []
+
+    def _list_optimum_probes(self) -> list[float]:
+        """Return three values inside the range, and then any between the best and a refusal."""
+        values = {self._requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
+        if probes := sorted(values - {measurement.value for measurement in self._ordered}):
+            return probes
+        best = int(np.argmin(self._excesses))
+        for gap in range(max(best - 1, 0), min(best + 1, len(self._ordered) - 1)):
+            if (self._ordered[gap].rate is None) != (self._ordered[gap + 1].rate is None):
+                probes += self._probe_gap(gap, 0)
+        return probes
 
     def list_probes(self) -> list[float]:
         """Return the values to measure next. There are none once the answer is final."""
         requirement, count = self._requirement, len(self._ordered)
         if self._last_missed == count - 1:  # Both ends miss, but an optimum may lie between them.
-            values = {requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
-            return sorted(values - {measurement.value for measurement in self._ordered})
+            return self._list_optimum_probes()
         if self._first_met == 0:
             return []
         half_width = 0 if requirement.is_integer or self._is_coarse else self._predict_half_width()

@@ -56,6 +56,13 @@ def _split_basis(generator: str) -> tuple[str, str]:
     return (generator[:-2], generator[-1].upper()) if has_basis else (generator, "")
 
 
+def list_distances(generator: str, low: int, high: int) -> list[int]:
+    """Return the distances of `generator` from `low` to `high`, which are both valid."""
+    if generator.startswith("bicycle_code"):
+        return [distance for distance in css_codes.BICYCLE_CODES if low <= distance <= high]
+    return list(range(low, high + 1, 2 if generator.startswith("color_code") else 1))
+
+
 def _check_values(experiment: str, distance: int, rounds: int, noise: float) -> None:
     if experiment == "bicycle_code:memory" and distance not in css_codes.BICYCLE_CODES:
         raise InvalidInputError(

@@ -48,7 +48,11 @@ def solve_sweep(
     solver = Solver(sweep, match[1], ends, target, precision)
     output = output or Path(f"{sweep_file.stem}-solve")
     with connect_or_start(output / "cluster", {"cores": cores} if cores else {}) as client:
-        solutions = solver.solve(client, show_progress=True)
+        try:
+            solutions = solver.solve(client, show_progress=True)
+        except KeyboardInterrupt:
+            print_message("The current step is not cancelled: the same command resumes it.")
+            raise
     solutions.write_files(output)
     (print_json if output_format == Format.JSON else print_rich)(solutions)
     print_message(f"Wrote solutions.json and report.html to {output}")

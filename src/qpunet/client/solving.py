@@ -9,7 +9,7 @@ from __future__ import annotations
 import itertools
 import sys
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, NamedTuple
 
 from qpunet.analysis.bases import combine_bases
@@ -25,6 +25,7 @@ from qpunet.analysis.requirement_search import (
 )
 from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.solutions import Solutions
+from qpunet.circuit.generators import list_distances
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -70,6 +71,10 @@ class _Problem:
         return [result["index"] for result in self.row.results]
 
     def build_search(self, requirement: Requirement) -> RequirementSearch:
+        generator = self.row.parameters["circuit.generator"]
+        if generator and requirement.key == "circuit.distance":
+            distances = list_distances(generator, int(requirement.low), int(requirement.high))
+            requirement = replace(requirement, valid_integers=distances)
         return RequirementSearch(requirement, list(self.measurements.values()))
 
     def add_results(self, probe: _Probe, results: Sequence[Document], sweep_id: str) -> None:
@@ -78,7 +83,10 @@ class _Problem:
         unmeasured = [row for row in rows if "round_rate" not in row.points]
         combined = unmeasured or (combine_bases(rows).rows if len(rows) > 1 else rows)
         if not combined:
-            self.failure = f"X and Z have different plans at {value}, so they have no joint rate"
+            self.failure = (
+                f"X and Z have different plans at {value}, so they have no joint rate; "
+                "give both one plan.file"
+            )
             return
         self.rows[value] = row = combined[0]
         if row.results[0]["state"] == "completed" and not row.results[0]["observable_errors"]:
@@ -120,14 +128,24 @@ class _Problem:
             if answer.insufficient == min((requirement.high, requirement.low), key=get_rate):
                 return f"the range cannot reach the target: at best, {describe_point(best)}"
             return f"the rate is unknown near the target: {describe_point(best)}"
-        if answer.sufficient is None or answer.insufficient is None:
+        if answer.sufficient is None:
+            return f"no value is shown to meet the target: at best, {describe_point(best)}"
+        if answer.insufficient is None:
             return "an end of the range is too near the target to tell, so the value may lie beyond"
         if self.points[answer.insufficient]["reason"]:
             return describe_point(answer.insufficient)
-        better_end = min((requirement.low, requirement.high), key=get_rate)
-        if get_rate(better_end) > requirement.target:
-            return f"only a part of the range suffices: {describe_point(better_end)}"
+        far_end = requirement.high if answer.sufficient > answer.insufficient else requirement.low
+        if requirement.is_missed(self.measurements[far_end]):
+            return f"only a part of the range suffices: {describe_point(far_end)}"
         return None
+
+    def _build_parameters(self, key: str, value: float | None) -> Document:
+        """Keys that follow `key`, as rounds follow the distance, are given at `value`."""
+        parameters = {name: item for name, item in self.row.parameters.items() if name != key}
+        for name in parameters.keys() & {"circuit.rounds", "circuit.digest", "network.qpu_count"}:
+            if len({str(row.parameters.get(name)) for row in self.rows.values()}) > 1:
+                parameters[name] = None if value is None else self.rows[value].parameters[name]
+        return parameters
 
     def build_solution(self, requirement: Requirement) -> Document:
         answer, reason = Answer(None, None, None, None), self.failure
@@ -138,7 +156,7 @@ class _Problem:
         rows = (row for value, row in self.rows.items() if low <= value <= high)
         return {
             "indices": self.indices,
-            "parameters": {k: v for k, v in self.row.parameters.items() if k != requirement.key},
+            "parameters": self._build_parameters(requirement.key, answer.sufficient),
             "value": answer.value,
             "confidence_interval": answer.interval and list(answer.interval),
             "sufficient_value": answer.sufficient,

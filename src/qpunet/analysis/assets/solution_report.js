@@ -3,6 +3,13 @@
 
 const study = JSON.parse(document.getElementById("overview").textContent);
 const solutions = study.solutions.map((solution, index) => ({ ...solution, labels: study.labels[index] }));
+const plottedRange = findPlottedRange();
+
+/** A logarithmic axis has no zero, so a range from zero is drawn from its lowest positive measurement. */
+function findPlottedRange() {
+  const lowest = Math.min(...solutions.flatMap(({ points }) => points.map(({ value }) => value || Infinity)));
+  return study.range[1] >= 10 * lowest ? [lowest, study.range[1]] : study.range;
+}
 
 function nameSolution(solution, omittedKey) {
   const keys = study.swept_keys.filter((key) => key !== omittedKey && solution.labels[key]);
@@ -28,7 +35,7 @@ function findSufficientRange({ value, confidence_interval: interval, sufficient_
   if (sufficient === null) return null;
   const met = points.filter((point) => point.confidence_interval_per_round?.[1] < study.target);
   const values = [...met.map((point) => point.value), ...(interval ? [value] : [])];
-  return [Math.min(...values), Math.max(...values)];
+  return [Math.min(...values), Math.max(...values)].map((end) => Math.max(end, plottedRange[0]));
 }
 
 function buildBoundaryFigure(xKey) {
@@ -44,12 +51,13 @@ function buildBoundaryFigure(xKey) {
     const outline = [0, 1].flatMap((end) => (end ? reached.toReversed() : reached).map((s) => [getX(s), findSufficientRange(s)[end]]));
     const [x, y] = [0, 1].map((axis) => outline.map((point) => point[axis]));
     const region = { ...shared, x, y, mode: "none", fill: "toself", fillcolor: `${line.line.color}22` };
-    const crosses = { ...shared, x: missed.flatMap((s) => [getX(s), getX(s)]), y: missed.flatMap(() => study.range) };
+    const crosses = { ...shared, x: missed.flatMap((s) => [getX(s), getX(s)]), y: missed.flatMap(() => plottedRange) };
     return [region, line, { ...crosses, mode: "markers", marker: { ...line.marker, symbol: "x" } }];
   });
-  const xaxis = isNumeric ? buildKeyAxis(xKey, solutions.map(getX)) : buildAxis(xKey, { type: "category" });
+  const categories = { type: "category", categoryorder: "array", categoryarray: [...new Set(solutions.map(getX))] };
+  const xaxis = { ...buildKeyAxis(xKey, solutions.map(getX)), ...(!isNumeric && categories) };
   const note = "Shaded hardware suffices. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.";
-  return { title: study.title, fixed: "", note, traces, layout: { xaxis, yaxis: buildKeyAxis(study.key, study.range) } };
+  return { title: study.title, fixed: "", note, traces, layout: { xaxis, yaxis: buildKeyAxis(study.key, plottedRange) } };
 }
 
 function buildMeasurementFigure() {
@@ -62,9 +70,9 @@ function buildMeasurementFigure() {
     const symbols = measured.map((point) => (point.logical_error_rate_per_round ? getSymbol(point) : "triangle-down"));
     return buildIntervalTrace(nameSolution(solution), index, points, symbols);
   });
-  traces.push({ name: "target", x: study.range, y: [study.target, study.target], mode: "lines", line: { color: "#444", dash: "dash" } });
+  traces.push({ name: "target", x: plottedRange, y: [study.target, study.target], mode: "lines", line: { color: "#444", dash: "dash" } });
   const note = "Circles are sampled, open diamonds estimated, and triangles upper bounds. Bars are 95% intervals.";
-  const layout = { xaxis: buildKeyAxis(study.key, study.range), yaxis: buildAxis("Logical error rate per round", { type: "log" }) };
+  const layout = { xaxis: buildKeyAxis(study.key, plottedRange), yaxis: buildAxis("Logical error rate per round", { type: "log" }) };
   return { title: "The measurements of the search", fixed: "", note, traces, layout };
 }
 
