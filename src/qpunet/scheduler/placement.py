@@ -37,8 +37,11 @@ _MAX_SKIPPED_FAMILY_COUNT = 8
 _MIN_COPY_RATIO = 4
 """A busy machine joins a family if each core has this many times a compilation's work left."""
 
-_MIN_SHARING_GAIN = 2
-"""A machine copies a further member of a timeline if that saves this many times its cost."""
+_MIN_SHARING_GAIN = 0.5
+"""A machine copies a further member of a timeline if that saves this fraction of its cost.
+
+It is below 1 because the copy also lets the machine take more of a sweep's last batches.
+"""
 
 _SEARCH_PERIOD_S = 15.0
 """For this long after a sweep begins a search, idle machines are kept for its later families."""
