@@ -53,7 +53,8 @@ def build_samples(configuration: Configuration, directory: Path) -> tuple[Plan, 
     compiled.write_programs(directory)
     model, shot_count = compiled.build_decoder_model(), compiled.batch_size
     _, qpu_records, link_statistics = run_batch(directory, 0, shot_count)
-    tally = Tally(shot_count, qpu_detection_events=[random.randrange(10**6) for _ in qpu_records])
+    events = [random.randrange(10**6) for _ in qpu_records]
+    tally = Tally(shot_count, observable_errors=[0], qpu_detection_events=events)
     plan = build_ledger_plan(compiled, compute_digest(model))
     return plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally)
 

@@ -20,15 +20,15 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.state import format_row_key
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
-from qpunet.replication.storage import StorageSettings
 from qpunet.spec.plans import ConfigurationKey
 
 _logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.1
-_PLAN_TIMEOUT_S = StorageSettings().blob_retention_s - 5
-_CONCURRENT_STORE_COUNT, _CONCURRENT_PLAN_COUNT = 4, 24
-"""Of ordinary plans, and as many of urgent ones. Each store takes one of the ledger's threads."""
+_CONCURRENT_PLAN_COUNT = 16
+"""Of ordinary plans, and as many of urgent ones."""
+
+_MAX_MODEL_BYTES = 512 << 20
 
 _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
 """Storing a batch for reuse doubles its cost, and faster commits would soon evict it anyway."""
@@ -72,7 +72,8 @@ class Committer:
         self._tasks = TaskSet()
         self._entry_count = 0
         self._shared_until = 0.0
-        self._store_limits = [asyncio.Semaphore(_CONCURRENT_STORE_COUNT) for _ in range(2)]
+        self._model_bytes = 0
+        self._model_freed = Notifier()
         self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
 
     def add_result(
@@ -150,21 +151,24 @@ class Committer:
                 return await self._host.append(entry)
             await asyncio.sleep(_RETRY_DELAY_S)
 
-    async def store_model(self, digest: str, content: bytes, is_urgent: bool) -> None:
-        """Store a compressed decoder model for `commit_plan`."""
-        # Waiting behind the commits keeps stored models from outrunning them.
-        async with self._store_limits[is_urgent], self._plan_limits[is_urgent]:
-            await self._host.put_compressed_blob(digest, content)
+    async def wait_for_model_space(self) -> None:
+        """Wait until the host can hold another decoder model for `commit_plan`."""
+        await self._model_freed.wait_until(lambda: self._model_bytes < _MAX_MODEL_BYTES)
 
-    async def commit_plan(self, entry: CommitPlan, is_urgent: bool) -> Outcome:
-        """Commit a plan, or raise `UnavailableError` before its model may have been deleted."""
-        deadline = time.monotonic() + _PLAN_TIMEOUT_S
-        async with self._plan_limits[is_urgent]:
-            while time.monotonic() < deadline:
-                try:
-                    return await self._host.append(entry)
-                except StorageFullError:  # Another host may have space.
-                    raise
-                except UnavailableError:
-                    await asyncio.sleep(_RETRY_DELAY_S)
-        raise UnavailableError(f"the plan was not committed within {_PLAN_TIMEOUT_S:g} s")
+    async def commit_plan(self, entry: CommitPlan, model: bytes, is_urgent: bool) -> Outcome:
+        """Commit a plan with its compressed decoder model, or raise `UnavailableError`."""
+        self._model_bytes += len(model)
+        try:
+            async with self._plan_limits[is_urgent]:
+                while True:
+                    # An outage may outlast the retention of an unreferenced blob.
+                    await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
+                    try:
+                        return await self._host.append(entry)
+                    except StorageFullError:  # Another host may have space.
+                        raise
+                    except UnavailableError:
+                        await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            self._model_bytes -= len(model)
+            self._model_freed.notify()

@@ -14,6 +14,9 @@ from qpunet.scheduler.work_queue import WorkQueue
 _PRIORITY_INTERVAL_S = 0.5
 """The shortest time between two compilations that an executor starts beyond its slots."""
 
+_PRIORITY_MEMORY_FACTOR = 1.25
+"""A machine's memory limit is half of its memory by default, so a first batch may exceed it."""
+
 _SAMPLE_SIZE = 4
 """How many machines or families a choice compares, and how many refusals end a round of offers."""
 
@@ -148,7 +151,7 @@ class Granter:
         self._machines.requeue_machine(machine)
         return has_lease
 
-    def _free_memory(self, machine: Machine, task: Task) -> bool:
+    def _free_memory(self, machine: Machine, task: Task, limit_factor: float = 1.0) -> bool:
         """Return whether `task` fits on a full machine, if need be by revoking long leases.
 
         Each user's oldest lease stays, so that no batch is interrupted for ever.
@@ -156,7 +159,7 @@ class Granter:
         if task.kind != "run":
             return True
         user, now = task.works[0].sweep.user, self._placement.now
-        max_bytes = machine.memory_bytes - machine.held[task.works[0]].memory_bytes
+        max_bytes = limit_factor * machine.memory_bytes - machine.held[task.works[0]].memory_bytes
         while machine.used_bytes > max(max_bytes, 0):
             leases = defaultdict[UserQueue, list[ActiveLease]](list)
             for lease in machine.list_leases():
@@ -177,7 +180,9 @@ class Granter:
         own_load = sum(lease.load for lease in leases if lease.sweep.user is user)
         is_cheap = task.works[0].batch_seconds < PRIORITY_SECONDS
         has_other = sum(lease.sweep in user.priority_sweeps for lease in leases) > 1
-        return (is_cheap or own_load < 1 or not has_other) and self._free_memory(machine, task)
+        return (is_cheap or own_load < 1 or not has_other) and self._free_memory(
+            machine, task, _PRIORITY_MEMORY_FACTOR
+        )
 
     def _run_priority(self, sweep: SweepQueue) -> bool:
         for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
@@ -186,7 +191,7 @@ class Granter:
                     continue
                 task = self._placement.choose_batches(machine, family.works)
                 if task and (not machine.is_full or self._admit_priority(machine, task)):
-                    self._assign_task(machine, task)
+                    self._assign_task(machine, task, is_urgent=True)
                     self._machines.requeue_machine(machine)
                     return True
         return False

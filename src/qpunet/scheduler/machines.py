@@ -17,8 +17,8 @@ from qpunet.spec.plans import ConfigurationKey
 FULL_LOAD = 0.999
 """A load of 1, less any rounding error."""
 
-_LEASES_PER_SLOT = 8
-"""Bounds the plans that await their commits."""
+_LEASES_PER_SLOT = 2
+"""Bounds the plans that await their commits. Beyond it, a machine runs batches."""
 
 _UNCOMMITTED_LEASES_PER_CORE = 2
 """Bounds the results that a host holds for a machine while the ledger is slow."""
@@ -154,7 +154,7 @@ class Machine:
         """Whether it can start a compilation."""
         return (
             self.compile_count < self.slot_count
-            and len(self.compilations) < _LEASES_PER_SLOT * self.slot_count
+            and sum(x.slot_fraction for x in self.compilations) < _LEASES_PER_SLOT * self.slot_count
         )
 
     def accepts_leases(self, now: float) -> bool:

@@ -79,6 +79,7 @@ class SessionLease:
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
         self._stored_digest: str | None = None
+        self._model = b""
         self._search_key = assignment.search_key
 
     def start(self, position: Position) -> None:
@@ -139,12 +140,13 @@ class SessionLease:
         return None
 
     async def store_file(self, digest: str, content: bytes) -> None:
-        """Store the one decoder model of a plan lease."""
+        """Keep the one decoder model of a plan lease. The executor does not wait for the disk."""
         if self.assignment.kind != "plan" or not self._members or self._stored_digest is not None:
             raise UnavailableError(f"lease {self.assignment.lease_id} accepts no file")
         self._stored_digest = ""
-        await self._gateway.committer.store_model(digest, content, self.assignment.is_urgent)
-        self._stored_digest = digest
+        if not self.assignment.is_urgent:
+            await self._gateway.committer.wait_for_model_space()
+        self._stored_digest, self._model = digest, content
 
     def _start_task(self, work: Coroutine[Any, Any, None]) -> None:
         def handle_end(task: asyncio.Task[None]) -> None:
@@ -227,7 +229,9 @@ class SessionLease:
         if not members:
             return
         key = members[0].source.key
-        header = assignment.lease_id, state.sweeps[key.sweep_id].owner
+        # Nodes share their time by this name, so a first batch passes its own user's others.
+        user = state.sweeps[key.sweep_id].owner + ("/urgent" if assignment.is_urgent else "")
+        header = assignment.lease_id, user
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
@@ -313,7 +317,9 @@ class SessionLease:
             plan = _copy_alternatives(plan, self._plan_source)
         plan = replace(plan, is_from_worker=self.session.is_worker)
         entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
-        outcome = await self._gateway.committer.commit_plan(entry, self.assignment.is_urgent)
+        outcome = await self._gateway.committer.commit_plan(
+            entry, self._model, self.assignment.is_urgent
+        )
         if outcome.reason and source.key in self._gateway.host.state.active_statuses:
             self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")
 

@@ -130,7 +130,7 @@ class UserQueue:
 
     Attributes:
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
-        urgent_count: the compilations that were started for `priority_sweeps`.
+        urgent_count: the leases that were started for `priority_sweeps`.
         core_count: of the machines that hold or compile any of the user's programs.
         next_start_time: until then, a busy machine does not look for new work of this user.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
