@@ -41,7 +41,8 @@ The target is missed. In one process, dropping the reuse row and its look-up too
   timeout. Most of the heap was the backlog of results, so that is now 2 leases a core.
 - With 12,000 reference configurations, 1,000 workers want to commit 200 plans a second at the start. While an upload
   waited for the ledger, its worker idled: 1 to 18 batches a second for 160 s. A host now takes the model into memory, and a
-  machine with two uncommitted plans a slot runs batches instead.
+  machine with two uncommitted plans a slot runs batches instead. From 60 to 210 s that gave 297 to 303 batches a second,
+  of a possible 303. The next minute fell to 220, with reads of up to 2.8 s, while the leader got only half a core.
 
 ## Not tried
 
