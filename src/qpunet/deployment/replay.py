@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from typing import TYPE_CHECKING
 
 from qpunet.errors import QpunetError, UnavailableError
@@ -12,10 +13,12 @@ from qpunet.spec.aliases import SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
-from qpunet.worker.subprocesses import CpuAccount, UnsupportedTaskError
+from qpunet.worker.subprocesses import CpuAccount, SubprocessUnavailableError, UnsupportedTaskError
 
 if TYPE_CHECKING:
     from qpunet.deployment.agent import Agent
+
+_VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
 
 
 async def replay_batch(
@@ -59,11 +62,16 @@ async def replay_batch(
 
 async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:
     """Return whether this host reproduces the shot digest `digest` of a batch."""
-    try:
-        await replay_batch(agent, key, batch_index, "observables", digest)
-    except QpunetError:
-        return False
-    return True
+    for _ in range(_VERIFICATION_ATTEMPT_COUNT):
+        try:
+            await replay_batch(agent, key, batch_index, "observables", digest)
+        except (UnavailableError, SubprocessUnavailableError):
+            await asyncio.sleep(_VERIFICATION_RETRY_S)
+        except QpunetError:
+            return False
+        else:
+            return True
+    return False
 
 
 async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanExport:
