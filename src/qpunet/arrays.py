@@ -4,7 +4,7 @@ import json
 import mmap
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
@@ -24,8 +24,7 @@ def _align_size(size: int) -> int:
     return size + -size % _ALIGNMENT
 
 
-def pack_arrays(arrays: ArrayBundle) -> bytes:
-    """Serialize `arrays`: magic, header length, JSON header, then 64-byte-aligned C-order data."""
+def _list_chunks(arrays: ArrayBundle) -> list[bytes | memoryview]:
     header = []
     chunks: list[bytes | memoryview] = []
     offset = 0
@@ -35,7 +34,17 @@ def pack_arrays(arrays: ArrayBundle) -> bytes:
         offset += _align_size(array.nbytes)
     text = json.dumps(header).encode()
     text = text.ljust(_align_size(_PREFIX_SIZE + len(text)) - _PREFIX_SIZE)
-    return b"".join([_MAGIC, len(text).to_bytes(8, "little"), text, *chunks])
+    return [_MAGIC, len(text).to_bytes(8, "little"), text, *chunks]
+
+
+def pack_arrays(arrays: ArrayBundle) -> bytes:
+    """Serialize `arrays`: magic, header length, JSON header, then 64-byte-aligned C-order data."""
+    return b"".join(_list_chunks(arrays))
+
+
+def write_arrays(file: BinaryIO, arrays: ArrayBundle) -> None:
+    """Write `pack_arrays(arrays)` without a copy in memory."""
+    file.writelines(_list_chunks(arrays))
 
 
 def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:

@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import xxhash
 
-from qpunet.arrays import Array, map_arrays, pack_arrays
+from qpunet.arrays import Array, map_arrays, write_arrays
 from qpunet.spec.code_digest import hash_installation
 
 _Arguments = TypeVarTuple("_Arguments")
@@ -141,20 +141,20 @@ def _load_or_build(
             arrays = build()
             # The cache is optional, so a full disk is no failure.
             with contextlib.suppress(OSError):
-                _write_entry(path, content := pack_arrays(arrays), should_sync)
-                if len(content) > _SMALL_ENTRY_BYTES or path.name.startswith("0"):
+                _write_entry(path, arrays, should_sync)
+                if path.stat().st_size > _SMALL_ENTRY_BYTES or path.name.startswith("0"):
                     _evict_oldest(path.parent, max_bytes)
         finally:
             lock_path.unlink(missing_ok=True)
     return arrays
 
 
-def _write_entry(path: Path, content: bytes, should_sync: bool) -> None:
+def _write_entry(path: Path, arrays: dict[str, Array], should_sync: bool) -> None:
     """With `should_sync`, a power loss cannot leave an entry with wrong contents."""
     temporary_path = path.with_suffix(f".{os.getpid()}")
     try:
         with temporary_path.open("wb") as file:
-            file.write(content)
+            write_arrays(file, arrays)
             if should_sync:
                 file.flush()
                 os.fsync(file.fileno())

@@ -9,7 +9,7 @@ import numpy as np
 import stim
 import xxhash
 
-from qpunet.arrays import Array, pack_arrays, unpack_arrays
+from qpunet.arrays import Array, pack_arrays, unpack_arrays, write_arrays
 from qpunet.circuit.annotations import read_annotations
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.generators import generate_circuit_text
@@ -215,7 +215,8 @@ class CompiledConfiguration:
 def write_decoder_file(model: bytes, directory: Path) -> None:
     """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
     arrays = add_lookup_tables(unpack_arrays(bytearray(model)))
-    (directory / "decoder.bin").write_bytes(pack_arrays(arrays))
+    with (directory / "decoder.bin").open("wb") as file:
+        write_arrays(file, arrays)
 
 
 def _get_circuit_text(configuration: Configuration, stored_text: str | bytes | None) -> str | bytes:
