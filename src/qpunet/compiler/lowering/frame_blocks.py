@@ -6,6 +6,7 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
+from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.lowering.frame_channels import OperationChannels
 from qpunet.engine.frame_format import MAX_BLOCK_SITES, NOISE_BLOCK
 from qpunet.engine.streams import TILE_SHOTS
@@ -39,7 +40,8 @@ def _group_sites(
     keys = channels.channels[used].astype(np.int64) << 32 | hashes[used]
     order = np.argsort(keys, kind="stable")
     used, keys = used[order], keys[order]
-    indices = (np.arange(len(used)) - np.searchsorted(keys, keys)) % MAX_BLOCK_SITES
+    key_starts = np.flatnonzero(np.diff(keys, prepend=keys[:1] - 1))
+    indices = enumerate_members(np.diff(key_starts, append=len(keys)))[1] % MAX_BLOCK_SITES
     starts = np.flatnonzero(indices == 0)
     blocks = np.zeros(len(starts), NOISE_BLOCK)
     blocks["stream"] = channels.streams[used[starts]]

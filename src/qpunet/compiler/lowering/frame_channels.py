@@ -79,9 +79,11 @@ def split_depolarization(channels: Array) -> tuple[Array, Array]:
     Returns:
         Each d times `2**DENSITY_BITS`, and each R.
     """
-    totals = channels[:, 1] + channels[:, 2] + channels[:, 3]
-    limits = np.clip(4 * np.minimum(channels[:, 1:].min(axis=1), 1 - totals), 0, 1 - 1e-9)
-    best_densities, best_costs = np.zeros(len(channels)), totals * TILE_SHOTS
+    minima = np.minimum(np.minimum(channels[:, 1], channels[:, 2]), channels[:, 3])
+    rows = np.flatnonzero(4 * minima >= 2.0**-DENSITY_BITS)  # The others can only have d = 0.
+    totals = channels[rows, 1] + channels[rows, 2] + channels[rows, 3]
+    limits = np.clip(4 * np.minimum(minima[rows], 1 - totals), 0, 1 - 1e-9)
+    best_densities, best_costs = np.zeros(len(rows)), totals * TILE_SHOTS
     for digit_count in range(1, DENSITY_BITS + 1):
         densities = np.floor(limits * 2**digit_count) / 2**digit_count
         event_counts = (totals - 0.75 * densities) / (1 - densities) * TILE_SHOTS
@@ -89,8 +91,10 @@ def split_depolarization(channels: Array) -> tuple[Array, Array]:
         best_densities = np.where(costs < best_costs, densities, best_densities)
         best_costs = np.minimum(costs, best_costs)
     remainders, column = channels.copy(), best_densities[:, None]
-    remainders[:, 1:] = (channels[:, 1:] - column / 4) / (1 - column)
-    return (best_densities * 2**DENSITY_BITS).astype(np.uint16), remainders
+    remainders[rows, 1:] = (channels[rows, 1:] - column / 4) / (1 - column)
+    scaled_densities = np.zeros(len(channels), np.uint16)
+    scaled_densities[rows] = best_densities * 2**DENSITY_BITS
+    return scaled_densities, remainders
 
 
 def collect_channels(circuit: Circuit) -> OperationChannels:

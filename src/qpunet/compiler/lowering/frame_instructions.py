@@ -1,6 +1,5 @@
 """Turns each QPU's dataflow nodes into instructions: orders them, and allocates their rows."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +8,7 @@ from qpunet.arrays import Array
 from qpunet.compiler.lowering.frame_dataflow import UNUSED
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import FLIP, INSTRUCTION
-from qpunet.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
 _WINDOW_NODES = 256
@@ -142,11 +141,36 @@ def _write_instructions(
         code.phase_stops[remaining] = count
 
 
-def build_instructions(all_nodes: Array, orders: Sequence[Array]) -> list[QpuCode]:
-    """Return each QPU's code. `orders` has the indices of each QPU's nodes, sorted by phase."""
-    local_indices, codes = np.empty(len(all_nodes), np.int32), []
-    for indices in orders:
-        nodes, local_indices[indices] = all_nodes.take(indices), np.arange(len(indices))
+@leaf_kernel
+def _list_node_qpus(nodes: Array, qpu_count: int, qpus: Array) -> None:
+    """Fill `qpus`, with `qpu_count` for an unused node."""
+    for index, node in enumerate(nodes):
+        qpus[index] = qpu_count if node.phase == UNUSED else node.qpu
+
+
+@kernel
+def _select_nodes(all_nodes: Array, indices: Array, local_indices: Array) -> Array:
+    """Return `all_nodes[indices]` sorted by phase, and put their new indices in `local_indices`."""
+    selected, phases = np.empty(len(indices), all_nodes.dtype), np.empty(len(indices), np.int32)
+    for position, index in enumerate(indices):
+        selected[position] = all_nodes[index]
+    max_phase = 0
+    for position, node in enumerate(selected):
+        phases[position], max_phase = node.phase, max(max_phase, node.phase)
+    nodes = np.empty_like(selected)
+    for local_index, position in enumerate(sort_by_key(phases, max_phase + 1)[0]):
+        nodes[local_index], local_indices[indices[position]] = selected[position], local_index
+    return nodes
+
+
+def build_instructions(all_nodes: Array, qpu_count: int) -> list[QpuCode]:
+    """Return each QPU's code."""
+    node_qpus, codes = np.empty(len(all_nodes), np.int32), []
+    _list_node_qpus(all_nodes, qpu_count, node_qpus)
+    by_qpu, offsets = sort_by_key(node_qpus, qpu_count + 1)
+    local_indices = node_qpus  # Reuses its memory.
+    for indices in np.split(by_qpu, offsets[1:-1])[:qpu_count]:
+        nodes = _select_nodes(all_nodes, indices, local_indices)
         values, levels = np.zeros(len(nodes), _VALUE), np.empty(len(nodes), np.int32)
         _assign_levels(nodes, local_indices, values, levels)
         order, _ = sort_by_key(levels, int(levels.max(initial=0)) + 1)

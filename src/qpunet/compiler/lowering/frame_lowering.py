@@ -105,15 +105,6 @@ def get_record_rows(record_qpus: Array, qpu_count: int) -> tuple[Array, Array]:
     return rows, offsets
 
 
-def _order_nodes(nodes: Array, qpu_count: int) -> list[Array]:
-    """Return each QPU's used nodes by phase, and in the circuit's order within a phase."""
-    used = np.flatnonzero(nodes["phase"] != UNUSED).astype(np.int32)
-    phases = nodes["phase"][used]
-    used = used[sort_by_key(phases, int(phases.max(initial=0)) + 1)[0]]
-    order, offsets = sort_by_key(nodes["qpu"][used], qpu_count)
-    return np.split(used[order], offsets[1:-1])
-
-
 def _build_templates(
     distributed: DistributedCircuit, channels: OperationChannels, link_sites: LinkSites
 ) -> dict[str, Array]:
@@ -126,7 +117,7 @@ def _build_templates(
         np.diff, (link_sites.packed_offsets, link_sites.sparse_offsets)
     )
     incoming, outgoing = _assign_ports(nodes, record_qpus, packed_counts)
-    codes = build_instructions(nodes, _order_nodes(nodes, qpu_count))
+    codes = build_instructions(nodes, qpu_count)
     del nodes
     qpu_blocks = build_blocks(channels, [code.flips for code in codes], sparse_counts)
     templates: dict[str, Array] = {}
