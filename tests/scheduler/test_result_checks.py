@@ -78,6 +78,6 @@ def test_a_discarded_plan_stays_only_with_committed_shots(ledger, batch_count):
     key = start_configuration(ledger)
     ledger.apply(CommitResults([], [create_batch(key, 0)][:batch_count]))
     ledger.apply(DiscardPlan(key))
-    assert ledger.state.get_status(key).state == ("running" if batch_count else "queued")
+    assert ledger.state.get_status(key).state == "running"
     assert bool(ledger.state.get_plan(key)) == bool(batch_count)
     assert ledger.state.plan_sources.get("shared") is None

@@ -101,7 +101,7 @@ class CommitPlan(_Entry, frozen=True):
 
 
 class DiscardPlan(RequestEntry, frozen=True):
-    """Stops offering a plan to other configurations, and queues its own again if it has no shot."""
+    """Stops offering a plan to other configurations, and deletes it if it has no shot."""
 
     key: ConfigurationKey
 

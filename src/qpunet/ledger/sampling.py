@@ -82,8 +82,10 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     return APPLIED
 
 
-def discard_plan(state: LedgerState, key: ConfigurationKey) -> Outcome:
-    """Apply a `DiscardPlan`."""
+def discard_plan(
+    state: LedgerState, key: ConfigurationKey, new_state: ConfigurationState = "running"
+) -> Outcome:
+    """Apply a `DiscardPlan`. By default, the state that clients see does not go backward."""
     status = require_status(state, key)
     if (plan := state.get_plan(key)) is None:
         return DUPLICATE
@@ -94,7 +96,7 @@ def discard_plan(state: LedgerState, key: ConfigurationKey) -> Outcome:
         state.batch_formats.pop(key, None)
         add_blob_references(state, plan.decoder_digest, -1)
         status = drop_held_batches(state, status)
-        update_status(state, replace(status, state="queued", batch_size=0))
+        update_status(state, replace(status, state=new_state, batch_size=0))
     return APPLIED
 
 

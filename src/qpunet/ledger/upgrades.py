@@ -31,5 +31,5 @@ def set_engine_version(state: LedgerState, entry: SetEngineVersion) -> Outcome:
         elif status.committed_shots:
             finish_configuration(state, key, "failed", reason)
         else:
-            discard_plan(state, key)
+            discard_plan(state, key, "queued")
     return APPLIED
