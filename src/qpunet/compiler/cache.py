@@ -135,7 +135,8 @@ def _load_or_build(
     with lock_path.open("a+b", buffering=0) as lock:
         _wait_for_builder(lock.fileno())
         try:
-            with contextlib.suppress(FileNotFoundError):
+            # A truncated entry raises one of the last two, and is built again.
+            with contextlib.suppress(FileNotFoundError, TypeError, ValueError):
                 os.utime(path)
                 return map_arrays(path)
             arrays = build()

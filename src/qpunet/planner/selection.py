@@ -85,12 +85,12 @@ def _sample_trials(
         circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
         return sample_errors(circuit, effort, decoder_name)
 
-    if not (rivals := [trial for trial in trials[1:] if not trial.violation]):
+    if not (competing_trials := [trial for trial in trials[1:] if not trial.violation]):
         return trials
     try:
         if (first := sample_trial(trials[0]))[0] < _MIN_SAMPLED_ERRORS:
             return trials
-        counts = [first, *pool.map_items(sample_trial, rivals)]
+        counts = [first, *pool.map_items(sample_trial, competing_trials)]
     except RefusalError:
         return trials  # No decoder takes the circuit, which can still be planned and sampled.
     best = find_best_sample(counts)
