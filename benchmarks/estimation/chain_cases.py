@@ -56,6 +56,14 @@ def draw_logical_operator(code, generator):
     return sorted(shortest)
 
 
+def hide_code(generate_text, noise):
+    """Return the texts of `draw_chain_case` for a code beside a long repetition code."""
+    # The repetition code's own rate is negligible, so only the first text has its noise.
+    parts = [build_repetition_codes((21, value))[0] + "\n" for value in (0.01, 1e-30)]
+    hidden = generate_text(noise)
+    return parts[0] + hidden, parts[1] + generate_text(0), parts[1] + hidden
+
+
 def draw_chain_case(seed, index):
     """Return a name, and Stim text with all noise, with the common noise and with the rare noise.
 
@@ -75,10 +83,7 @@ def draw_chain_case(seed, index):
         return float(f"{family.threshold * (10 * rate) ** (1 / family.exponent):.3g}")
 
     if kind == "second code":
-        # The repetition code's own rate is negligible, so only the first text has its noise.
-        parts = [build_repetition_codes((21, noise))[0] + "\n" for noise in (0.01, 1e-30)]
-        hidden = [family.generate_text(noise) for noise in (choose_noise(rare_rate), 0)]
-        texts = [parts[0] + hidden[0], parts[1] + hidden[1], parts[1] + hidden[0]]
+        texts = hide_code(family.generate_text, choose_noise(rare_rate))
         return f"{name}, {kind}, #{index}", *texts
     noise = choose_noise(common_rate)
     if kind == "chain":
@@ -116,6 +121,23 @@ def draw_chain_case(seed, index):
     text = family.generate_text(noise)
     rare_text = add_rare_faults(family.generate_text(0))
     return f"{name}, {kind}, #{index}", add_rare_faults(text), text, rare_text
+
+
+PAIR_CODES = {
+    "colour 5": (css_codes.build_color_code(5), codes.generate_code_memory),
+    "colour 7": (css_codes.build_color_code(7), codes.generate_code_memory),
+    "toric 4": (css_codes.build_toric_code(4), codes.generate_code_memory),
+    "CNOT 3": (css_codes.build_surface_code(3), _CNOT),
+}
+
+
+def draw_pair_case(seed, index):
+    """Return a name, and Stim text with all noise and with only that of the hidden code."""
+    name, generator = list(PAIR_CODES)[index % len(PAIR_CODES)], random.Random(f"{seed} {index}")
+    (code, generate), rounds = PAIR_CODES[name], generator.randint(1, 3)
+    noise = float(f"{10 ** generator.uniform(-7, -5.5):.3g}")
+    text, _, hidden_text = hide_code(lambda value: generate(code, rounds, value), noise)
+    return f"{name}, {rounds} rounds, #{index}", text, hidden_text
 
 
 SMALL_CODES = {

@@ -13,6 +13,7 @@ cases repeat them with other random streams, and the summary pools their sampled
     hyperedges small codes with random rare faults, drawn anew for each index, and enumerated
     chains     32 kinds of case with rare hyperedges, drawn anew for each index, each sampled by
                fault counts for --seconds
+    pairs      hidden codes at very low noise, drawn anew for each index, with all pairs decoded
     reference  the 300 configurations of the reference sweep
 """
 
@@ -28,8 +29,12 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from benchmarks.estimation import estimator_cases as cases
-from benchmarks.estimation.chain_cases import draw_chain_case, draw_enumerable_case
-from benchmarks.estimation.exact_rates import enumerate_error_rate, sample_stratified_rate
+from benchmarks.estimation.chain_cases import draw_chain_case, draw_enumerable_case, draw_pair_case
+from benchmarks.estimation.exact_rates import (
+    enumerate_error_rate,
+    enumerate_pair_rate,
+    sample_stratified_rate,
+)
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
 from qpunet.decoding.tally import Tallier
@@ -116,6 +121,9 @@ def run_job(options, index):
         elif options.suite == "hyperedges":
             name, text = draw_enumerable_case(options.seed, index)
             compiled, row["exact_rate"] = compile_text(text, cases.UNCUT), None
+        elif options.suite == "pairs":
+            name, text, hidden_text = draw_pair_case(options.seed, index)
+            compiled = compile_text(text, cases.UNCUT)
         elif options.suite == "chains":
             name, text, *texts = draw_chain_case(options.seed, index)
             # One hyperedge can make "auto" choose a decoder that is slow on so large a code.
@@ -131,6 +139,9 @@ def run_job(options, index):
             row["exact_rate"] = enumerate_error_rate(
                 compiled.export(), map_arrays(directory / "decoder.bin")
             )
+        if options.suite == "pairs":
+            decoder_model = map_arrays(directory / "decoder.bin")
+            row["exact_rate"] = enumerate_pair_rate(hidden_text, decoder_model)
         if options.suite == "chains" and row.get("confidence_interval"):
             row["exact_rate"], row["relative_error"] = sample_stratified_rate(
                 texts, map_arrays(directory / "decoder.bin"), seconds=options.seconds
@@ -204,6 +215,7 @@ def main():
             "hidden",
             "hyperedges",
             "chains",
+            "pairs",
             "reference",
             "summary",
         ),

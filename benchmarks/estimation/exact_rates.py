@@ -111,6 +111,17 @@ def enumerate_error_rate(text, decoder_model):
     return probabilities.sum()
 
 
+def enumerate_pair_rate(text, decoder_model):
+    """Decode every fault and every pair. That is the rate if larger sets are negligible."""
+    values, rows, observable_count = list_faults(text, decoder_model)
+    predict, rate = load_decoder(decoder_model, observable_count), 0.0
+    odds, rows = np.append(1, values / (1 - values)), np.vstack((rows[:1] * 0, rows))
+    for index in range(1, len(rows)):
+        pairs = rows[:index] ^ rows[index]
+        rate += odds[index] * (odds[:index] @ (predict(pairs[:, :-1].copy())[:, 0] != pairs[:, -1]))
+    return rate * np.prod(1 - values)
+
+
 def sample_stratified_rate(texts, decoder_model, shot_count=math.inf, seconds=math.inf):
     """Return the rate with the noise of two circuits, and its relative standard error.
 

@@ -11,6 +11,7 @@ from benchmarks.estimation.estimator_cases import UNCUT
 from benchmarks.estimation.exact_rates import (
     build_repetition_codes,
     enumerate_error_rate,
+    enumerate_pair_rate,
     sample_stratified_rate,
 )
 from qpunet.arrays import map_arrays
@@ -55,6 +56,16 @@ def test_rare_hyperedges_in_circuits_match_stratified_sampling(index, shot_count
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.3)
 
 
+def test_colour_code_matches_the_enumeration_of_its_pairs(tmp_path):
+    """Most failing pairs are not adjacent, and are corrected if they also flip X checks."""
+    _, text, *_ = draw_chain_case(5106, 12)
+    estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
+    estimator.settings = estimator.settings._replace(particle_count=8, start_failure_count=8)
+    expected_rate = enumerate_pair_rate(text, map_arrays(tmp_path / "decoder.bin"))
+    rates = [estimator.execute_run(1, index).path_rate for index in range(8)]
+    assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.25)
+
+
 def test_moves_reach_the_unlisted_chains_of_a_hidden_transversal_cnot(tmp_path, monkeypatch):
     """The listed chains have only a fifth of the rate."""
     monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (1.0,))
@@ -64,7 +75,7 @@ def test_moves_reach_the_unlisted_chains_of_a_hidden_transversal_cnot(tmp_path, 
     expected_rate, _ = sample_stratified_rate(texts, map_arrays(tmp_path / "decoder.bin"), 3e5)
     rates = [estimator.execute_run(1, index).rate for index in range(4)]
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.5)
-    monkeypatch.setattr("qpunet.estimation.weight_bands._MAX_STEP_COUNT", 32)
+    monkeypatch.setattr("qpunet.estimation.return_times._MAX_STEP_COUNT", 32)
     runs = [estimator.execute_run(1, index) for index in range(3)]
     estimate = decide_estimate(runs * 4, EstimateInputs(precision=2)).document
     assert (estimate["state"], estimate["confidence_interval"]) == ("conflict", None)

@@ -82,15 +82,36 @@ def test_conflict_withholds_the_interval(rate, evidence, expected_reason):
 
 
 @pytest.mark.parametrize(
-    ("missed_rates", "expected_rate"),
-    [((-1e-10, -1e-10, 8e-10), 1e-9), ((4e-10, 5e-10, 6e-10), 1.5e-9), ((9e-9,) * 3, None)],
-    ids=["noise", "hidden mode", "partly covered mode"],
+    ("missed_rates", "factors", "expected_rate"),
+    [
+        ((-1e-10, -1e-10, 3e-10), (1, 1, 1), 1e-9),
+        ((4e-10, 5e-10, 6e-10), (), 1.5e-9),
+        ((4e-10, 5e-10, 6e-10), (1.6, 1.8, 1.8), 1.9e-9),
+        ((4e-10, 5e-10, 6e-10), (0, -1, -1), 1.5e-9),
+        ((4e-10, 5e-10, 6e-10), (2, 3, 4), None),
+        ((9e-9,) * 3, (), None),
+    ],
+    ids=["noise", "hidden", "long hidden", "missed by moves", "still growing", "partly covered"],
 )
-def test_missed_rate_counts_only_if_most_runs_have_one(missed_rates, expected_rate):
-    runs = [RunResult(1e-9, 5e-10, 0.0, 1, missed_rate) for missed_rate in missed_rates * 4]
+def test_missed_rates_count_only_if_significant(missed_rates, factors, expected_rate):
+    runs = [
+        RunResult(1e-9, 5e-10, 0.0, 1, rate, 0.0, 0.0, tuple(rate * factor for factor in factors))
+        for rate in missed_rates * 4
+    ]
     document = decide_estimate(runs, INPUTS).document
     assert document["state"] == ("completed" if expected_rate else "conflict")
     assert document["logical_error_rate"] == pytest.approx(expected_rate, abs=1e-15)
+
+
+@pytest.mark.parametrize("hidden_rate", [0, 1e-10, 3e-10, 1e-9])
+def test_intervals_cover_a_hidden_mode_that_is_barely_significant(hidden_rate):
+    generator, expected_rate, covered_count = np.random.default_rng(0), 1e-9 + hidden_rate, 0
+    for _ in range(300):
+        values = generator.lognormal((-0.02, -0.125), (0.2, 0.5), (100, 2)) * (1e-9, expected_rate)
+        runs = [RunResult(rate, rate, 0.0, 1, checked - rate) for rate, checked in values.tolist()]
+        low, high = decide_estimate(runs, INPUTS).document["confidence_interval"]
+        covered_count += low <= expected_rate <= high
+    assert covered_count > 0.91 * 300
 
 
 @pytest.mark.parametrize(("errors", "expected"), [(0, True), (55, True), (70, False)])

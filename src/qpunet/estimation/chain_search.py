@@ -1,8 +1,8 @@
 """Lists the short chains that the path graph lacks, and tests them with the real decoder.
 
-Every single fault is decoded. Longer candidates are pairs of adjacent faults, which a decoder with
-a defect can fail, and short logical errors with a hyperedge. A candidate's *core* is its shortest
-prefix that fails when nothing else occurs.
+Every single fault is decoded. Longer candidates are pairs of faults, above all adjacent ones, which
+an approximate decoder can fail, and short logical errors with a hyperedge. A candidate's *core* is
+its shortest prefix that fails when nothing else occurs.
 """
 
 import math
@@ -73,7 +73,9 @@ class ChainSearch:
         self._groups, self._graph = _group_faults(model)
         faults, rows = self._groups.elements, self._groups.list_rows()
         self._intensities = np.bincount(rows, model.intensities[faults]).astype(np.float64)
-        self._likeliest = faults[self._groups.offsets[:-1]]
+        # A group's fault with the fewest bits gives a correlated decoder the least information.
+        by_size = faults[np.lexsort((np.diff(model.bit_offsets)[faults], rows))]
+        self._members = np.vstack((faults, by_size))[:, self._groups.offsets[:-1]]
         self._lengths = compute_lengths(self._intensities)
         self._search = LocalSearch(self._graph, self._lengths)
         singles = np.flatnonzero(model.intensities > 0)
@@ -83,11 +85,12 @@ class ChainSearch:
     def find_chains(self, budget_s: float) -> FoundChains:
         """Spend a predicted `budget_s` on each of the pairs, the search and its results."""
         count = int(budget_s * min(1 / self._decode_s, _MAX_CANDIDATES_PER_S * _DECODES_PER_CHAIN))
-        parts = [self._find_cores(*self._draw_pairs(count))]
+        parts = [self._find_cores(*self._draw_adjacent_pairs(count))]
         if len(hyperedges := np.flatnonzero(self._graph.detectors.sizes > 2)):
             chain_count = count // _DECODES_PER_CHAIN + 64
             search_count = min(int(budget_s / self._search.search_s) + 8, chain_count)
             parts += self._search_hyperedges(hyperedges, search_count, chain_count)
+            parts.append(self._find_cores(*self._draw_any_pairs(count)))
         return self._build_list(Cores._make(map(np.concatenate, zip(*parts, strict=True))))
 
     def _find_failures(self, faults: Array, keys: Array) -> Array:
@@ -102,6 +105,17 @@ class ChainSearch:
         return is_failing[inverse]
 
     def _find_cores(self, chains: Array, sampled_shares: Array) -> Cores:
+        """Test each chain with its groups' likeliest faults, and with their smallest."""
+        faults = self._members[:, chains]
+        differing = np.flatnonzero(((faults[0] != faults[1]) & (chains != NO_FAULT)).any(axis=1))
+        indices = np.append(np.arange(len(chains)), differing)
+        sizes = self._find_core_sizes(chains[indices], np.vstack((faults[0], faults[1, differing])))
+        sizes[len(chains) :] *= sizes[len(chains) :] != sizes[differing]
+        indices = indices[sizes > 0]
+        return Cores(chains[indices], sizes[sizes > 0], sampled_shares[indices])
+
+    def _find_core_sizes(self, chains: Array, faults: Array) -> Array:
+        """Return 0 for a chain without a core, and for one that ends in a failing single fault."""
         sizes, pending = np.zeros(len(chains), np.int64), np.arange(len(chains))
         probabilities = np.ones(len(chains))
         for size in range(1, chains.shape[1]):
@@ -109,15 +123,14 @@ class ChainSearch:
             probabilities[pending] *= np.minimum(self._intensities[groups], 1) * (groups >= 0)
             if not len(pending := pending[probabilities[pending] > self._min_probability]):
                 break
-            prefixes = chains[pending, :size]
+            prefixes = faults[pending, :size]
             keys = hash_sets(compress_errors(prefixes))
-            is_failing = self._find_failures(self._likeliest[prefixes], keys)
+            is_failing = self._find_failures(prefixes, keys)
             sizes[pending[is_failing]], pending = size, pending[~is_failing]
-        last_faults = self._likeliest[chains[np.arange(len(chains)), sizes - 1]]
-        is_new = (sizes > 1) & ~np.isin(last_faults, self._singles)
-        return Cores(chains[is_new], sizes[is_new], sampled_shares[is_new])
+        last_faults = faults[np.arange(len(chains)), sizes - 1]
+        return np.where((sizes > 1) & ~np.isin(last_faults, self._singles), sizes, 0)
 
-    def _draw_pairs(self, count: int) -> tuple[Array, Array]:
+    def _draw_adjacent_pairs(self, count: int) -> tuple[Array, Array]:
         """Return about `count` adjacent pairs, and the probability that each was drawn."""
         detectors = self._graph.detectors
         incident, rows = detectors.transpose(self._graph.detector_count), detectors.list_rows()
@@ -127,10 +140,19 @@ class ChainSearch:
         shares = _divide_budget(pair_counts, np.ones(len(pair_counts)), count)[classes]
         is_drawn = draw_uniforms(self._generator, len(rows)) < shares
         neighbours = incident.select(detectors.elements[is_drawn])
-        pairs = np.full((len(neighbours.elements), MAX_FAULT_COUNT + 1), NO_FAULT, np.int32)
-        pairs[:, 0] = np.repeat(rows[is_drawn], neighbours.sizes)
-        pairs[:, 1] = np.where(neighbours.elements == pairs[:, 0], NO_FAULT, neighbours.elements)
+        pairs = _build_pairs(np.repeat(rows[is_drawn], neighbours.sizes), neighbours.elements)
         return pairs, np.repeat(shares[is_drawn], neighbours.sizes)
+
+    def _draw_any_pairs(self, count: int) -> tuple[Array, Array]:
+        """Like `_draw_adjacent_pairs`. These also measure what the other candidates lack."""
+        groups = np.arange(group_count := len(self._lengths))
+        sizes = np.bincount(classes := self._classify_groups(groups)) * group_count
+        shares = _divide_budget(sizes, np.ones(len(sizes)), count)[classes]
+        starts = draw_uniforms(self._generator, group_count)
+        firsts = np.repeat(groups, np.ceil(shares * group_count - starts).astype(np.int64))
+        positions = np.arange(len(firsts)) - np.searchsorted(firsts, firsts) + starts[firsts]
+        seconds = (positions / shares[firsts]).astype(np.int64) % group_count
+        return _build_pairs(firsts, seconds), shares[firsts]
 
     def _classify_groups(self, groups: Array) -> Array:
         """Number the kinds of group. Each gets an equal budget, so unusual faults are all tried."""
@@ -165,7 +187,7 @@ class ChainSearch:
             chains = np.vstack((own, others))
             # Until the end, the shares hold the classes.
             labels = np.append(group_classes[own[:, 0]], np.full(len(others), len(sizes)))
-            parts.append(cores := self._find_cores(self._order_groups(chains), np.tile(labels, 2)))
+            parts.append(cores := self._find_cores(self._order_groups(chains), np.tile(labels, 3)))
             masses = self._list_intensities(cores).prod(axis=1)
             sums = np.bincount(cores.sampled_shares, masses, len(sizes) + 1)[:-1]
             priorities = sums * sizes / np.bincount(classes, is_searched) + 1e-200
@@ -182,12 +204,18 @@ class ChainSearch:
         return ordered
 
     def _order_groups(self, chains: Array) -> Array:
-        """Return each chain with its likeliest groups first: after the first group, then before."""
-        keys, orders = np.append(self._lengths, np.inf)[chains], []
+        """Return each chain in three orders, of which the last two are each other's reverse.
+
+        Two complementary parts of a chain have one syndrome, so the decoder fails one of them. That
+        is usually the less likely one, which no order with the likeliest groups first has.
+        """
+        lengths, orders = self._lengths[chains], []
         for first_key in (0, 1e9):
-            keys[:, 0] = first_key
-            orders.append(np.take_along_axis(chains, np.argsort(keys, kind="stable"), axis=1))
-        return np.vstack(orders)
+            lengths[:, 0] = first_key
+            orders.append(np.lexsort((lengths, chains == NO_FAULT)))
+        positions = (chains != NO_FAULT).sum(axis=1, keepdims=True) - 1 - np.arange(chains.shape[1])
+        orders.append(np.take_along_axis(orders[1], positions, axis=1))
+        return np.vstack([np.take_along_axis(chains, order, axis=1) for order in orders])
 
     def _list_intensities(self, cores: Cores) -> Array:
         is_member = np.arange(cores.chains.shape[1]) < cores.sizes[:, None]
@@ -225,6 +253,12 @@ class ChainSearch:
         return FoundChains(
             chain_list, single_sum / (1 + 2 * single_sum), intensities[firsts], 1 / tried_shares - 1
         )
+
+
+def _build_pairs(firsts: Array, seconds: Array) -> Array:
+    pairs = np.full((len(firsts), MAX_FAULT_COUNT + 1), NO_FAULT, np.int32)
+    pairs[:, 0], pairs[:, 1] = firsts, np.where(seconds == firsts, NO_FAULT, seconds)
+    return pairs
 
 
 def _divide_budget(sizes: Array, priorities: Array, budget: int) -> Array:

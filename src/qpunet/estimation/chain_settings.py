@@ -11,15 +11,15 @@ from qpunet.arrays import Array
 from qpunet.errors import RefusalError
 from qpunet.estimation.chain_search import ChainSearch, FoundChains
 from qpunet.estimation.chains import ChainList, ChainPlanter
+from qpunet.estimation.return_times import CHECK_RATIO, estimate_chain_rates
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import (
-    BAND_RATIO,
+    LIMIT_RATIO,
     RunSettings,
     choose_planted_count,
     predict_shot_seconds,
 )
 from qpunet.estimation.splitting import Population, sample_failures
-from qpunet.estimation.weight_bands import BAND_RANGE, estimate_chain_rates
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
 _CHAIN_DEFECT_COUNT = 6
@@ -102,10 +102,10 @@ def _choose_limits(
     first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
     limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
     max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
-    while BAND_RATIO * limit < 1 and max_rate >= math.fsum(
-        population.weights * np.minimum(BAND_RATIO * limit / weights, 1)
+    while LIMIT_RATIO * limit < 1 and max_rate >= math.fsum(
+        population.weights * np.minimum(LIMIT_RATIO * limit / weights, 1)
     ):
-        limit *= BAND_RATIO
+        limit *= LIMIT_RATIO
     settings = settings._replace(
         chain_count=count,
         chain_particle_count=_MIN_PARTICLE_COUNT,
@@ -116,7 +116,7 @@ def _choose_limits(
     # The pilot's splitting can see a hidden mode by chance, and must not keep it for that.
     for _ in range(2 * is_hidden):
         if rates.checked_rate > 1.02 * rates.rate and rates.step_count < _MAX_RAISED_STEP_COUNT:
-            settings = settings._replace(chain_limit=BAND_RANGE * settings.chain_limit)
+            settings = settings._replace(chain_limit=CHECK_RATIO * settings.chain_limit)
             rates = estimate_chain_rates(sampler, settings, planter)
     count = int(8 * count / (4 + rates.step_count))
     count = min(count, _MAX_TIMELINE_WORK // (sampler.timeline_sampler.size + 1))

@@ -8,17 +8,17 @@ import xxhash
 
 from qpunet.arrays import Array, map_arrays
 from qpunet.estimation.chains import ChainList, ChainPlanter
+from qpunet.estimation.return_times import (
+    CHECK_RATIO,
+    ChainRates,
+    compute_added_fractions,
+    estimate_added_rates,
+    estimate_chain_rates,
+)
 from qpunet.estimation.sampler import PlantedFailures, Sampler
 from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.splitting import sample_failures
-from qpunet.estimation.weight_bands import (
-    BAND_RANGE,
-    ChainRates,
-    compute_band_fractions,
-    estimate_band_rate,
-    estimate_chain_rates,
-)
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
@@ -26,8 +26,6 @@ _KEPT_SHOT_COUNT = 256
 _CHAIN_DEVIATION = 0.15
 """Listed chains can give nearly equal runs and still lack a tenth of their mode. This least
 deviation of a run keeps the interval of 12 runs that wide."""
-_MIN_CHECKED_SHARE = 0.04
-"""Bands are skipped if both methods find that planting has less than this share of the rate."""
 
 
 class Estimator:
@@ -53,25 +51,29 @@ class Estimator:
             chains = estimate_chain_rates(sampler, settings, self._chain_planter)
         # The second row of terms belongs to the noisier estimate, which has higher limits.
         split_terms = split_rates * self._compute_unlisted_shares(noise, shots)
-        path_terms, missed_rate = np.zeros((2, 0)), chains.checked_rate - chains.rate
+        path_terms, gains = np.zeros((2, 0)), np.zeros(1)
         if settings.planted_count:
             weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_rates = np.minimum(planted.weights, limit) / settings.planted_count
             path_terms = path_rates * self._compute_planted_shares(planted)
-            fractions = compute_band_fractions(weights, 0.0, limit)
-            shares = math.fsum(path_terms[1]), math.fsum(split_terms[1] * fractions)
-            if max(shares) > _MIN_CHECKED_SHARE * (math.fsum(split_terms[0]) + chains.rate):
-                band_fractions = compute_band_fractions(weights, limit, BAND_RANGE * limit)
-                missed_rate += estimate_band_rate(
-                    sampler, settings, planted, lambda band: self._compute_planted_shares(band)[1]
-                ) - math.fsum(split_terms[1] * band_fractions)
-            split_terms *= 1 - fractions
+            added_terms = split_terms[1] * compute_added_fractions(weights, limit)
+            split_terms *= 1 - limit / np.maximum(weights, limit)
+            if settings.start_scale > 1:
+                gains = estimate_added_rates(
+                    sampler,
+                    settings,
+                    planted,
+                    math.fsum([*path_terms[0], *split_terms[0], chains.rate]),
+                    lambda *arguments: self._compute_unlisted_shares(*arguments)[1],
+                ) - [*map(math.fsum, added_terms)]
         terms, checked_terms = np.hstack((path_terms, split_terms))
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
+        gains += chains.checked_rate - chains.rate + math.fsum(checked_terms - terms)
+        missed_rate, *further_missed_rates = (factor * gains).tolist()
         return RunResult(
             rate=factor * (math.fsum(terms) + chains.rate),
             path_rate=factor * (math.fsum(path_terms[0]) + chains.rate),
@@ -79,9 +81,10 @@ class Estimator:
                 np.square(factor * np.append(terms, _CHAIN_DEVIATION * chains.rate))
             ),
             decode_count=sampler.decode_count,
-            missed_rate=factor * (missed_rate + math.fsum(checked_terms - terms)),
+            missed_rate=missed_rate,
             single_fault_rate=settings.single_fault_rate,
             late_rate=factor * chains.late_rate,
+            further_missed_rates=tuple(further_missed_rates),
         )
 
     def _compute_unlisted_shares(self, noise: Noise, shots: FaultShots) -> Array:
@@ -90,7 +93,7 @@ class Estimator:
             self._chain_planter.compute_weights(noise, shots),
             self.settings.chain_limit,
         )
-        shares: Array = 1 - np.minimum([[limit], [BAND_RANGE * limit]] / weights, 1)
+        shares: Array = 1 - np.minimum([[limit], [CHECK_RATIO * limit]] / weights, 1)
         return shares
 
     def _compute_planted_shares(self, planted: PlantedFailures) -> Array:

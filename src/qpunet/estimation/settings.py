@@ -18,8 +18,8 @@ from qpunet.estimation.shots import FaultShots, Noise, change_shots
 
 MAX_RUN_S = 60.0
 """A model whose decoder would take longer for the smallest run is refused."""
-BAND_RATIO = 4.0
-"""The ratio of consecutive limits on the weight of planted shots."""
+LIMIT_RATIO = 4.0
+"""The ratio of consecutive candidates for a limit on the weight of planted shots."""
 
 _MIN_RUN_S, _TARGET_RUN_S = 0.4, 20.0
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
@@ -54,11 +54,9 @@ class RunSettings(NamedTuple):
         max_start_count: the most shots that are sampled to find them.
         level_factor: the ratio of the scales of consecutive levels, below 1.
         particle_count: the number of failing shots at each level.
-        timeline_move_count: the mean moves of each shot's timeline at each level and band.
+        timeline_move_count: the mean moves of each shot's timeline at each level.
         planted_count: the number of shots with a planted path, which may be 0.
-        band_particle_count: the number of failing shots in each band of weights.
-        first_band_limit: the weight at which the first band starts.
-        weight_limit: the most that a planted shot counts. A band starts there too.
+        weight_limit: the most that a planted shot counts.
         path_rate: roughly the rate that planted paths find.
         chain_count: the number of shots with a listed chain, which may be 0.
         chain_particle_count: the number of their failing shots that are moved.
@@ -73,8 +71,6 @@ class RunSettings(NamedTuple):
     particle_count: int
     timeline_move_count: float
     planted_count: int
-    band_particle_count: int
-    first_band_limit: float
     weight_limit: float
     path_rate: float
     chain_count: int = 0
@@ -123,8 +119,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
     planted_count = choose_planted_count(max(8 * decode_s, 2 * weight_s))
-    band_count = 2 * int(np.clip(_MIN_RUN_S / 50 / weight_s, _MIN_PARTICLE_COUNT, particle_count))
-    first_limit, limit, path_rate = _choose_weight_limits(sampler, planted_count, band_count)
+    limit, path_rate = _choose_weight_limit(sampler, planted_count, particle_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
     return RunSettings(
         start_scale=start_scale,
@@ -133,9 +128,7 @@ def choose_settings(sampler: Sampler) -> RunSettings:
         level_factor=level_factor,
         particle_count=particle_count,
         timeline_move_count=min(min(timeline_moves_s, 5e-4) / timeline_s, 32.0),
-        planted_count=planted_count if first_limit else 0,
-        band_particle_count=band_count,
-        first_band_limit=first_limit,
+        planted_count=planted_count if limit else 0,
         weight_limit=limit,
         path_rate=path_rate,
     )
@@ -219,21 +212,18 @@ def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> f
     return max(compute_log(fraction) / compute_log(0.9), 3.0)
 
 
-def _choose_weight_limits(
+def _choose_weight_limit(
     sampler: Sampler, planted_count: int, particle_count: int
-) -> tuple[float, float, float]:
-    """Return a limit that `particle_count` failures exceed, `weight_limit` and `path_rate`.
-
-    All are 0 if planting gives no failures.
-    """
+) -> tuple[float, float]:
+    """Return `weight_limit` and `path_rate`. Both are 0 if planting gives no failures."""
     if not sampler.planter.has_paths:
-        return 0.0, 0.0, 0.0
+        return 0.0, 0.0
     weights = -np.sort(-sampler.sample_planted_failures(sampler.planter, 2 * planted_count).weights)
     weights = weights[weights > 0][1:]  # The largest is erratic.
     if not len(weights):
-        return 0.0, 0.0, 0.0
-    first_limit = float(weights[min(2 * particle_count, len(weights) // 2)])
-    limit, path_rate = first_limit, math.fsum(weights) / (2 * planted_count)
+        return 0.0, 0.0
+    limit = float(weights[min(4 * particle_count, len(weights) // 2)])
+    path_rate = math.fsum(weights) / (2 * planted_count)
     while limit < _MIN_LIMIT_FACTOR * path_rate:
-        limit *= BAND_RATIO
-    return first_limit, limit, path_rate
+        limit *= LIMIT_RATIO
+    return limit, path_rate

@@ -33,6 +33,7 @@ from qpunet.estimation.random_numbers import (
     draw_index,
     draw_integers,
     draw_uniform,
+    draw_uniforms,
 )
 from qpunet.estimation.shots import (
     FaultShots,
@@ -98,7 +99,14 @@ class PerturbedMatcher:
 
     def find_failures(self, shots: FaultShots) -> Array:
         """Return whether this decoder mispredicts each shot."""
-        return self.lower_scale(self._noise, shots, self._noise.scale)[1] > 0
+        return self.lower_scale(self._noise, shots, np.inf)[1] > 0
+
+    def propose_sweeps(self, noise: Noise, shots: FaultShots) -> FaultShots:
+        """Sweep the shots that this decoder fails. A random order makes that reversible."""
+        offsets, faults = shots.faults
+        order = np.lexsort((draw_uniforms(self._generator, len(faults)), shots.faults.list_rows()))
+        shuffled = shots._replace(faults=SetTable(offsets, faults[order]))
+        return self.lower_scale(noise, shuffled, noise.scale)[0]
 
     def lower_scale(
         self, noise: Noise, shots: FaultShots, low_scale: float
@@ -214,7 +222,7 @@ def _move_shots(
     shots: FaultShots,
     low_scale: float,
 ) -> tuple[SetTable, Array]:
-    """Sweep each shot. If `low_scale` is not lower, only give the failing ones the weight 1."""
+    """Sweep each failing shot. If `low_scale` exceeds `noise.scale`, only give it the weight 1."""
     chain, noise = get_pointers(chain_arrays), get_pointers(noise_arrays)
     old_offsets, old_faults = shots.faults
     offsets, weights = np.zeros(len(old_offsets), np.int32), np.empty(len(shots.timelines))
@@ -225,7 +233,7 @@ def _move_shots(
             faults[index] = old_faults[old_offsets[shot] + index]
         _load_shot(chain, faults, count)
         weights[shot] = _is_failing(chain)
-        if low_scale < noise.scale:
+        if weights[shot] and low_scale <= noise.scale:
             state = faults, count, timeline
             count, weights[shot] = _sweep_shot(generator, chain, noise, state, low_scale)
         for index in range(count):

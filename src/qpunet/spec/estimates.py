@@ -4,9 +4,10 @@ Runs are independent and unbiased, so the estimate is their mean. The stop decis
 comes from libm, so that every host finds the same prefix.
 """
 
+import itertools
 import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -50,6 +51,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
             `rate`. Its mean is 0 unless raised noise hides a failure mode.
         single_fault_rate: the probability of the faults that fail by themselves.
         late_rate: the part of `rate` that the moves from listed chains found in their second half.
+        further_missed_rates: like `missed_rate`, for successively larger shares.
     """
 
     rate: float
@@ -59,6 +61,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     missed_rate: float = 0.0
     single_fault_rate: float = 0.0
     late_rate: float = 0.0
+    further_missed_rates: tuple[float, ...] = ()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -90,6 +93,7 @@ class _Interval(NamedTuple):
 
     rate: float
     factor: float
+    last_gain: float = 0.0  # the part of `rate` that only the last of `further_missed_rates` has
 
     @property
     def bounds(self) -> tuple[float, float]:
@@ -125,16 +129,7 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
     if not runs:
         document = build_empty_estimate(QUEUED, None, inputs.precision)
         return EstimateDecision(False, MIN_RUN_COUNT, document)
-    has_hidden_mode = _has_hidden_mode(runs[:MIN_RUN_COUNT])
-    mean = square_sum = variance_sum = 0.0
-    for run_count, run in enumerate(runs, 1):
-        rate = run.rate + run.missed_rate * has_hidden_mode
-        deviation = rate - mean
-        mean += deviation / run_count
-        square_sum += deviation * (rate - mean)
-        variance_sum += run.variance
-        variance = max(square_sum / max(run_count - 1, 1), variance_sum / run_count)
-        interval = _compute_interval(mean, variance, run_count)
+    for run_count, interval in enumerate(_iterate_intervals(runs), 1):
         state, reason = _choose_state(interval, run_count, inputs.precision)
         if state != RUNNING:
             break
@@ -165,11 +160,52 @@ def predict_estimate_cpu_seconds(
     return run_s * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
 
 
-def _has_hidden_mode(runs: Sequence[RunResult]) -> bool:
-    """Without one, `missed_rate` is skewed so that its median is at most 0."""
-    missed_rates = [run.missed_rate for run in runs]
-    is_large = statistics.median(missed_rates) > 0.05 * statistics.fmean(run.rate for run in runs)
-    return is_large or sum(rate > 0 for rate in missed_rates) >= MIN_RUN_COUNT - 2
+def _iterate_moments(values: Iterable[float]) -> Iterator[tuple[float, float]]:
+    """Yield the mean and the sample variance of each prefix."""
+    mean = square_sum = 0.0
+    for count, value in enumerate(values, 1):
+        deviation = value - mean
+        mean += deviation / count
+        square_sum += deviation * (value - mean)
+        yield mean, square_sum / max(count - 1, 1)
+
+
+def _iterate_candidate(
+    runs: Sequence[RunResult], missed_rates: Sequence[float]
+) -> Iterator[tuple[float, _Interval]]:
+    """Yield each prefix's lower bound of `missed_rates`, and its interval with them added."""
+    rates = (run.rate + missed for run, missed in zip(runs, missed_rates, strict=True))
+    variance_sums = itertools.accumulate(run.variance for run in runs)
+    rows = zip(_iterate_moments(missed_rates), _iterate_moments(rates), variance_sums, strict=True)
+    for count, ((gain, gain_variance), (mean, variance), variance_sum) in enumerate(rows, 1):
+        margin = _compute_student_quantile(max(count - 1, 1)) * math.sqrt(gain_variance / count)
+        yield gain - margin, _compute_interval(mean, max(variance, variance_sum / count), count)
+
+
+def _iterate_intervals(runs: Sequence[RunResult]) -> Iterator[_Interval]:
+    """Yield the interval of each prefix.
+
+    `rate` alone and with each missed rate are *candidates*. All are unbiased, but one that rarely
+    sees a mode is too low, and its own spread does not show that. So the interval reaches as high
+    as that of the candidate after the one with the largest significant gain.
+    """
+    gains = [(0.0, run.missed_rate, *run.further_missed_rates) for run in runs]
+    last_index = max(3, *map(len, gains)) - 1
+    columns = (
+        _iterate_candidate(runs, [row[min(index, len(row) - 1)] for row in gains])
+        for index in range(last_index + 1)
+    )
+    for candidates in zip(*columns, strict=True):
+        bounds, intervals = zip(*candidates, strict=True)
+        index = min(bounds.index(max(bounds)), last_index - 1)
+        best, successor = intervals[index : index + 2]
+        if index and (gain := successor.rate - best.rate) > 0:
+            yield successor._replace(last_gain=gain * (index + 1 == last_index))
+        elif best.rate and successor.rate:
+            factor = round(successor.rate * successor.factor / best.rate, 6)
+            yield best._replace(factor=max(best.factor, factor))
+        else:
+            yield best
 
 
 def _compute_student_quantile(degrees: int) -> float:
@@ -236,8 +272,8 @@ def _find_conflict(
     path_rate = statistics.fmean(run.path_rate for run in runs)
     # A mode that lies mostly in the larger share of planted paths continues beyond that too.
     is_partial = missed_rate > max(3 * path_rate, interval.rate / 2)
-    is_growing = statistics.fmean(run.late_rate for run in runs) > _MAX_LATE_SHARE * interval.rate
-    if is_growing or (is_partial and _has_hidden_mode(runs[:MIN_RUN_COUNT])):
+    late_rate = interval.last_gain + statistics.fmean(run.late_rate for run in runs)
+    if is_partial or late_rate > _MAX_LATE_SHARE * interval.rate:
         return (
             f"the runs give {interval.rate:.2e}, but that covers only part of a failure mode "
             "which raised noise hides"
