@@ -70,7 +70,7 @@ def test_return_times_recover_a_hidden_mode_beyond_the_weight_limit(tmp_path):
     estimator.settings = estimator.settings._replace(weight_limit=limit)
     run = estimator.execute_run(1, 0)
     assert run.rate < expected_rate / 4
-    assert (run.rate + run.missed_rate) / expected_rate == pytest.approx(1, abs=0.15)
+    assert (run.rate + run.path_missed_rates[0]) / expected_rate == pytest.approx(1, abs=0.15)
 
 
 def test_return_times_agree_with_splitting_on_a_surface_code(tmp_path):
@@ -82,7 +82,7 @@ def test_return_times_agree_with_splitting_on_a_surface_code(tmp_path):
     runs = [estimator.execute_run(1, index) for index in range(12)]
     total = sum(run.rate for run in runs)
     assert sum(run.path_rate for run in runs) < total / 3
-    assert 0 < abs(sum(run.missed_rate for run in runs)) < 0.15 * total
+    assert 0 < abs(sum(run.path_missed_rates[0] for run in runs)) < 0.15 * total
 
 
 def test_return_times_reach_weights_far_beyond_the_limit(tmp_path):
@@ -90,15 +90,15 @@ def test_return_times_reach_weights_far_beyond_the_limit(tmp_path):
     text = generate_circuit_text("surface_code:rotated_memory_x", 9, 3, 1e-4)
     write_uncut_model(parse_circuit(text), "matching", tmp_path)
     expected_rate = compute_mean_rate(Estimator(tmp_path), 12)
-    circuit = parse_circuit(build_repetition_codes((41, 0.03))[0] + "\n" + text)
+    circuit = parse_circuit(build_repetition_codes((61, 0.07))[0] + "\n" + text)
     write_uncut_model(circuit, "matching", tmp_path)
     estimator = Estimator(tmp_path)
     estimator.settings = estimator.settings._replace(weight_limit=expected_rate)
     runs = [estimator.execute_run(1, index) for index in range(6)]
     assert np.mean([run.rate for run in runs]) < expected_rate / 4
-    rate = np.mean([run.rate + run.further_missed_rates[-1] for run in runs])
+    rate = np.mean([run.rate + run.path_missed_rates[-1] for run in runs])
     assert rate / expected_rate == pytest.approx(1, abs=0.25)
-    assert np.mean([run.rate + run.missed_rate for run in runs]) < 0.75 * rate
+    assert np.mean([run.rate + run.path_missed_rates[0] for run in runs]) < 0.75 * rate
 
 
 def test_timeline_moves_reach_waits_that_are_never_sampled(tmp_path):

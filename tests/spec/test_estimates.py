@@ -89,18 +89,28 @@ def test_conflict_withholds_the_interval(rate, evidence, expected_reason):
         ((4e-10, 5e-10, 6e-10), (1.6, 1.8, 1.8), 1.9e-9),
         ((4e-10, 5e-10, 6e-10), (0, -1, -1), 1.5e-9),
         ((4e-10, 5e-10, 6e-10), (2, 3, 4), None),
-        ((9e-9,) * 3, (), None),
     ],
-    ids=["noise", "hidden", "long hidden", "missed by moves", "still growing", "partly covered"],
+    ids=["noise", "hidden", "long hidden", "missed by moves", "still growing"],
 )
 def test_missed_rates_count_only_if_significant(missed_rates, factors, expected_rate):
     runs = [
-        RunResult(1e-9, 5e-10, 0.0, 1, rate, 0.0, 0.0, tuple(rate * factor for factor in factors))
+        RunResult(1e-9, 5e-10, 0.0, 1, path_missed_rates=tuple(rate * np.r_[1, factors]))
         for rate in missed_rates * 4
     ]
     document = decide_estimate(runs, INPUTS).document
     assert document["state"] == ("completed" if expected_rate else "conflict")
     assert document["logical_error_rate"] == pytest.approx(expected_rate, abs=1e-15)
+
+
+@pytest.mark.parametrize(
+    ("chain_gain", "expected_interval"),
+    [(-9e-10, [1.5e-9, 1.5e-9]), (3e-10, [1.25e-9, 1.8e-9]), (9e-9, None)],
+    ids=["no cancellation", "one mode or two", "partly covered"],
+)
+def test_gains_of_chains_and_paths_are_judged_separately(chain_gain, expected_interval):
+    runs = [RunResult(1e-9, 5e-10, 0.0, 1, chain_gain, path_missed_rates=(5e-10,))] * 12
+    interval = decide_estimate(runs, INPUTS).document["confidence_interval"]
+    assert interval == pytest.approx(expected_interval, abs=1e-15)
 
 
 @pytest.mark.parametrize("hidden_rate", [0, 1e-10, 3e-10, 1e-9])

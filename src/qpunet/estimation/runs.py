@@ -49,16 +49,16 @@ class Estimator:
         if settings.chain_count:
             sampler.replace_timelines()
             chains = estimate_chain_rates(sampler, settings, self._chain_planter)
-        # The second row of terms belongs to the noisier estimate, which has higher limits.
+        # The second row of terms belongs to the noisier estimate, with a higher chain limit.
         split_terms = split_rates * self._compute_unlisted_shares(noise, shots)
-        path_terms, gains = np.zeros((2, 0)), np.zeros(1)
+        path_terms, gains = np.zeros((2, 0)), np.zeros(0)
         if settings.planted_count:
             weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_rates = np.minimum(planted.weights, limit) / settings.planted_count
             path_terms = path_rates * self._compute_planted_shares(planted)
-            added_terms = split_terms[1] * compute_added_fractions(weights, limit)
+            added_terms = split_terms[0] * compute_added_fractions(weights, limit)
             split_terms *= 1 - limit / np.maximum(weights, limit)
             if settings.start_scale > 1:
                 gains = estimate_added_rates(
@@ -66,14 +66,13 @@ class Estimator:
                     settings,
                     planted,
                     math.fsum([*path_terms[0], *split_terms[0], chains.rate]),
-                    lambda *arguments: self._compute_unlisted_shares(*arguments)[1],
+                    lambda *arguments: self._compute_unlisted_shares(*arguments)[0],
                 ) - [*map(math.fsum, added_terms)]
         terms, checked_terms = np.hstack((path_terms, split_terms))
         factor = 1.0
         if sampler.has_postselection or sampler.has_discards:
             factor = self._estimate_shots_per_kept_shot()
-        gains += chains.checked_rate - chains.rate + math.fsum(checked_terms - terms)
-        missed_rate, *further_missed_rates = (factor * gains).tolist()
+        missed_rate = chains.checked_rate - chains.rate + math.fsum(checked_terms - terms)
         return RunResult(
             rate=factor * (math.fsum(terms) + chains.rate),
             path_rate=factor * (math.fsum(path_terms[0]) + chains.rate),
@@ -81,10 +80,10 @@ class Estimator:
                 np.square(factor * np.append(terms, _CHAIN_DEVIATION * chains.rate))
             ),
             decode_count=sampler.decode_count,
-            missed_rate=missed_rate,
+            missed_rate=factor * missed_rate,
             single_fault_rate=settings.single_fault_rate,
             late_rate=factor * chains.late_rate,
-            further_missed_rates=tuple(further_missed_rates),
+            path_missed_rates=tuple((factor * gains).tolist()),
         )
 
     def _compute_unlisted_shares(self, noise: Noise, shots: FaultShots) -> Array:

@@ -47,11 +47,11 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
         path_rate: the part of `rate` that came from shots with a planted path or chain.
         variance: a lower estimate of the variance of `rate`, from within the run.
         decode_count: the shots that the run decoded.
-        missed_rate: what a noisier estimate, in which planted paths have a larger share, adds to
+        missed_rate: what a noisier estimate, in which listed chains have a larger share, adds to
             `rate`. Its mean is 0 unless raised noise hides a failure mode.
         single_fault_rate: the probability of the faults that fail by themselves.
         late_rate: the part of `rate` that the moves from listed chains found in their second half.
-        further_missed_rates: like `missed_rate`, for successively larger shares.
+        path_missed_rates: like `missed_rate`, for successively larger shares of planted paths.
     """
 
     rate: float
@@ -61,7 +61,7 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     missed_rate: float = 0.0
     single_fault_rate: float = 0.0
     late_rate: float = 0.0
-    further_missed_rates: tuple[float, ...] = ()
+    path_missed_rates: tuple[float, ...] = ()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -93,7 +93,7 @@ class _Interval(NamedTuple):
 
     rate: float
     factor: float
-    last_gain: float = 0.0  # the part of `rate` that only the last of `further_missed_rates` has
+    last_gain: float = 0.0  # the part of `rate` that only the last of `path_missed_rates` has
 
     @property
     def bounds(self) -> tuple[float, float]:
@@ -183,13 +183,27 @@ def _iterate_candidate(
 
 
 def _iterate_intervals(runs: Sequence[RunResult]) -> Iterator[_Interval]:
-    """Yield the interval of each prefix.
+    """Yield the interval of each prefix. Chains and paths may gain the same mode or two modes."""
+    for (rate, _), *intervals in zip(
+        _iterate_moments(run.rate for run in runs),
+        _choose_candidates(runs, [(0.0, run.missed_rate) for run in runs]),
+        _choose_candidates(runs, [(0.0, *run.path_missed_rates) for run in runs]),
+        strict=True,
+    ):
+        lower, higher = sorted(intervals)
+        other_share = (lower.rate - rate) / higher.rate if lower.rate > rate else 0.0
+        yield higher._replace(factor=round(higher.factor + other_share, 6))
 
-    `rate` alone and with each missed rate are *candidates*. All are unbiased, but one that rarely
-    sees a mode is too low, and its own spread does not show that. So the interval reaches as high
-    as that of the candidate after the one with the largest significant gain.
+
+def _choose_candidates(
+    runs: Sequence[RunResult], gains: Sequence[Sequence[float]]
+) -> Iterator[_Interval]:
+    """Yield the interval of each prefix, for one row of `gains` a run.
+
+    The rates plus each column are a *candidate*. All are unbiased, but one that rarely sees a mode
+    is too low, and its own spread does not show that. So the interval reaches as high as that of
+    the candidate after the one with the largest significant gain.
     """
-    gains = [(0.0, run.missed_rate, *run.further_missed_rates) for run in runs]
     last_index = max(3, *map(len, gains)) - 1
     columns = (
         _iterate_candidate(runs, [row[min(index, len(row) - 1)] for row in gains])
@@ -270,7 +284,7 @@ def _find_conflict(
         )
     missed_rate = statistics.fmean(run.missed_rate for run in runs)
     path_rate = statistics.fmean(run.path_rate for run in runs)
-    # A mode that lies mostly in the larger share of planted paths continues beyond that too.
+    # A mode that lies mostly in the larger share of listed chains continues beyond that too.
     is_partial = missed_rate > max(3 * path_rate, interval.rate / 2)
     late_rate = interval.last_gain + statistics.fmean(run.late_rate for run in runs)
     if is_partial or late_rate > _MAX_LATE_SHARE * interval.rate:
