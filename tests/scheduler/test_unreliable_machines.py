@@ -61,6 +61,20 @@ def test_a_slow_or_hung_machine_does_not_keep_the_last_batches(speed):
     assert job.finished_at
 
 
+@pytest.mark.parametrize(
+    ("batch_count", "compile_seconds", "hang_time"), [(3, 1, 5), (10, 4, 8), (10, 1, 8)]
+)
+def test_a_hung_machine_does_not_keep_unleased_work(batch_count, compile_seconds, hang_time):
+    simulation, [worker] = create_cluster(0, 1)
+    simulation.submit("ada", 1, 10_000, batch_seconds=1, compile_seconds=1)
+    jobs = simulation.submit("ada", 4, batch_count, 0.1, compile_seconds)
+    simulation.run(hang_time)
+    worker.speed = 0
+    simulation.add_machine(2, is_worker=True)
+    simulation.run(600)
+    assert all(job.finished_at for job in jobs)
+
+
 def test_a_hung_lease_is_repeated_on_a_full_cluster():
     simulation, workers = create_cluster(0, 2)
     jobs = simulation.submit("ada", 4, 10, batch_seconds=1, compile_seconds=1)

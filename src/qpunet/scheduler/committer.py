@@ -133,7 +133,12 @@ class Committer:
         status, digest = state.get_status(key), state.get_batch_digest(key, index)
         if status and status.has_batch(index):
             digest = digest or state.held_results[format_row_key(key, index)].shot_digest
-            if digest != entry.result.shot_digest and not await self._verify(key, index, digest):
+            if digest == entry.result.shot_digest:
+                return
+            if await self._verify(key, index, digest):
+                fields = {"configuration": key}
+                _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
+            else:
                 await self.append_entry(CommitResults([entry], []))
 
     def _take_shared_bytes(self, size: int) -> bool:

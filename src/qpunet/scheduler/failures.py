@@ -38,6 +38,8 @@ class Restriction:
         decoder, memory_bytes: what a worker needs. A host tries anyway, and explains what it lacks.
         exclusions: until when each machine does not get the work.
         failures: the last one of each machine that is excluded for good.
+        provisional_names: the `failures` that another machine's search result or plan may have
+            caused. They last until a host succeeds.
         repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
         unchecked_count: the failures of workers since a host last succeeded.
         host_reason: that of the last failure of a host that was not transient.
@@ -51,6 +53,7 @@ class Restriction:
     memory_bytes: int = 0
     exclusions: dict[str, float] = field(default_factory=dict)
     failures: dict[str, MemberFailed] = field(default_factory=dict)
+    provisional_names: set[str] = field(default_factory=set)
     repeated_indices: set[int] = field(default_factory=set)
     transient_count: int = 0
     unchecked_count: int = 0
@@ -99,10 +102,13 @@ class Restriction:
         count = self.unchecked_count
         self.needs_host = False
         if count and self.has_machine(hosts):
+            count += bool(self.repeated_indices)  # A worker that hangs reports no failure.
             self.needs_host = count >= WORKER_ATTEMPT_COUNT or not self.has_machine(machines)
 
     def record_host_success(self) -> None:
-        """Keep the workers that failed excluded, but let the others run the work again."""
+        """Let workers run the work again, except those whose failures are not provisional."""
+        while self.provisional_names:
+            del self.failures[self.provisional_names.pop()]
         self.unchecked_count = 0
         self.needs_host = False
 

@@ -10,12 +10,12 @@ from qpunet.scheduler.batch_policy import IsReusable
 from qpunet.scheduler.failures import WORKER_ATTEMPT_COUNT, Restriction, Verdict, get_retry_delay
 from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.lease_table import LeaseTable
-from qpunet.scheduler.machines import ActiveLease, Executor, MachineTable, Task
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
 from qpunet.scheduler.protocol import Assignment, Event, LeaseUsage, SessionOpened
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
-from qpunet.scheduler.stragglers import get_first_index, is_straggler
+from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
 from qpunet.scheduler.work import Work, WorkTraits
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -232,6 +232,8 @@ class Scheduler:
             self._leases.record_usage(lease, event, now)
             if lease.running_count and is_straggler(lease, self._machines, now):
                 self._repeat_lease(lease, now)
+            if lease.running_count and has_stalled(lease, now):
+                self._release_stalled_programs(lease.executor.machine, now)
         elif isinstance(event, MemberFailed):
             lease.has_failed = True
             if (work := self.queue.works.get(event.key)) and work in lease.works:
@@ -281,10 +283,11 @@ class Scheduler:
         kind, search_key = lease.assignment.kind, work.traits.search_key
         if failure.cause in ("failed", "unsupported") and not failure.required_memory_bytes:
             self.searches.plan_sources.pop(work.traits.plan_key or "", None)
-            if kind == "plan" and not (
-                lease.has_search or work.traits.is_fresh or machine.is_worker
-            ):
-                # A search result or a plan from a worker may be the cause.
+            # A search result or a plan from a worker may be the cause.
+            has_shared_input = kind == "plan" and not (lease.has_search or work.traits.is_fresh)
+            if has_shared_input and machine.is_worker:
+                restriction.provisional_names.add(machine.name)
+            elif has_shared_input:
                 self.searches.results.pop(search_key or "", None)
                 work.traits, failure = (
                     work.traits.stop_sharing(),
@@ -317,6 +320,12 @@ class Scheduler:
                     machine.forget_programs(work)
         self._leases.release_work(lease)
         self._isolate_orphans(lease)
+
+    def _release_stalled_programs(self, machine: Machine, now: float) -> None:
+        """If all leases of `machine` have stalled, let others run the works that it only holds."""
+        if all(has_stalled(lease, now) for lease in machine.list_leases()):
+            for work in list(machine.held):
+                machine.forget_programs(work)
 
     def _isolate_orphans(self, lease: ActiveLease) -> None:
         """A work that the machines of its family cannot run must be offered to the others."""

@@ -5,6 +5,9 @@ from qpunet.scheduler.machines import ActiveLease, MachineTable
 _STALL_TIMEOUT_S = 30.0
 """A lease that uses no CPU time for this long is repeated, even if no machine is idle."""
 
+_OVERRUN_FACTOR, _MIN_OVERRUN_SECONDS = 4, 30.0
+"""Batches have overrun after this multiple of their expected CPU time, plus these seconds."""
+
 _MIN_AGE_S = 2.0
 _MIN_SPEEDUP = 1.5
 _MIN_GAIN_S = 1.0
@@ -17,20 +20,33 @@ def get_first_index(lease: ActiveLease) -> int:
     return min(lease.assignment.indices, default=-1)
 
 
+def has_stalled(lease: ActiveLease, now: float) -> bool:
+    """Return whether `lease` has used no CPU time for `_STALL_TIMEOUT_S`."""
+    return now > lease.progressed_at + _STALL_TIMEOUT_S
+
+
 def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool:
-    """Return whether `lease` has stalled, or an idle machine would finish its work much sooner."""
+    """Return whether `lease` has stalled, or an idle machine would finish its work much sooner.
+
+    A slow processor or an endless loop reports CPU time as a long batch does, so an idle machine
+    also repeats batches that have overrun, once.
+    """
     age_s = now - lease.started_at
     if age_s < _MIN_AGE_S or not lease.is_claiming or len(machines.by_name) == 1:
         return False
-    if now > lease.progressed_at + _STALL_TIMEOUT_S:
+    if has_stalled(lease, now):
         return lease.assignment.kind != "reuse"
     works = [work for work in lease.works if not work.has_ended] if machines.idle else []
     if not works or lease.assignment.kind == "reuse":
         return False
+    max_seconds = _OVERRUN_FACTOR * lease.expected_seconds + _MIN_OVERRUN_SECONDS
+    has_overrun = not lease.is_compilation and lease.cpu_seconds > max_seconds
     for work in works:
         if work.restriction and get_first_index(lease) in work.restriction.repeated_indices:
             return False
-        if len(work.machines) > 1 if lease.is_compilation else work.count_pending_batches():
+        if lease.is_compilation and len(work.machines) > 1:
+            return False
+        if not (lease.is_compilation or has_overrun) and work.count_pending_batches():
             return False
     holder = next((machine for machine in works[0].machines if machine in machines.idle), None)
     spare = holder or next(iter(machines.idle))
@@ -44,4 +60,4 @@ def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool
         if holder is None:
             seconds += len(works) * lease.sweep.estimate_compile_seconds()
             seconds /= min(len(works), len(machines.idle))
-    return remaining_s > _MIN_SPEEDUP * seconds + _MIN_GAIN_S
+    return has_overrun or remaining_s > _MIN_SPEEDUP * seconds + _MIN_GAIN_S

@@ -1,0 +1,95 @@
+"""The `sitecustomize` of test_faulty_workers.py. A configuration's `label` selects its fault.
+
+The first worker that plans the configuration is the faulty one. The test and the workers
+communicate through files in `$FAULT_DIRECTORY/LABEL/`.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import sys
+from pathlib import Path
+
+from msgspec.structs import replace
+
+
+def get_fault_directory(source):
+    return Path(os.environ["FAULT_DIRECTORY"], json.loads(source.configuration_json)["label"])
+
+
+def claim_file(path, owner):
+    """Return whether `owner` was the first to claim `path`."""
+    with contextlib.suppress(FileExistsError):
+        path.symlink_to(str(owner))
+    return path.readlink().name == str(owner)
+
+
+async def hang(member, core_count):
+    while True:
+        await asyncio.sleep(0.1)
+        member.account.seconds += 0.1 * core_count
+
+
+def corrupt_report(report, directory):
+    from qpunet.leases import reports
+
+    fault, is_faulty = directory.name, claim_file(directory / "faulty", os.getpid())
+    match report:
+        case reports.SearchFinished() if is_faulty and fault == "truncated-search":
+            return replace(report, content=report.content[:-16])
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "truncated-plan":
+            return replace(report, plan=replace(plan, serialized_plan=plan.serialized_plan[:-16]))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-program-digest":
+            return replace(report, plan=replace(plan, program_digest=plan.program_digest[::-1]))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "invalid-summary":
+            return replace(report, plan=replace(plan, summary_json="{}"))
+        case reports.BatchFinished(result=result, index=index) if (
+            fault == "wrong-late-batch" and (directory / f"release-{index}").exists()
+        ) or (fault == "wrong-first-batch" and not is_faulty):
+            records = [replace(record, digest=record.digest[::-1]) for record in result.qpu_records]
+            return replace(report, result=replace(result, qpu_records=records))
+    return report
+
+
+def plant_faults():
+    from qpunet.worker import executor
+
+    class FaultyRunner(executor.LeaseRunner):
+        def _start_member(self, member, work):
+            if not self.members:
+                self.directory = get_fault_directory(member.source)
+                is_faulty = claim_file(self.directory / "faulty", os.getpid())
+                self.fault = self.directory.name if is_faulty else None
+                queue = self._queue_report
+                self._queue_report = lambda report: queue(corrupt_report(report, self.directory))
+            super()._start_member(member, work)
+
+        async def _find_plan(self, member, lease):
+            if self.fault == "blocked-search":
+                await hang(member, 0)
+            await super()._find_plan(member, lease)
+
+        async def _sample_batch(self, key, batches, program, index):
+            core_counts = {
+                "blocked-batch": 0,
+                "throttled-batch": 0.01,
+                "spinning-batch": 8,
+                "truncated-plan": 0,
+            }
+            if self.fault in core_counts:
+                await hang(self.members[key], core_counts[self.fault])
+            # Only the first batch of the second worker runs before the test releases it.
+            if self.directory.name in ("wrong-late-batch", "wrong-first-batch") and (
+                self.fault or not claim_file(self.directory / "first-batch", index)
+            ):
+                paths = [self.directory / f"release-{name}" for name in (index, "all")]
+                while not any(map(Path.exists, paths)):
+                    await asyncio.sleep(0.05)
+            await super()._sample_batch(key, batches, program, index)
+
+    executor.LeaseRunner = FaultyRunner
+
+
+if __name__ == "sitecustomize" and "worker" in sys.orig_argv:
+    plant_faults()

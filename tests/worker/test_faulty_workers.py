@@ -1,0 +1,100 @@
+"""Two connected workers, of which one hangs or reports wrong plans or batches."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
+from tests.support.workers import RunningWorker
+
+pytestmark = pytest.mark.xdist_group("workers")
+
+ROUND_COUNTS = itertools.count(4)
+"""Each sweep has its own circuit, so that it reuses no search result, plan or batch."""
+
+
+@pytest.fixture(scope="module")
+def fault_directory(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("faults")
+    cluster.client.create_worker_file(path := directory / "worker.toml")
+    options = {
+        "site_module": Path(__file__).with_name("planted_faults.py").read_text(),
+        "environment": {"FAULT_DIRECTORY": str(directory)},
+    }
+    with RunningWorker(path, **options) as first, RunningWorker(path, **options) as second:
+        first.wait_until_connected(cluster.client)
+        second.wait_until_connected(cluster.client)
+        yield directory
+    wait_until(lambda: not cluster.client.get_cluster_status()["workers"])
+
+
+def create_faulty_sweep(directory, **keys):
+    directory.mkdir()
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.002}
+    circuit["rounds"] = next(ROUND_COUNTS)
+    return create_sweep(circuit=circuit, label=directory.name, shots=8192, **keys)
+
+
+def wait_for_results(client, sweep_id):
+    wait_until(lambda: client.get_progress(sweep_id)["state"] not in ("queued", "running"))
+    return client.wait_for_results(sweep_id)
+
+
+def read_host_logs(cluster, sweep_id):
+    paths = (cluster.directory.path / "logs").glob("*.log")
+    lines = [line for path in paths for line in path.read_text().splitlines()]
+    return "\n".join(line for line in lines if sweep_id in line)
+
+
+@pytest.mark.parametrize(
+    "fault", ["blocked-search", "blocked-batch", "throttled-batch", "spinning-batch"]
+)
+def test_the_work_of_a_hanging_worker_runs_on_another(client, fault_directory, fault):
+    sweep = create_faulty_sweep(fault_directory / fault)
+    results = wait_for_results(client, client.submit(sweep))
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    pids = [row["name"].split(":")[-1] for row in client.get_cluster_status()["workers"]]
+    assert (fault_directory / fault / "faulty").readlink().name in pids
+
+
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [
+        ("invalid-summary", "summary_json is invalid"),
+        ("wrong-program-digest", "rebuilds the programs with digest"),
+        ("truncated-plan", "cannot compile"),
+        ("truncated-search", "cannot compile"),
+    ],
+)
+def test_a_bad_plan_fails_no_configuration(cluster, client, fault_directory, fault, message):
+    axes = {"link.fidelity": [0.98, 0.985, 0.99]}
+    sweep = create_faulty_sweep(fault_directory / fault, sweep=axes)
+    sweep_id = client.submit(sweep)
+    assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+    assert message in read_host_logs(cluster, sweep_id)
+    assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
+
+
+def submit_disputed_sweep(client, directory):
+    """Let both workers report one batch, while the sweep's other batch is withheld."""
+    sweep = create_faulty_sweep(directory)
+    sweep_id = client.submit(sweep)
+    [batch] = wait_until(lambda: client.list_batches(sweep_id, 0))
+    (directory / f"release-{batch['batch']}").touch()
+    return sweep, sweep_id
+
+
+def test_a_replay_that_confirms_a_batch_keeps_the_configuration(cluster, client, fault_directory):
+    directory = fault_directory / "wrong-late-batch"
+    sweep, sweep_id = submit_disputed_sweep(client, directory)
+    wait_until(lambda: "a replay confirms" in read_host_logs(cluster, sweep_id))
+    (directory / "release-all").touch()
+    assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+
+
+def test_a_replay_that_refutes_a_batch_fails_the_configuration(client, fault_directory):
+    _, sweep_id = submit_disputed_sweep(client, fault_directory / "wrong-first-batch")
+    [result] = wait_for_results(client, sweep_id)["configurations"]
+    assert result["state"] == "failed"
+    assert "is not reproducible" in result["reason"]
