@@ -66,6 +66,16 @@ def test_colour_code_matches_the_enumeration_of_its_pairs(tmp_path):
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.25)
 
 
+def test_chains_leave_the_failures_of_another_code_to_the_other_methods(tmp_path):
+    text, _ = build_repetition_codes((21, 0.02), (3, 1e-6), has_one_observable=True)
+    estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
+    assert estimator.settings.chain_limit
+    estimator.settings = estimator.settings._replace(chain_count=0, planted_count=0)
+    rate = estimator.execute_run(1, 0).rate
+    estimator.settings = estimator.settings._replace(chain_limit=0.0)
+    assert rate / estimator.execute_run(1, 0).rate > 0.995
+
+
 def test_moves_reach_the_unlisted_chains_of_a_hidden_transversal_cnot(tmp_path, monkeypatch):
     """The listed chains have only a fifth of the rate."""
     monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (1.0,))

@@ -39,6 +39,8 @@ _FIRST_LIMIT_FACTOR = 16
 """The first limit on chains' weights, relative to their mean."""
 _MAX_SPLITTING_SHARE = 0.05
 """The limit on chains' weights rises until they take this share of splitting's shots."""
+_MAX_LIMIT = 1 / CHECK_RATIO
+"""A limit also takes up to that share of unrelated failures, which the moves never reach."""
 
 
 def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings, ChainList]:
@@ -102,7 +104,7 @@ def _choose_limits(
     first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
     limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
     max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
-    while LIMIT_RATIO * limit < 1 and max_rate >= math.fsum(
+    while LIMIT_RATIO * limit < _MAX_LIMIT and max_rate >= math.fsum(
         population.weights * np.minimum(LIMIT_RATIO * limit / weights, 1)
     ):
         limit *= LIMIT_RATIO
@@ -116,7 +118,8 @@ def _choose_limits(
     # The pilot's splitting can see a hidden mode by chance, and must not keep it for that.
     for _ in range(2 * is_hidden):
         if rates.checked_rate > 1.02 * rates.rate and rates.step_count < _MAX_RAISED_STEP_COUNT:
-            settings = settings._replace(chain_limit=CHECK_RATIO * settings.chain_limit)
+            limit = max(limit, min(CHECK_RATIO * limit, _MAX_LIMIT))
+            settings = settings._replace(chain_limit=limit)
             rates = estimate_chain_rates(sampler, settings, planter)
     count = int(8 * count / (4 + rates.step_count))
     count = min(count, _MAX_TIMELINE_WORK // (sampler.timeline_sampler.size + 1))
