@@ -57,3 +57,20 @@ Small machines lose because each compiles every member of a timeline that it sha
 - **Checking a batch's list lengths against earlier batches.** A malformed first batch then made every right one wrong.
 - **Treating every lease without a result as failed.** A prepare lease has none, so nothing ran. The simulated executors
   bypass the gateway and did not notice. A test on a real cluster now requires that a healthy sweep loses no lease.
+
+## What real faulty workers showed
+
+`tests/worker/test_faulty_workers.py` runs two real workers, of which one hangs or corrupts its reports. Three of its ten
+cases never ended, although every simulated test passed.
+
+| Fault | Cause | Change |
+|---|---|---|
+| A batch uses CPU time and never ends | A simulated slow machine reports little CPU time, but an endless loop looks like a long batch. | An idle machine repeats it once, after 4 times the expected CPU time plus 30 s. A mispredicted long batch may therefore run twice. |
+| A worker commits a truncated plan and hangs | A host checked only after two failures, and a hang is none. | A repeated lease counts as the second. |
+| A search result is truncated | Every worker that had received it stayed excluded. | Planning failures expire when a host succeeds. |
+| The same, in one run of two | The leader had dropped the result, but a host still cached it, and its failure ended the configuration. | The host drops it too, and only a failure without shared input is final. A failing search thus runs twice. |
+| A stalled machine holds programs without a lease (5 of 60 random simulations) | The remaining batches were too cheap to copy the programs. | The machine loses its programs once all its leases stall (0 of 60). |
+
+A worker that commits a truncated plan *and* batches still fails the configuration once another machine needs the plan.
+Avoiding that needs a ledger entry that replaces a plan with one of equal digests. Compilations that overrun are not
+repeated, because the first machine would lose its claim on programs that it has nearly finished.

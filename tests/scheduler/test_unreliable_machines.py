@@ -123,6 +123,16 @@ def test_a_configuration_that_fails_everywhere_ends(host_count, worker_count, ca
     assert good.finished_at
 
 
+def test_a_host_plans_again_because_its_cached_search_result_may_be_corrupt():
+    simulation, _ = create_cluster(1, 0)
+    [[host]] = simulation.machines.values()
+    failures = iter([("failed", "a corrupt search result")])
+    host.failure = lambda _: next(failures, None)
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits("family", "search"))
+    simulation.run(10)
+    assert job.finished_at and len(job.committed) == 4
+
+
 def test_a_configuration_waits_for_a_worker_with_its_decoder():
     simulation, _ = create_cluster(0, 2)
     [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))

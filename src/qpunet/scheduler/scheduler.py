@@ -283,8 +283,9 @@ class Scheduler:
         kind, search_key = lease.assignment.kind, work.traits.search_key
         if failure.cause in ("failed", "unsupported") and not failure.required_memory_bytes:
             self.searches.plan_sources.pop(work.traits.plan_key or "", None)
-            # A search result or a plan from a worker may be the cause.
-            has_shared_input = kind == "plan" and not (lease.has_search or work.traits.is_fresh)
+            # A search result or a plan from a worker may be the cause. `lease.has_search` does not
+            # exclude that, since a host may cache a result that the leader has dropped.
+            has_shared_input = kind == "plan" and not lease.assignment.is_fresh
             if has_shared_input and machine.is_worker:
                 restriction.provisional_names.add(machine.name)
             elif has_shared_input:

@@ -272,6 +272,8 @@ class SessionLease:
             check_plan(report.plan, member.source.configuration_json, self._stored_digest or None)
             self._start_task(self._commit_plan(member.source, report.plan))
         elif isinstance(report, reports.MemberFailed):
+            # The cached search result may be the cause. The leader resends it if it keeps it.
+            self._gateway.search_results.pop(self.assignment.search_key or "", None)
             self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
         del self._members[key]
         if (count := len(self._members)) & (count - 1) == 0:  # Each halving frees enough to report.
