@@ -39,13 +39,12 @@ def _truncate_batch(report: Any) -> list[Any]:
 
 
 def _truncate_plan(report: Any) -> list[Any]:
-    """It returns no batch, because a plan that has committed shots cannot be replaced."""
     if isinstance(report, reports.SearchFinished):
         return [replace(report, content=report.content[:-16])]
     if isinstance(report, reports.PlanFound):
         plan = report.plan
         return [replace(report, plan=replace(plan, serialized_plan=plan.serialized_plan[:-16]))]
-    return _drop_result(report)
+    return [report]
 
 
 REPORT_FAULTS: dict[str, Callable[[Any], list[Any]]] = {

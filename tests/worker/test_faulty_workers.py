@@ -63,7 +63,7 @@ def test_the_work_of_a_hanging_worker_runs_on_another(client, fault_directory, f
     [
         ("invalid-summary", "summary_json is invalid"),
         ("wrong-program-digest", "rebuilds the programs with digest"),
-        ("truncated-plan", "cannot compile"),
+        ("truncated-plan", "serialized_plan is invalid"),
         ("truncated-search", "cannot compile"),
     ],
 )

@@ -4,12 +4,14 @@ import itertools
 import math
 
 import msgspec
+import zstandard
 
 from qpunet.ledger.counters import list_counters
 from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.sampling import require_complete_batch
 from qpunet.ledger.state import LedgerState
+from qpunet.network.compression import MAX_BLOB_BYTES
 from qpunet.scheduler.traits import predict_shot_seconds
 from qpunet.spec.batches import COST_NAMES
 from qpunet.spec.configuration import MAX_BATCH_SIZE
@@ -53,6 +55,16 @@ def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -
         list_expected_lengths(plan)
     except msgspec.DecodeError as error:
         raise RejectionError(f"summary_json is invalid: {error}") from error
+
+
+def check_serialized_plan(serialized_plan: bytes) -> None:
+    """Check the compressed frame after the version byte. This blocks."""
+    try:
+        size = zstandard.frame_content_size(serialized_plan[1:])
+        _require_range("the size of serialized_plan", size, 1, MAX_BLOB_BYTES)
+        zstandard.decompress(serialized_plan[1:])
+    except zstandard.ZstdError as error:
+        raise RejectionError(f"serialized_plan is invalid: {error}") from error
 
 
 def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[int, ...]) -> None:

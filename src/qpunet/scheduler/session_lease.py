@@ -28,7 +28,7 @@ from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.lease_builder import build_source
 from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
-from qpunet.scheduler.result_checks import check_batch, check_plan, check_run
+from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_serialized_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source
@@ -315,6 +315,8 @@ class SessionLease:
             self._costs.append(ShotCost(report.key, scale * total_ns, scale * member.link_ns))
 
     async def _commit_plan(self, source: Source, plan: Plan) -> None:
+        if self.session.is_worker:  # Reused shots can make a plan permanent as it commits.
+            await asyncio.to_thread(check_serialized_plan, plan.serialized_plan)
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
         plan = replace(plan, is_from_worker=self.session.is_worker)
