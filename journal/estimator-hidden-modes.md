@@ -39,7 +39,7 @@ shots lie in planting's share. The final version gives 0.93, 0.83 and 0.97 of th
 part of the distance-15 mode is probably still lost.
 
 A later repetition gave 0.67 and 0.84 for the first two sums, and ten runs of the older code show the same skewed bands: their
-median is near the 5% that switches them on. So 0.93 was partly luck. The return times below were not tried on these bands.
+median is near the 5% that switches them on. So 0.93 was partly luck. Return times have since replaced the bands; see below.
 
 ## Chains with hyperedges
 
@@ -68,8 +68,65 @@ Returns take up to hundreds of steps. If over 15% of the rate comes from the sec
 spread by a factor of 13. Such a mode is now recognized by its low share at the start, and three runs spread by 1.3. Intervals of 1.5% also missed
 a strict lower bound by 3%. So a difference that 10 of 12 runs report now counts however small it is, and chains give a run a deviation of at least 15% of their share.
 
+## Three intervals that missed
+
+| Case | Old reference | Checked reference | Before | After (3010569) |
+|---|---|---|---|---|
+| Colour code with a burst (`chains --seed 5106`, index 12) | 4.54e-15 | 4.69e-15, all pairs decoded | 2.95e-15 | 5.05e-15, factor 1.12 |
+| Hidden colour code (index 28) | 1.20e-12 | 1.07e-12, all pairs decoded | 0.82e-12, 72 runs | 1.14e-12, factor 1.18, 12 runs |
+| Distance 11 beside 25 | 2.02e-11 | 1.8e-11: 8.9e-12 from 15 estimates, plus 9.4e-12 from two | 1.35e-11 | 1.80e-11, factor 1.29 |
+
+**The list of chains** lacked most failing pairs, and the moves and splitting reached those in few runs. The last column is the share of index 28's
+rate whose weight exceeds 100 times the first limit. The changes are cumulative.
+
+| Change | Reason | Unlisted |
+|---|---|---|
+| None | | About 70% |
+| Also test each chain in reverse | The likelier half of an even chain is the one that the decoder corrects. | 56% |
+| Also test each group's fault with the fewest bits | A correlated decoder corrects Y where it fails X. | 17% |
+| Sample pairs that are not adjacent | They need no search, so they also measure what it lacks. | 9% |
+
+**Return times replace the bands.** Distance 11 beside 25, up to 4,096 times the weight limit:
+
+| Method | Relative variance of a run | Seconds |
+|---|---|---|
+| Bands, with six settings of the moves | 0.6 (a third too low) to 5.2 | 1.0 to 1.6 |
+| Return times, 8 or 24 moves of whole shots a step | 0.69, 0.34 | 0.41, 0.96 |
+| **Return times, one sweep of single faults a step** | 0.13 and 0.26 | 0.35 and 0.30 |
+
+The bands also ended at 64 times the limit, which left out 18% of the hidden code. A run now reports its difference from splitting at four limits, up to 64 to the fourth power.
+
+**The interval.** The median and the 10-of-12 rule ignored a difference that they could not prove. Now Student's bound on the difference chooses the limit,
+and the next limit's interval is included. I rejected always using the moves, because they lose the modes that only splitting reaches.
+
+**Two more faults.** The chains' difference was -0.8 of the rate in one case, and would have cancelled that of the paths, so they are judged separately.
+A chain limit of 0.5 took a share of unrelated failures: 120 runs gave 0.977 +- 0.007 of an exact rate. The limit now rises to at most 1/64.
+
+**Cost.** In three reference configurations, the moves took 28 of 436 core-seconds, all in one of them, and the new interval added no run.
+Six configurations took 1,308 core-seconds against 884 before, once each. Three of them needed twice the runs. In the two of those that I examined,
+splitting's own spread was the cause. At least one other has a different rate since, so the comparison is loose. Outliers of splitting
+remain expensive: one run of distance 15 beside 25 was 70 times the rate, and that estimate was unfinished after 475 core-seconds.
+
+**References that were wrong.**
+
+- Suite `pairs` first showed ratios of 1.34, 3.2 and 94. Beside a colour code, `bp-ensemble` fails a repetition code of distance 21 on six flips, at 4e-11 instead of 3e-17.
+  The estimates had found that. I added it to the reference afterwards.
+- In `chains --seed 5224`, indices 10, 13 and 16 had the ratios 1.24, 0.51 and 1.38. Sampling one of the first case's 11 equal bursts with the real background gave 1.00.
+  Sampling the others 28 and 7 times as long gave 0.80 +- 7% and 1.03 +- 6%. The bicycle code's interval only just covers its reference.
+
+**Figures from before these changes.**
+
+| Arguments | Result |
+|---|---|
+| `exact --seed 5104 --indices 0:68` | Mean ratio 1.000, and 97% cover |
+| `hyperedges --seed 5107 --indices 0:54` | Mean ratio 1.000. All 51 intervals cover, with 2 conflicts and 1 unfinished. |
+| `chains --seed 5106 --indices 0:32 --seconds 10` | Of 24 references within 10%, 23 ratios are 0.90 to 1.27, and one is 0.65. |
+| `sampled --seed 5101 --indices 1:60:5 --seconds 20` | All with errors agree. |
+| `reference --indices 7:300:37` | 70, 126, 195, 168, 54, 101, 338 and 291 core-seconds |
+
 ## Not built
 
+- A ladder for each independent component would not help once one fault joins them. It is the only option so far for a hidden code of distance 31 or more.
 - Raising each fault by how far it carries a path would boost all modes alike. One irrelevant long jump would then dominate the start and hide the main mode.
 - The analytic prediction is a weak check. It was 23,000 times the exact rate for a distance-5 code at 7e-15, so only an estimate below a hundredth of its
   square is a conflict.
