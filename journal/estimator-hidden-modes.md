@@ -102,8 +102,8 @@ and the next limit's interval is included. I rejected always using the moves, be
 **Two more faults.** The chains' difference was -0.8 of the rate in one case, and would have cancelled that of the paths, so they are judged separately.
 A chain limit of 0.5 took a share of unrelated failures: 120 runs gave 0.977 +- 0.007 of an exact rate. The limit now rises to at most 1/64.
 
-**Cost.** In three reference configurations, the moves took 28 of 436 core-seconds, all in one of them, and the new interval added no run.
-Six configurations took 1,308 core-seconds against 884 before, once each. Three of them needed twice the runs. In the two of those that I examined,
+**Cost.** In four reference configurations, the moves took 28 of 816 core-seconds, all in one of them, and the new interval added no run.
+Six configurations took 1,308 core-seconds against 884 before, once each. Three of them needed twice the runs. In each,
 splitting's own spread was the cause. At least one other has a different rate since, so the comparison is loose. Outliers of splitting
 remain expensive: one run of distance 15 beside 25 was 70 times the rate, and that estimate was unfinished after 475 core-seconds.
 
