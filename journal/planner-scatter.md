@@ -103,3 +103,19 @@ from 0.15 to 0.6 and with any tolerance of overfull QPUs, and 150 million gave 3
 
 Refinements, pilots and the final programs run on threads, with results in a fixed order. Four threads made a distance-7
 plan slower, 3.0 s against 1.6 s, so a small circuit is searched on one. Mt-KaHyPar holds the GIL for its 1.3 s.
+
+## The reference sweep against 0.2.0
+
+X plus Z, new over old, in geometric mean over the five fidelities:
+
+| Partition, remote gate | 40 QPUs | 46 | 52 | 58 | 64 |
+|---|---|---|---|---|---|
+| auto, auto | 0.78 | 0.96 | 0.89 | 0.93 | 0.89 |
+| auto, gate | 0.68 | 0.80 | 0.86 | 1.05 | 0.93 |
+| auto, state | 0.26 | 0.78 | 0.96 | 0.90 | 0.99 |
+| graph, auto | 0.84 | 1.09 | 0.87 | 0.97 | 0.97 |
+| graph, gate | 1.41 | 1.11 | 1.15 | 0.99 | 1.37 |
+| graph, state | 10.2 | 1.50 | 1.29 | 1.10 | 0.97 |
+
+The worst plan's shots last 1.41 times as long as before. The cause is not established. The graph partitioner now gets its edges in
+another order, so its cuts changed, and a fixed partition is not refined to keep free slots on every QPU.
