@@ -143,7 +143,8 @@ The second of those runs ended with four `wrong_digest` violations in 6,729 answ
 batches behind a digest, nearest to a prefix first, and gives up after 2,000,000 candidates. These four cancelled
 configurations had joined a timeline late: two had batches 27 to 40, one 27 to 39, and one 12 to 29.
 
-For all 491 configurations with shots, the listed batches combine to the reported digest. The checker is unchanged. It should first try the batches that the cluster listed.
+For all 491 configurations with shots, the listed batches combine to the reported digest. The four were also computed
+again without a cluster, and are equal. The checker is unchanged. It should first try the batches that the cluster listed.
 
 ## Power losses
 
