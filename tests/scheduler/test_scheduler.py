@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.scheduler.ledger_feed import get_batch_limit
 from qpunet.scheduler.protocol import HOST_TIMEOUT_S, Assignment, Grant, SessionOpened
@@ -320,3 +320,18 @@ def test_a_sweep_may_return_for_its_estimate_while_it_has_a_lease():
     scheduler.set_plan(scheduler.add_work(key, 1, "estimate", WorkTraits()), 1, 1)
     [granted] = exchange_events(scheduler, LeaseEnded(lease.lease_id))
     assert (granted.kind, granted.phase, granted.keys) == ("prepare", "estimate", (key,))
+
+
+def test_a_host_checks_a_refusal_while_the_only_other_worker_accepts_nothing():
+    scheduler, key = Scheduler(), ConfigurationKey("sweep", 0)
+    scheduler.queue.add_sweep("sweep", "ada", 0)
+    scheduler.add_work(key, 1, "sample", WorkTraits())
+    for name in ("host", "stalled", "healthy"):
+        info = ExecutorInfo(name, name, 1, 1, 1 << 30, is_computing=name != "host")
+        events = SessionOpened(info, name != "host"), Availability(True, name != "stalled")
+        granted = exchange_events(scheduler, *events, host=name)
+    [lease] = granted
+    refusal = MemberFailed(lease.lease_id, key, "refused", "over budget")
+    exchange_events(scheduler, refusal, LeaseEnded(lease.lease_id), host="healthy")
+    scheduler.review_restrictions(may_gain_machines=True)
+    assert [assignment.kind for assignment in exchange_events(scheduler)] == ["plan"]

@@ -4,7 +4,7 @@ A host's verdict is final. A worker's only moves the work, to a host after a sec
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -103,7 +103,8 @@ class Restriction:
         self.needs_host = False
         if count and self.has_machine(hosts):
             count += bool(self.repeated_indices)  # A worker that hangs reports no failure.
-            self.needs_host = count >= WORKER_ATTEMPT_COUNT or not self.has_machine(machines)
+            available = (machine for machine in machines if machine.slot_count)
+            self.needs_host = count >= WORKER_ATTEMPT_COUNT or not self.has_machine(available)
 
     def record_host_success(self) -> None:
         """Let workers run the work again, except those whose failures are not provisional."""
@@ -112,7 +113,7 @@ class Restriction:
         self.unchecked_count = 0
         self.needs_host = False
 
-    def has_machine(self, machines: Collection[Machine]) -> bool:
+    def has_machine(self, machines: Iterable[Machine]) -> bool:
         """Return whether any of `machines` may get the work, now or after a delay."""
         return any(self.allows(machine, math.inf) for machine in machines)
 
