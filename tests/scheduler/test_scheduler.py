@@ -335,3 +335,14 @@ def test_a_host_checks_a_refusal_while_the_only_other_worker_accepts_nothing():
     exchange_events(scheduler, refusal, LeaseEnded(lease.lease_id), host="healthy")
     scheduler.review_restrictions(may_gain_machines=True)
     assert [assignment.kind for assignment in exchange_events(scheduler)] == ["plan"]
+
+
+def test_a_search_that_fails_on_a_host_keeps_no_other_configuration_waiting():
+    scheduler, keys = Scheduler(), [ConfigurationKey("sweep", index) for index in range(2)]
+    scheduler.queue.add_sweep("sweep", "ada", 0)
+    for key in keys:
+        scheduler.add_work(key, 1, "sample", WorkTraits(search_key="shared"))
+    [lease] = exchange_events(scheduler, *list_opening_events())
+    failure = MemberFailed(lease.lease_id, lease.keys[0], "failed", "cannot compile")
+    granted = exchange_events(scheduler, failure, LeaseEnded(lease.lease_id))
+    assert {assignment.keys[0] for assignment in (lease, *granted)} == set(keys)

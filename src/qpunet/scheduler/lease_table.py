@@ -83,9 +83,9 @@ class LeaseTable:
             machine.compilations[lease] = None
             self.compilations.add(lease)
             machine.attach_work(works[0], 1)
-            if has_search and works[0].traits.search_key:
+            if has_search and assignment.search_key:
                 lease.has_search, sweep.searched_at = True, now
-                self._searches.begin_search(works[0].traits.search_key, lease)
+                self._searches.begin_search(assignment.search_key, lease)
         else:
             machine.has_run = True
             for work in works:
@@ -152,8 +152,8 @@ class LeaseTable:
         lease.is_claiming, work = False, lease.works[0]
         if lease.is_compilation:
             lease.executor.machine.attach_work(work, -1)
-            if lease.has_search and work.traits.search_key:
-                self.end_search(work.traits.search_key, lease)
+            if lease.has_search and lease.assignment.search_key:
+                self.end_search(lease.assignment.search_key, lease)
             return
         for work in lease.works:
             for pending_work in work.release_batches(lease.assignment.indices):
