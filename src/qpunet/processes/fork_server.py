@@ -52,6 +52,9 @@ def run_fork_server(serve: Callable[[ChildReaper], Coroutine[None, None, None]])
         with contextlib.suppress(asyncio.CancelledError):
             await task
         await reaper.stop_children(signal.SIGKILL)
+        # Slurm and the parent each send SIGTERM. The loop closes its wakeup socket before it
+        # removes its handlers, so a second signal in between would print a traceback.
+        signal.set_wakeup_fd(-1)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent handles Ctrl-C.
     gc.collect()
