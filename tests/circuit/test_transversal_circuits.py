@@ -1,7 +1,8 @@
 import pytest
 import stim
 
-from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
+from qpunet.circuit.codes import generate_transversal_circuit
+from qpunet.circuit.css_codes import build_surface_code
 
 
 @pytest.mark.parametrize("basis", "XZ")

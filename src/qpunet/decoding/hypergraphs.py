@@ -3,7 +3,7 @@
 import dataclasses
 
 import numpy as np
-import scipy.sparse
+import scipy
 
 from qpunet.arrays import Array
 from qpunet.circuit import model

@@ -5,7 +5,7 @@ Every frame carries its attempt's ID, so data from a cancelled attempt cannot re
 """
 
 import struct
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -97,6 +97,8 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         shot_count: the size of the whole batch.
         start_ns: the coordinator's wall clock when the batch began. It only orders batches.
+        has_priority: whether its steps preempt other work, until an `EndPriority`.
+        queue_key: a user's batches with equal keys run in order, and others share a node's time.
     """
 
     attempt_id: int
@@ -107,6 +109,8 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     batch_index: int
     shot_count: int
     start_ns: int
+    has_priority: bool = False
+    queue_key: str = ""
 
 
 class LinkAttempt(msgspec.Struct, frozen=True, array_like=True):
@@ -127,6 +131,14 @@ class RunLinks(_Message, frozen=True):
     shot_ns: float
 
 
+class RecordReceiver(NamedTuple):
+    """The decoder task of `attempt_id` on `node`, which needs the records of `shots`."""
+
+    attempt_id: int
+    node: NodeAddress
+    shots: ShotRange
+
+
 class RunQpus(_Message, frozen=True):
     """Run the receiver's QPUs of a gang, and send each slice of their records to its decoder.
 
@@ -135,12 +147,12 @@ class RunQpus(_Message, frozen=True):
 
     header: TaskHeader
     gang_id: int
-    slices: list[tuple[NodeAddress, ShotRange]] | None
+    slices: list[RecordReceiver] | None
 
 
 class StartQpus(_Message, frozen=True):
     attempt_id: int
-    slices: list[tuple[NodeAddress, ShotRange]]
+    slices: list[RecordReceiver]
 
 
 class RunDecoder(_Message, frozen=True):
@@ -150,6 +162,10 @@ class RunDecoder(_Message, frozen=True):
     slices: list[ShotRange]
     shot_ns: float
     qpu_count: int
+
+
+class EndPriority(_Message, frozen=True):
+    attempt_id: int
 
 
 class CancelAttempt(_Message, frozen=True):
@@ -260,7 +276,8 @@ class Report(_Message, frozen=True):
 
 
 TaskRequest = RunLinks | RunQpus | RunDecoder
-Request = Connect | OpenGang | CloseGang | TaskRequest | StartQpus | CancelAttempt | Probe | Reserve
+TaskUpdate = StartQpus | EndPriority | CancelAttempt
+Request = Connect | OpenGang | CloseGang | TaskRequest | TaskUpdate | Probe | Reserve
 Reply = Hello | Status | Report | Reservation
 
 encode_message = msgspec.msgpack.Encoder().encode
