@@ -41,9 +41,7 @@ _Output = Annotated[Path, typer.Option(help="For histories, reports and the clus
 def _print_reports(reports: Mapping[str, Report]) -> None:
     """Exit with code 1 if there is a violation."""
     fault_counts: Counter[str] = Counter()
-    coverage: Counter[str] = Counter()
     for name, report in reports.items():
-        coverage.update(report.coverage)
         fault_counts.update(report.fault_counts)
         print(
             f"{name}: {sum(report.fault_counts.values())} faults in {report.duration_s:.0f} s, "
@@ -57,9 +55,7 @@ def _print_reports(reports: Mapping[str, Report]) -> None:
             print(f"  {time_s:.1f} s: {rule}: {message}")
     violation_count = sum(len(report.violations) for report in reports.values())
     print(", ".join(f"{name} {count}" for name, count in sorted(fault_counts.items())))
-    print("sweeps:", ", ".join(f"{count} with {name}" for name, count in sorted(coverage.items())))
-    worker_count = sum(count for name, count in fault_counts.items() if name.endswith("worker"))
-    print(f"{fault_counts.total()} faults, {worker_count} of workers, {violation_count} violations")
+    print(f"{fault_counts.total()} faults, {violation_count} violations")
     raise typer.Exit(1 if violation_count else 0)
 
 
@@ -82,13 +78,6 @@ def _create_directory(output: Path, name: str) -> Path:
     return directory
 
 
-def _prepare_run(output: Path, name: str) -> Path:
-    """Return a new directory, once the expected results have fixed the workload's seeds."""
-    directory = _create_directory(output, name)
-    load_expected_results_by_name(output / _EXPECTED_RESULTS_FILE_NAME)
-    return directory
-
-
 @app.command("run")
 def run_one_scenario(
     scenario: Annotated[str, typer.Argument(help=", ".join(SCENARIOS))],
@@ -106,7 +95,7 @@ def run_one_scenario(
         command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults", *sys.argv[1:]]
         os.execvpe(command[0], command, os.environ | {_ISOLATION_VARIABLE: "1"})
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    directory = _prepare_run(output, f"{scenario}-{seed}")
+    directory = _create_directory(output, f"{scenario}-{seed}")
     _report_run(run_scenario(SCENARIOS[scenario], seed, seconds, directory, defect), directory)
 
 
@@ -146,7 +135,7 @@ def observe_existing_cluster(
     client_file: Path, output: _Output, seed: int = 1, seconds: float = 60
 ) -> None:
     """Run the clients and the checker on an existing cluster, while you inject faults."""
-    directory = _prepare_run(output, f"observe-{seed}")
+    directory = _create_directory(output, f"observe-{seed}")
     _report_run(observe_cluster(read_client_file(client_file), seed, seconds, directory), directory)
 
 

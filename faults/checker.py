@@ -20,7 +20,7 @@ _STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
 
 
 class Violation(NamedTuple):
-    """A broken promise. journal/fault-coverage.md lists the rules."""
+    """A broken promise. docs/fault-testing.md lists the rules."""
 
     rule: str
     time_s: float
@@ -168,9 +168,9 @@ class _ConfigurationChecker:
     def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
         counts = result["counts"]
         shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
-        batches = self._expected_results.find_batches(result)
+        batches = self._expected_results.find_batches(result["outcome_digest"], shot_count)
         if batches is None:
-            self._fail("wrong_digest", call, f"the batches of {result} have another digest")
+            self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
         else:
             expected = self._expected_results.sum_counts(batches)
             if counts != (expected if self._expected_results.is_recomputed else counts | expected):

@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -31,12 +31,8 @@ from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimat
 BATCH_SIZE = 32_768
 BATCH_COUNT = 12
 ESTIMATE_PRECISION = 1.1
-_ESTIMATED_RUN_COUNTS = range(23, 29)
-"""Of the configuration `estimated`, whose runs are most of the workload's CPU time.
-
-The count is random, and every change of the sampled bits draws it again: 19 to 80 over 12 draws. So
-each version uses its first seed with a count in this range, which keeps the workload's size.
-"""
+_MAX_CANDIDATE_COUNT = 2_000_000
+"""Bounds the search for the batches of an `outcome_digest`. It is exhaustive up to 23 batches."""
 
 _DEFAULTS = {
     "shots": BATCH_COUNT * BATCH_SIZE - 1001,
@@ -131,7 +127,6 @@ class ExpectedResults(msgspec.Struct, dict=True):
             counts then hold only `committed_shots`.
         estimates: the estimate after 1, 2, ... runs, up to the final one. Empty if none is needed.
         is_estimated: whether the configuration has an estimate without a request.
-        seed: the configuration's.
     """
 
     batches: list[ExpectedBatch] | None
@@ -141,20 +136,17 @@ class ExpectedResults(msgspec.Struct, dict=True):
     is_recomputed: bool = True
     estimates: list[dict[str, Any]] = []
     is_estimated: bool = False
-    seed: int = 0
 
-    def find_batches(self, result: Mapping[str, Any]) -> frozenset[int] | None:
-        """Return the batches that `result` names, or None unless they have its `outcome_digest`."""
-        if result["outcome_digest"] is None or not self.batches:
-            return None if result["outcome_digest"] else frozenset()
-        batch_size = self.batches[0].counts["committed_shots"]
-        missing = set(result["missing_batches"])
-        stop = -(-result["counts"].get("committed_shots", 0) // batch_size) + len(missing)
-        if stop > len(self.batches) or not missing <= set(range(stop - 1)):
-            return None
-        indices = [index for index in range(stop) if index not in missing]
-        digest = combine_digests(self.batches[index].digest for index in indices)
-        return frozenset(indices) if digest == result["outcome_digest"] else None
+    def find_batches(self, outcome_digest: str | None, shot_count: int) -> frozenset[int] | None:
+        """Return the indices of the batches that `outcome_digest` covers, or None if none match."""
+        if outcome_digest is None or not self.batches:
+            return None if outcome_digest else frozenset()
+        digests = [batch.digest for batch in self.batches]
+        size = -(-shot_count // self.batches[0].counts["committed_shots"])
+        for indices in itertools.islice(_iterate_subsets(len(digests), size), _MAX_CANDIDATE_COUNT):
+            if combine_digests([digests[index] for index in indices]) == outcome_digest:
+                return frozenset(indices)
+        return None
 
     def has_subset(self, shot_count: int, error_count: int) -> bool:
         """Return whether some of the batches add up to `shot_count` and `error_count`."""
@@ -184,6 +176,13 @@ class ExpectedResults(msgspec.Struct, dict=True):
             for name, count in (self.batches or [])[index].counts.items():
                 counts[name] = counts.get(name, 0) + count
         return {name: count for name, count in counts.items() if count}
+
+
+def _iterate_subsets(count: int, size: int) -> Iterator[list[int]]:
+    """Yield the subsets of `range(count)` with `size` members, those nearest to a prefix first."""
+    for stop in range(size, count + 1):
+        for gaps in itertools.combinations(reversed(range(stop - 1)), stop - size):
+            yield [index for index in range(stop) if index not in gaps]
 
 
 def extract_counts(result: Mapping[str, Any]) -> dict[str, int]:
@@ -249,7 +248,7 @@ def _run_estimate(
         runs.append(estimator.execute_run(compiled.stream_key, index))
         is_finished, _, document = decide_estimate(runs, inputs)
         documents.append(document)
-        if is_finished or (options and len(runs) == _ESTIMATED_RUN_COUNTS.stop):
+        if is_finished:
             break
     return documents
 
@@ -275,31 +274,22 @@ def compute_expected_results(
         is_complete=batch_count * compiled.batch_size >= configuration.shots,
         estimates=estimates,
         is_estimated=configuration.estimate is not None,
-        seed=configuration.seed,
     )
 
 
-def _compute_catalog_expected_results(name: str, **overrides: object) -> ExpectedResults:
+def _compute_catalog_expected_results(name: str) -> ExpectedResults:
     submission = build_submission("expected_results", [name])
-    configuration = Configuration.model_validate(submission["configurations"][0] | overrides)
+    configuration = Configuration.model_validate(submission["configurations"][0])
     [circuit_text] = submission["circuits"].values()
     batch_count = -(-configuration.shots // submission["configurations"][0]["batch_size"])
     return compute_expected_results(configuration, circuit_text, batch_count, with_estimate=True)
 
 
 def load_expected_results_by_name(path: Path) -> dict[str, ExpectedResults]:
-    """Return each configuration's expected results from `path`, computing it if it is missing.
-
-    This also sets the seed of `estimated`, so it must precede a submission of that configuration.
-    """
+    """Return each configuration's expected results from `path`, computing it if it is missing."""
     if not path.exists():
-        names = _CATALOG.keys() - {"estimated"}
-        results = {name: _compute_catalog_expected_results(name) for name in sorted(names)}
-        for seed in itertools.count():
-            results["estimated"] = _compute_catalog_expected_results("estimated", seed=seed)
-            if len(results["estimated"].estimates) in _ESTIMATED_RUN_COUNTS:
-                break
-        path.write_bytes(msgspec.json.encode(results))
-    results = msgspec.json.decode(path.read_bytes(), type=dict[str, ExpectedResults])
-    _CATALOG["estimated"]["seed"] = results["estimated"].seed
-    return results
+        expected_results_by_name = {
+            name: _compute_catalog_expected_results(name) for name in _CATALOG
+        }
+        path.write_bytes(msgspec.json.encode(expected_results_by_name))
+    return msgspec.json.decode(path.read_bytes(), type=dict[str, ExpectedResults])

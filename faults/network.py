@@ -55,10 +55,6 @@ class Network:
 
     def add_machine(self) -> str:
         """Create a namespace, and return its address."""
-        with self._lock:
-            return self._create_namespace()
-
-    def _create_namespace(self) -> str:
         number = len(self._holders) + 1
         address = f"{_SUBNET}.{number}"
         command = [*ISOLATION_COMMAND, "sh", "-c", "echo; exec cat"]

@@ -12,7 +12,7 @@ import msgspec
 
 from faults.checker import Violation, check_history
 from faults.deployment import Deployment
-from faults.expected_results import TOP_UP_NAMES, ExpectedResults
+from faults.expected_results import ExpectedResults
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
 from faults.network import Network
@@ -28,12 +28,7 @@ _PRELOAD_DIRECTORY = Path(__file__).with_name("preload")
 
 
 class Report(msgspec.Struct):
-    """The outcome of a run.
-
-    Attributes:
-        partial_result_count: the results with some but not all batches.
-        coverage: the number of sweeps that showed each feature of `_list_features`.
-    """
+    """The outcome of a run. `partial_result_count` counts those with some but not all batches."""
 
     duration_s: float
     fault_counts: dict[str, int]
@@ -41,25 +36,10 @@ class Report(msgspec.Struct):
     reply_count: int
     sweep_count: int
     partial_result_count: int
-    coverage: dict[str, int]
+    reused_result_count: int
+    estimate_count: int
     durations_s: dict[str, list[float]]
     violations: list[Violation]
-
-
-def _list_features(replies: Sequence[Call]) -> Iterator[tuple[str, str]]:
-    """Yield (feature, sweep key) for each result that shows one. Faults can make them rare."""
-    names = {call.key: call.argument for call in replies if call.operation == "submit"}
-    for call in (call for call in replies if call.operation == "results" and call.key in names):
-        has_shared_timeline = not set(TOP_UP_NAMES).isdisjoint(names[call.key])
-        for name, row in zip(names[call.key], call.reply, strict=False):
-            features = {
-                "reuse": row["reused_shots"],
-                "an estimate": row["estimate"] and row["estimate"]["run_count"],
-                "a shared timeline": has_shared_timeline and row["counts"],
-                "a cancelled shared timeline": has_shared_timeline and row["state"] == "cancelled",
-                "a top-up": name == TOP_UP_NAMES[-1] and row["reused_shots"],
-            }
-            yield from ((feature, call.key) for feature, is_shown in features.items() if is_shown)
 
 
 def build_report(
@@ -80,7 +60,8 @@ def build_report(
         request_count=len(calls),
         reply_count=len(replies),
         sweep_count=len({call.key for call in replies if call.operation == "submit"}),
-        coverage=Counter(feature for feature, _ in set(_list_features(replies))),
+        reused_result_count=sum(bool(row["reused_shots"]) for row in results),
+        estimate_count=sum(bool(r["estimate"] and r["estimate"]["run_count"]) for r in results),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
         durations_s=durations_s,
         violations=check_history(events, expected_results_by_name),

@@ -31,7 +31,7 @@ from faults.scenario_steps import (
     save_disks,
 )
 from faults.session import Session, open_http_client
-from faults.worker_scenarios import add_worker_churn, add_worker_faults, inject_worker_faults
+from faults.worker_scenarios import add_worker_faults, inject_worker_faults
 from faults.workload import wait_until
 from qpunet.replication.etcd.binary import find_etcd
 from qpunet.replication.storage import StorageSettings
@@ -360,8 +360,6 @@ def disable_host_computing(deployment: Deployment) -> None:
 
 
 _inject_all_faults = partial(add_worker_faults, inject_random_faults)
-_inject_churn = partial(add_worker_churn, inject_random_faults)
-_restart_during_churn = partial(add_worker_churn, restart_with_old_disk)
 
 
 @dataclass(frozen=True)
@@ -390,12 +388,6 @@ CAMPAIGN_SCENARIOS = {
     ),
     "workers-3": Scenario(_inject_all_faults, 3, prepare=disable_host_computing, has_sharing=True),
     "workers-mixed-5": Scenario(_inject_all_faults, 5, has_sharing=True),
-    "churn-3": Scenario(_inject_churn, 3, False, disable_host_computing, has_sharing=True),
-    "churn-5": Scenario(_inject_churn, 5, False, disable_host_computing, has_sharing=True),
-    "churn-network-3": Scenario(_inject_churn, 3, True, disable_host_computing, has_sharing=True),
-    "churn-network-5": Scenario(_inject_churn, 5, True, disable_host_computing, has_sharing=True),
-    "churn-mixed-3": Scenario(_inject_churn, 3, has_sharing=True),
-    "churn-cold-start": Scenario(_restart_during_churn, 3, has_sharing=True),
     "wiped-5": Scenario(wipe_every_minority, 5),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
     "network-5": Scenario(inject_random_faults, 5, has_network=True, has_sharing=True),

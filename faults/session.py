@@ -17,7 +17,6 @@ _RESULT_KEYS = (
     "state",
     "reason",
     "outcome_digest",
-    "missing_batches",
     "min_pair_fidelity",
     "mean_pair_fidelity",
     "reused_shots",

@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from faults.deployment import Deployment, kill_processes, list_process_tree
-from faults.workload import LivenessError, wait_until
+from faults.workload import wait_until
 from qpunet import Client
 
 _FILE_LIFETIME = "1000d"
@@ -45,27 +45,19 @@ class Worker:
 
 
 class WorkerPool:
-    """Workers that share one cache directory. Each has its own worker file.
+    """Workers that share one cache directory. Each has its own worker file."""
 
-    Attributes:
-        client: an administrator's. It retries during a cold start, because it has reached a host
-            before. A new client would conclude after 5 s that the cluster is stopped.
-    """
-
-    _indices = itertools.count()
-    """Numbers the files of all pools, since a deployment may have several."""
-
-    def __init__(self, deployment: Deployment, client: Client) -> None:
+    def __init__(self, deployment: Deployment) -> None:
         self.workers: list[Worker] = []
-        self.client = client
         self._deployment = deployment
-        self.cache_directory = deployment.directory / "workers" / "cache"
+        self._indices = itertools.count()
 
     def add_worker(self) -> None:
         """Start a worker on a new machine, without waiting for it."""
         deployment = self._deployment
         worker_file = deployment.directory / f"worker-{next(self._indices)}.toml"
-        self.client.create_worker_file(worker_file, expires=_FILE_LIFETIME)
+        with Client(deployment.settings) as client:
+            client.create_worker_file(worker_file, expires=_FILE_LIFETIME)
         address = deployment.network.add_machine() if deployment.network else ""
         self.workers.append(self._start_process(worker_file, address, {}))
 
@@ -92,8 +84,6 @@ class WorkerPool:
         counts: dict[Worker, int] = {}
 
         def poll_leases() -> bool:
-            if all(worker.process.poll() is not None for worker in self.workers):
-                raise LivenessError(f"the worker of {self.workers[0].log_file} has exited")
             counts.update(self.read_lease_counts())
             return any(counts.values())
 
@@ -106,7 +96,7 @@ class WorkerPool:
         deployment = self._deployment
         command = deployment.network.get_command_prefix(address) if deployment.network else []
         command += [sys.executable, "-m", "qpunet", "worker", str(worker_file), "--cores", "1"]
-        command += ["--cache-dir", str(self.cache_directory)]
+        command += ["--cache-dir", str(deployment.directory / "workers" / "cache")]
         log_file = deployment.directory / f"worker-{next(self._indices)}.log"
         with log_file.open("wb") as log:
             variables = {**os.environ, **deployment.environment, **environment}

@@ -2,9 +2,9 @@
 
 import contextlib
 import json
-import shutil
+import random
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from itertools import takewhile
@@ -35,13 +35,8 @@ WORKER_ACTIONS = (
 )
 """Each is followed by "worker" in the history. `expire` is a pause that outlasts the session."""
 
-_CHURN_ACTIONS = (
-    *("kill", "terminate", "pause", "slow", "expire", "kill children of"),
-    *("revoke", "duplicate", "empty cache of"),
-)
 _NETWORK_ACTIONS = (*(f"cut {direction}" for direction in DIRECTIONS), "lose packets of")
 _WORKER_COUNT = 2
-_CHURN_WORKER_COUNT = 4
 _REFUSED_EXIT_CODE = 3
 
 
@@ -66,7 +61,8 @@ def _revoke_worker(run: Run, pool: WorkerPool, worker: Worker) -> None:
     wait_until(lambda: _is_token_accepted(run, worker, "/v1/worker"), "no host admits a worker")
     if _is_token_accepted(run, worker, "/v1/sweeps"):
         run.history.add_note("violation", "credential", f"{worker.worker_file} lists sweeps")
-    pool.client.revoke_worker_file(read_worker_file(worker.worker_file).id)
+    with Client(run.deployment.settings) as client:
+        client.revoke_worker_file(read_worker_file(worker.worker_file).id)
     if _is_token_accepted(run, worker, "/v1/worker"):
         run.history.add_note("violation", "credential", f"{worker.worker_file} is not revoked")
         return
@@ -88,16 +84,15 @@ def _stop_workers(run: Run, pool: WorkerPool, workers: Sequence[Worker], is_kill
     wait_until(lambda: all(map(has_exited, processes)), "a process outlives its worker")
 
 
-@contextlib.contextmanager
-def _run_faulty_copy(pool: WorkerPool, worker: Worker, action: str) -> Iterator[None]:
-    """The block starts once the copy has sent faulty reports. A duplicate has the worker's name."""
+def _run_faulty_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) -> None:
+    """The sweeps must end while the copy is connected. A duplicate also has the worker's name."""
     name = {NAME_VARIABLE: worker.name} if action == "duplicate" else {}
     with pool.run_copy(worker, {FAULT_VARIABLE: action} | name) as copy:
         wait_until(
             lambda: copy.log_file.read_text().count(LOG_MARKER) > 1,
             f"the worker of {copy.log_file} gets no work",
         )
-        yield
+        run.workload.wait_for_open_sweeps()
 
 
 def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractContextManager[None]:
@@ -109,25 +104,20 @@ def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractCon
     return run.deployment.network.drop_packets(links, percent)
 
 
-def _inject_fault(run: Run, pool: WorkerPool, action: str, duration_s: float) -> None:
+def _inject_fault(run: Run, pool: WorkerPool, action: str, generator: random.Random) -> None:
     worker, injector = pool.find_busy_worker(), run.injector
-    processes = worker.list_processes()
-
-    def wait_for_progress() -> None:
-        """If `pool` has another worker, that one must end the sweeps during the fault."""
-        if len(pool.workers) > 1:
-            run.workload.wait_for_open_sweeps()
+    processes, duration_s = worker.list_processes(), generator.uniform(0.5, 5)
 
     def wait_for_expiry() -> None:
         wait_until(lambda: worker not in pool.read_lease_counts(), "a session does not expire")
-        wait_for_progress()
+        run.workload.wait_for_open_sweeps()
 
     if action in ("pause", "slow"):
         with injector.disturb_processes(action, "worker", processes):
             time.sleep(duration_s)
     elif action in ("kill children of", "pause children of"):
         with injector.disturb_processes(action.split()[0], "children of worker", processes[1:]):
-            wait_for_progress()
+            run.workload.wait_for_open_sweeps()
     else:
         with injector.record_fault(f"{action} worker", worker.name):
             if action == "expire":
@@ -139,58 +129,30 @@ def _inject_fault(run: Run, pool: WorkerPool, action: str, duration_s: float) ->
             elif action == "revoke":
                 _revoke_worker(run, pool, worker)
             elif action in REPORT_FAULTS:
-                with _run_faulty_copy(pool, worker, action):
-                    wait_for_progress()
-            elif action == "empty cache of":
-                for directory in pool.cache_directory.iterdir():
-                    shutil.rmtree(directory, ignore_errors=True)
+                _run_faulty_copy(run, pool, worker, action)
             else:
                 workers = list(pool.workers) if action == "kill every" else [worker]
                 _stop_workers(run, pool, workers, is_killed=action != "terminate")
 
 
-def inject_worker_faults(
-    run: Run, actions: Iterable[str] = WORKER_ACTIONS, worker_count: int = _WORKER_COUNT
-) -> None:
+def inject_worker_faults(run: Run, actions: Iterable[str] = WORKER_ACTIONS) -> None:
     """Start workers, and apply each of `actions` to one that has a lease. No other may exit."""
-    generator = run.create_generator("worker durations")
-    with Client(run.deployment.settings) as client:
-        pool = WorkerPool(run.deployment, client)
-        for _ in range(worker_count):
-            pool.add_worker()
-        for action in actions:
-            _inject_fault(run, pool, action, generator.uniform(0.5, 5))
-            for worker in list(pool.workers):
-                exit_code = worker.process.poll()
-                if not run.require(exit_code is None, f"{worker.log_file}: exit code {exit_code}"):
-                    pool.restart_worker(worker)
-
-
-def _disturb_pools(
-    disturb_hosts: Callable[[Run], None],
-    run: Run,
-    kinds: Sequence[str],
-    pool_sizes: Mapping[str, int],
-) -> None:
-    """Each pool has one fault at a time. Its name in `pool_sizes` seeds their order."""
-    with ThreadPoolExecutor(1 + len(pool_sizes)) as executor:
-        futures = [host_faults := executor.submit(disturb_hosts, run)]
-        for name, worker_count in pool_sizes.items():
-            actions = cycle_shuffled(run.create_generator(name), kinds)
-            actions = takewhile(lambda _: not host_faults.done(), actions)
-            futures.append(executor.submit(inject_worker_faults, run, actions, worker_count))
-    for future in futures:
-        future.result()
+    pool, generator = WorkerPool(run.deployment), run.create_generator("worker durations")
+    for _ in range(_WORKER_COUNT):
+        pool.add_worker()
+    for action in actions:
+        _inject_fault(run, pool, action, generator)
+        for worker in list(pool.workers):
+            exit_code = worker.process.poll()
+            if not run.require(exit_code is None, f"{worker.log_file}: exit code {exit_code}"):
+                pool.restart_worker(worker)
 
 
 def add_worker_faults(disturb_hosts: Callable[[Run], None], run: Run) -> None:
-    """While `disturb_hosts` runs, one of two workers fails, and the other must end the sweeps."""
+    """Inject random faults of workers for as long as `disturb_hosts` runs."""
     kinds = WORKER_ACTIONS + (_NETWORK_ACTIONS * 2 if run.deployment.network else ())
-    _disturb_pools(disturb_hosts, run, kinds, {"workers": _WORKER_COUNT})
-
-
-def add_worker_churn(disturb_hosts: Callable[[Run], None], run: Run) -> None:
-    """While `disturb_hosts` runs, every worker fails again as soon as it has a lease."""
-    kinds = _CHURN_ACTIONS + (_NETWORK_ACTIONS if run.deployment.network else ())
-    pool_sizes = {f"worker {index}": 1 for index in range(_CHURN_WORKER_COUNT)}
-    _disturb_pools(disturb_hosts, run, kinds, pool_sizes)
+    actions = cycle_shuffled(run.create_generator("workers"), kinds)
+    with ThreadPoolExecutor(1) as executor:
+        host_faults = executor.submit(disturb_hosts, run)
+        inject_worker_faults(run, takewhile(lambda _: not host_faults.done(), actions))
+        host_faults.result()

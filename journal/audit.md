@@ -95,68 +95,3 @@ with their results.
 As `nobody`, with an empty home, Python 3.11, no etcd and no extras, at 11cbd50: `make run`, the README's study, the
 tutorial and the Python API page ran. In new environments outside the checkout, `pip install` of a wheel and of a
 `git+file://` URL each gave working `plan`, `run`, `estimate` and `report` commands, and the wheel served the dashboard.
-
-## Before the audit of 0.3.0
-
-[Fault coverage](fault-coverage.md) lists the promises again. The checks of installation and examples were repeated at 54ad9c7 and just before.
-
-- As `nobody` on Debian 12's Python 3.11.2, `make run` and the README's study ran. But 25 tests of stored data could not
-  extract their archives, because `tarfile` has its `filter` argument only from 3.11.4.
-- A wheel and a `git+file://` URL each gave working commands, a dashboard and a worker, whose digests equalled a local run's.
-- The documented examples of both earlier releases ran unchanged.
-- Eight class names in `src/` were used twice, one function was unused, and one module re-exported another's names.
-- On two cores that other work shared, the tests of outages, relays and the tutorial passed in 19 minutes. The tutorial
-  took 523 s of its 900 s timeout, much of that in `solve`.
-
-# Audit of 0.3.0
-
-A model that wrote none of the product's code did this audit. It compared the brief and the docs with the checker, and added four
-promises to [fault coverage](fault-coverage.md). The largest gap is the replacement of refuted results, which has tests with real
-workers but no recorded history under host faults. [Fault testing](../docs/fault-testing.md#results) has the figures.
-
-## Violations
-
-The campaign ran once, at c54622a, with load averages of 80 to 110 on 32 cores. It had 279 sweeps with an estimate, 694 with reuse,
-222 with a shared timeline, 53 with a cancelled one and 82 with a top-up.
-
-- **`workers-network-3` missed `liveness`, and nothing was changed for it.** One worker was cut off. The other had one core for four
-  users, while the hosts failed in turn, and did not end an estimate of 25 runs within 120 s. About 20 were committed by then, and never more than
-  15 s apart. The likely cause is too little CPU time, but the run did not record the worker's. To test that, the scenario ran again at load averages
-  of 35 to 50: the estimate took 107 s from its submission, where 24 runs had taken 138 s. So load matters, and the scenario has little
-  slack even with less of it.
-- **`churn-cold-start` was itself wrong.** It administered worker files with a new client while it had killed every host. A client that has never
-  reached a host gives up after 5 s, as documented, and the harness reported a `client_error`. Each worker pool now keeps one client.
-  Another model checked that change, and the scenario then had 20 faults and no violation.
-- **A separate run of `worker-faults` at 6ab2720 reported that a paused worker's session did not expire.** The worker's log showed that it was running.
-  The shell that had started the harness with `nohup` exited 3 s into the pause, and Linux sends SIGCONT to a newly orphaned process group with a
-  stopped member. A small program reproduced that. Start the harness with `setsid` if it is to outlive its shell.
-
-A violation ends its scenario, so these runs lack the final reads. Their histories up to then broke no other rule.
-
-## The seed of the workload's estimate
-
-Commit f3e4a4e [changed this seed](worker-fault-testing.md#a-workload-whose-size-was-random) after a fault test had failed, because the
-estimate needed 80 runs instead of 23. A noisier estimator would have the same effect, so the runs were compared.
-
-| Commit | Runs measured | Mean rate | Relative deviation of a run | CPU seconds a run | Runs needed with seed 0 |
-|---|--:|--:|--:|--:|--:|
-| 70e37eb | 600 | 0.00900 | 5.5% | 0.64 | 23 |
-| 5747580 | 300 | 0.00897 | 5.6% | | 80 |
-| 6ab2720 | 600 | 0.00896 | 5.6% | 0.65 | 19 |
-
-The variances of the first and last do not differ (Brown-Forsythe, p = 0.48). Of 10,000 resampled sequences, 0.4% needed 80 runs or more at
-70e37eb, and 0.5% at 5747580. So it was a rare draw, and no regression.
-
-The test is as strict: no rule or limit changed, and the chosen seed 3 needs 25 runs. With that seed, `estimated` no longer shares batches with
-`gate`. `random-3` therefore also ran with seed 0, and had 146 faults and no violation. The search for a seed has no bound, so a much noisier estimator
-would make the harness hang instead of failing.
-
-## Installation, examples and stored data
-
-These passed at 6ab2720:
-
-- As `nobody` with an empty home: `make run`, the README's study, and `make test` on the tests of stored data and sweeps.
-- A wheel and a `git+file://` URL, each with the dashboard's page and a worker whose digests equalled a local run's.
-- The documented one-machine examples of 21da57e and e535cc0. Of the reference sweep, one configuration was planned.
-- A new three-host data directory, backup and `results.json` from each of those releases. All 3,876 and 3,452 values of their results were unchanged.
-- The simulation found its 12 default planted bugs, the last at seed 2,864.

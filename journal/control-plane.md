@@ -44,28 +44,7 @@ The target is missed. In one process, dropping the reuse row and its look-up too
   machine with two uncommitted plans a slot runs batches instead. From 60 to 210 s that gave 297 to 303 batches a second,
   of a possible 303. The next minute fell to 220, with reads of up to 2.8 s, while the leader got only half a core.
 
-## On idle machines
+## Not tried
 
-These runs used virtual machines of 8 or 12 cores that did nothing else. Each figure is from the last period of a run.
-
-| Machine and change | Commits a second | Leader, cores | Followers | Reads p99, s |
-|---|--:|--:|--:|--:|
-| Zen 5, four runs on two machines | 5,157 to 5,251 | 0.86 to 0.90 | 0.67 to 0.71 | 0.21 to 0.45 |
-| The first of those, with no worker on the leader (`--without-leader`) | 5,095 | 0.70 | 0.85 | 0.23 |
-| A slower machine that was started together with the second | 2,964 | 0.84 | 0.65 | 1.2 |
-| Zen 3, four runs on two machines | 2,421 to 4,094 | 0.77 to 0.86 | 0.62 to 0.66 | 0.64 to 1.05 |
-
-So the rate is met on the faster machines, with no change to the commit path, and missed on the others. The leader's
-profile is flat: applying results is 16% of its Python time, its own workers 10%, scheduling 8% and decoding entries 7%.
-
-Keeping workers off the leader only moves the load to the followers, so hosts have no such rule. Two other ideas were not
-built. Summing a lease's batches gains nothing when a lease is one batch of ten configurations. Uploading a decoder model
-only when a second machine needs it would lose the model with its worker, and it cannot be rebuilt bit for bit.
-
-## Clients behind workers' handshakes
-
-After the leader was killed, the benchmark saw no new commit for 6.6 to 11 s, although one run's log had a new term
-after 0.9 s. The guess was that clients wait in the queue of TLS handshakes with 330 workers. A separate queue changed
-nothing, because the benchmark's client knew only the dead host. With that corrected, the pauses on the Zen 3 machines were
-7.9, 7.8, 7.1 and 4.4 s with one queue, and 5.5, 4.7 and 4.2 s with two. Those machines were overloaded, and showed
-2 to 4.6 s without a fault. Workers mark their handshakes with an ALPN name, which the listener reads before any cryptography.
+Keeping workers off the leader, summing a lease's batches before they commit, and uploading a decoder model only once a
+second machine needs it.

@@ -46,24 +46,6 @@ milliseconds a shot in qpunet (and with the library alone), then qpunet's errors
 The connected rows of [[144,12,12]] are from a busy Xeon, where `auto` takes 11 ms. There, with noise at
 which most shots fail, `auto` takes 1.3, 13 and 1.2 ms on the first three circuits.
 
-## Low noise
-
-The table has the errors of `auto` in 1,000,000 shots at noise 0.0005, cut over three QPUs. In brackets are those that Tesseract
-avoids, estimated from up to 20 of them
-(`python -m benchmarks.decoding.error_floor rates --noise 0.0005 --shots 1000000 --checks 20 --qpus 3 --seed 2`).
-
-| Circuit | Decoder | Distances | Errors |
-|---|---|---|---|
-| Transversal CNOT | `bp-ensemble` | 5, 7, 9 | 93 (28), 4 (2), 1 (1) |
-| Color code | `bp-ensemble` | 5, 7, 9, 13 | 196 (0), 18 (5), 0, 0 |
-| Bicycle codes | `bp-ensemble` | 6, 10, 12 | 69 (31), 1 (0), 0 |
-| Surface code, Y noise | `bp-ensemble` | 3, 5, 7 | 1,038 (0), 39 (4), 2 (1) |
-| Lattice surgery | `matching` | 3, 5, 7 | 2,874 (862), 228 (148), 12 (10) |
-| Honeycomb code | `matching` | 3, 4, 6 | 433 (238), 41 (25), 0 |
-
-With `faults` instead of `rates`, the benchmark decodes every single fault and random pairs of nearby faults. In these families,
-cut and uncut, `bp-ensemble` corrects all that Tesseract corrects. So does `matching`, except for pairs below distance 5.
-
 ## Model and readout
 
 `python -m benchmarks.decoding.readout`, on one core of a busy Xeon (Emerald Rapids). The circuit is a

@@ -124,26 +124,9 @@ remain expensive: one run of distance 15 beside 25 was 70 times the rate, and th
 | `sampled --seed 5101 --indices 1:60:5 --seconds 20` | All with errors agree. |
 | `reference --indices 7:300:37` | 70, 126, 195, 168, 54, 101, 338 and 291 core-seconds |
 
-## Hidden codes of distance 31 and more
-
-Planted paths end at 63 faults, and their moves reach only part of a distance-31 surface code. A larger repetition code with ideal readout
-hid nothing, because saturation gives it as high a start scale. A distance-101 repetition memory with 4 or 6 noisy rounds (noise 0.05) did:
-
-| Hidden code, and its rate | Before | With distance classes |
-|---|---|---|
-| Repetition code 65, exactly 2.26e-12 | Runs of 2e-15 to 7e-15, with no check that could notice | 1.83e-12 (1.41 to 2.36), 28 runs |
-| Surface code 31, 3.3e-12 alone, plus about 0.5e-12 of the other code | Splitting gave about 0.5e-12, and the moves' gain still grew at the last limit. Unfinished after 600 s. | 3.84e-12 (3.29 to 4.48), 12 runs, 222 s |
-
-Each fault gets the length of the shortest logical path through it. The faults up to some length are a *class*, which has its own ladder if it first
-fails at higher noise than the next larger class. That ladder keeps all faults, but only those of the class flip bits, so its shots and waits need
-no correction. A shot counts in the smallest class that it fails, which keeps the sum unbiased.
-
-A ladder for each independent component was the earlier idea. It would not help once one fault joins the codes, and lengths do. Below 37, only
-a gap between lengths starts a class, so that hook errors add no ladder. Joined codes of distances 13 and 31 therefore still depend on planted paths.
-Four reference configurations have no class, and measuring their lengths takes 0.2 to 0.3 s.
-
 ## Not built
 
+- A ladder for each independent component would not help once one fault joins them. It is the only option so far for a hidden code of distance 31 or more.
 - Raising each fault by how far it carries a path would boost all modes alike. One irrelevant long jump would then dominate the start and hide the main mode.
 - The analytic prediction is a weak check. It was 23,000 times the exact rate for a distance-5 code at 7e-15, so only an estimate below a hundredth of its
   square is a conflict.

@@ -15,8 +15,7 @@ Batches commit in any order, and a result shows sums, not its batches.
 | Compare final results only | Misses a count that is wrong for a while, and every stale read. |
 | Read `/batches` before and after, and bound the sums | Two more requests a read, and only an interval while commits continue. |
 | Get each batch's counts from a fault-free cluster, as differences of prefixes | Quadratic work, and a defect of the cluster would be in the truth too. |
-| 12 batches, computed in one process; tabulate the digest of all 4,096 subsets | `outcome_digest` names the exact set, so every sum has one right value, and P4 is set inclusion in real-time order. With 62 batches the search had to stop early, and reported false violations. |
-| The result lists its `missing_batches`, and the checker hashes that one subset | Chosen. It is as strict, takes linear time, and also checks the list. |
+| 12 batches, computed in one process; tabulate the digest of all 4,096 subsets | Chosen. `outcome_digest` names the exact set, so every sum has one right value, and P4 is set inclusion in real-time order. |
 
 The truth takes 4 s. It shares the compiler and the kernels with the product, which `tests/physics` checks
 against Stim. A comment in the circuit changes its digest but not its streams, so each sweep uploads a new

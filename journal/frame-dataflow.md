@@ -1,7 +1,5 @@
 # Frame programs as bit-level dataflow
 
-This entry describes engine versions 1 to 3. [frame-parts.md](frame-parts.md) continues it.
-
 ## Problem
 
 Merging each CX layer per directed QPU pair leaves about 61,000 messages a reference batch on 64 QPUs.

@@ -33,9 +33,3 @@ new user cannot join a cluster that is ending. A list of process IDs would need 
 
 `run` cancels an interrupted sweep only if it came from the same sweep file and no command waits for it. Cancelling
 every other sweep of the directory would also end those that someone submitted there on purpose, so they are named.
-
-## A slow host is not a stopped one
-
-`drain`, `leave`, `backup` and `recover` polled the local hosts once, for 2 s, and otherwise said that none was running. A busy
-machine exceeded that. A longer poll alone would make every command wait for a paused host. Each host is now asked until it
-answers or fails at once, as a closed port does. The 2 s begin with the first answer, and after 60 s without one the error names the slow hosts.

@@ -10,7 +10,8 @@ a sweep of 5.9 s was unfinished after 60 s beside one `bposd` configuration, who
 
 An executor has one ordered *session* with a host, and sends changes, not its state. The host's gateway expands the
 leader's assignments from its replica, checks results, and sends the leader one update for all sessions. After any failed
-call it sends its whole state, which keeps the old design's one recovery path. At first a lease died with its session; see [Leases across hosts](#leases-across-hosts).
+call it sends its whole state, which keeps the old design's one recovery path. A lease dies with its session. Keeping it
+across hosts would need signed leases, to save one lease a core in a rare event; that was not built.
 
 A timeline is known only after planning, so placement uses a guess, the *family*. Members wait for their family's
 compilations unless cores would idle. A late member joins at the others' batch and runs its first batches last, which
@@ -70,20 +71,6 @@ cases never ended, although every simulated test passed.
 | The same, in one run of two | The leader had dropped the result, but a host still cached it, and its failure ended the configuration. | The host drops it too, and only a failure without shared input is final. A failing search thus runs twice. |
 | A stalled machine holds programs without a lease (5 of 60 random simulations) | The remaining batches were too cheap to copy the programs. | The machine loses its programs once all its leases stall (0 of 60). |
 
-Two gaps were closed later: [unusable plans with shots](refuted-results.md) and [endless compilations](stragglers.md#slow-machines).
-
-## Leases across hosts
-
-When one of three hosts died, a third of the workers dropped their leases. A one-core worker holds up to two leases of
-about 25 CPU seconds each.
-
-| Option | Verdict |
-|---|---|
-| Ask the leader whether the worker had the lease | Not built. The leader may be the host that died. |
-| Keep the batches running, and match them to new leases | Not built. New leases have other members and indices, or go to other machines. |
-| A ticket in each lease, signed with a key of the worker file that only hosts have | Chosen. |
-
-A ticket also has a hash of each member's input, so a result cannot count for a plan that has since been replaced. The
-new host passes the lease to the leader as it does after an election. All of the worker's part is a channel that outlasts
-its sessions, so the executor is unchanged. A lost host also no longer counts as hundreds of departures in the
-estimate of the workers' lifetime, which would have shrunk their groups.
+A worker that commits a truncated plan *and* batches still fails the configuration once another machine needs the plan.
+Avoiding that needs a ledger entry that replaces a plan with one of equal digests. Compilations that overrun are not
+repeated, because the first machine would lose its claim on programs that it has nearly finished.

@@ -132,9 +132,6 @@ triples the work on a pool. The first version took 150 us a shot, against 90 for
 the reference circuit on 48 QPUs at T2 = 60 s, on a busy 2.1 GHz Xeon with AVX-512: the best and the median of 20 to
 60 alternations.
 
-At borrow depths 0 to 3, a distance-31 baseline plan on 48 QPUs takes 10.2, 9.8, 9.5 and 9.4 simulated seconds
-(`python -m benchmarks.throughput.schedule --cases 48 --borrow-depths 0 1 2 3`).
-
 ## Blocks
 
 Connected local operations share one clock. T2 = 20 s, depth 3:
@@ -222,28 +219,3 @@ Depth 1 is no cheaper there (90 us), because only the default depth is unrolled.
 
 The aim for the reference circuit was 30 us, which is this design's floor on the Xeon. Not tried: blocks that take in every
 operation with slack, which might save a tenth, and 16-bit draws from tables, which AVX2 cannot look up.
-
-# A further attempt, with engine version 4
-
-The aim was a third less time, and the result is 5 to 9%. No time or error of a shot changed. The method of comparison is that of
-[frame-parts.md](frame-parts.md#problem).
-
-A link node spends 96% of its time in kernels. With AVX-512, the default reference plan divided that into pools 26%, draws 22%, inputs 19%, the loop over steps 11%,
-waiting errors 11% and the sums of attempts 7%. Forcing all clocks and pools into the first-level cache saved only 11%, and a
-program short enough for the second-level cache saved nothing. A request took about 200 cycles for 300 vector operations, of which the core runs two a cycle.
-
-| Variant, us a shot in two comparisons | AVX-512 | AVX2 code | Kept |
-|---|---|---|---|
-| 70e37eb | 75.0, 74.2 | 103, 127 | |
-| Draws converted in blocks, one cache line of sums a link, loops over pools really unrolled | 70.8, 70.9 | 101, 124 | Yes |
-| That, with separate loops for bits and logarithms | 71.2, 71.0 | 98, 114 | Yes |
-| That, with requests in two halves of 32 lanes (`experiments/engine/half_width_requests.patch`) | 74.2, 74.1 | 98, 114 | No |
-
-The wrong guess was that AVX2 lost much to spilled registers, which the halves were meant to avoid. Each of these gained at most 2%:
-no window check after joins, no trace in 16-bit runs, logarithms in 32 lanes, and inserting into a pool from its end.
-With prefetches in the sort of events too, a group of ten went from 132 to 125 us. Distance 99 went from 553 to 489.
-Grids, purification, six communication qubits and 32-bit clocks did not change.
-
-Not built: digits of the attempt count from 16-bit alias tables would save an estimated 15%. They need byte shuffles for each
-processor type, work only for frequent successes, and are ten times less precise. An exact envelope for each step would halve the candidates
-for waiting errors, but each would need a search, for an estimated 1.6 us a member.

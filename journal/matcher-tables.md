@@ -39,7 +39,7 @@ transposition and defect lists add 6 to 7 us to the matcher's 60 to 320.
 | Tables in anonymous huge pages | 0.99 to 1.00 | Rejected: this kernel already maps the file with huge pages |
 | No prefetch of the state in shots that fit the cache | 0.98 to 1.01 | Rejected |
 
-The word scan is `experiments/matcher/word_row_scan.patch` in commit 6fd8c5f, to which it applies. It reads each row
+The word scan is `experiments/matcher/word_row_scan.patch`, which applies to the commit that added it. It reads each row
 once and in order, but must then write every edge to its shot's list and read it again.
 
 Three wrong turns:

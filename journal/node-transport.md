@@ -82,29 +82,3 @@ These did not help, on 8 vCPUs of Zen 4 in alternating runs:
 | `SCHED_BATCH` with time slices of 20 ms | 236 | 234 |
 
 So the guess that nodes lose time by evicting each other's caches was wrong.
-
-## Shared memory
-
-The first section rejected shared memory at 2% of the main job. With faster links, sockets had become a quarter of the QPU nodes'
-time: the kernel zeroes a buffer, and the bytes are copied into it, out of it, and once more to their rows.
-
-A QPU node now computes its messages and records in an *arena*, a memory file of 256 MiB that `/dev/shm` does not limit. Its first
-frame to each peer carries the file's descriptor, and later frames carry offsets. The receiver clears a flag in the arena when its last view of a
-payload is gone, so a release costs no message. Small payloads, other machines, a full arena and a `ulimit -v` or `-f` use the socket as before.
-
-| Default reference plan on 52 QPU nodes, single runs on a loaded Ice Lake Xeon | Sockets | Arena |
-|---|---|---|
-| System time of QPU nodes, us a shot | 11.1 | 2.3 |
-| The same in the first six batches | 26.4 | 10.5 |
-| System time of decoder nodes | 2.7 | 1.6 |
-
-The second column also has the smaller workspace of [engine version 4](frame-parts.md), which affects the second row.
-
-| Decision | Rejected, and why |
-|---|---|
-| The receiver maps the arena | `sendfile` from it, with `SIOCOUTQ` to learn when a page is free, keeps one copy. |
-| One arena for each node | A file for each buffer needs thousands of descriptors and mappings in each decoder. |
-| A closed connection replaces the whole arena | Clearing its flags could overwrite records that a live receiver still decodes. |
-
-[frame-parts.md](frame-parts.md) also corrects the last guess of the previous section in part. Scheduling classes still change nothing, but
-batches that share their wake-ups do cost less.

@@ -1,6 +1,5 @@
 # Less scatter in the planner
 
-`planner-slots.md` later took up the misses below.
 This changes the rungs of `planner-search.md`. Figures are single runs on a loaded machine, and values of the objective
 or of its estimate unless called sampled. Seed 1 of the `random` benchmark served for diagnosis, and seed 52917 only afterwards.
 

@@ -151,100 +151,3 @@ again without a cluster, and are equal. The checker is unchanged. It should firs
 At 491c120, `python -m faults observe` ran against five hosts of 4 cores and three workers of 2: 549 sweeps, 19,106
 replies and no violation. One, two and three hosts lost power and their unsynced writes, and all five did twice. The workers
 lost power twice and were paused for 12 s, and two hosts were cut off from the others.
-
-## A second series
-
-These runs were at 6ab2720, all at once on 342 Zen 5 machines, with kernels for x86-64-v3. With more than 256 machines,
-their network delays the first packet to a new peer, which may have lengthened the failover of the traffic run. An earlier
-traffic run at 18ae90c, among 71 machines, had p99 times of 0.43 s for a submission and 0.31 s for results, against 1.1 and 0.54 s.
-
-**250 workers against 16.** Both now ran the same period, and a shot cost 123 and 121 us. So the mix of configurations is
-not the cause of this gap. Compilation is: it took 14.5% of the 250 workers' time, and 5.0% of the 16's. The workers were idle for
-0.1%. Why the larger pool still compiles so much after 4 minutes was not examined; machines that take on further users'
-families are the first suspect. The leader used 0.58 cores, but its load is far from linear: 996 workers had needed 0.68.
-
-**Slow network and short lives.** With the backlog, at 18ae90c and 300 to 565 s after the start, the three pools of 16 gave:
-
-| Pool | Shots a second a core | Efficiency | Links and decoder, us a shot |
-|---|--:|--:|--:|
-| Stable | 6,057 | 88.8% | 12 and 113 |
-| 80 ms and 1% loss | 5,588 | 87.8% | 12 and 123 |
-| Living 2 minutes | 3,193 | 81.9% | 29 and 201 |
-
-Short-lived workers run a family's first, costliest members, so neither column compares equal work. The final runs gave
-each pool one fixed sweep instead: both bases and five fidelities on 46, 52 and 58 QPUs. It took 209, 227 and 275 s.
-That is 76% for the short lives, although the backlog's efficiency without links had suggested 89%. Nothing was changed
-for that case, and one run of 4 minutes has only about 35 departures.
-
-The power loss of 90% of the workers was not measured again. Its target of 10 s cannot hold for all lost work: each survivor
-inherits nine machines' leases of about 25 CPU seconds or more.
-
-## The reference sweep again
-
-At ad58ba8, with kernels compiled on each Zen 5 machine, the sweep took 149.0 s on 256 cores, and its first commit came after
-6.0 s. Its batches took 33,046 CPU seconds, an efficiency of 86.6%, and the user was charged 34,997. The gain over
-491c120 is mostly cheaper shots: decoding fell from 138 to 77 us, and QPUs from 33 to 16. An efficiency of 90% needs 5.6 s less.
-
-| Seconds | Of a worker's 8 cores: nodes | Compilation | Idle |
-|---|--:|--:|--:|
-| 0 to 10 | 0.8 | 3.9 | 3.0 |
-| 10 to 20 | 7.4 | 0.3 | 0.1 |
-| 20 to 120 | 7.8 | 0.0 | 0.0 |
-| 120 to 140 | 7.2 | 0.5 | 0.1 |
-| 140 to 149 | 4.1 | 0.8 | 2.9 |
-
-`qpunet estimate` then took 228 s for 235 configurations, and was charged 10.3 CPU hours. That is only 64% of the 16.2
-core-hours for which the cluster was held. Those configurations had 897 sampled errors against 950 expected, which is 1.7
-standard deviations low. The smallest of their 235 two-sided Poisson p-values is 0.003.
-
-The table divides each X plus Z rate by that in e535cc0's CSV, and takes the geometric mean over the fidelities.
-
-| Partition, remote gate | 40 QPUs | 46 | 52 | 58 | 64 | All |
-|---|--:|--:|--:|--:|--:|--:|
-| `auto`, `auto` | 0.70 | 0.84 | 0.92 | 0.87 | 1.07 | 0.87 |
-| `auto`, `gate` | 0.73 | 0.79 | 0.92 | 1.08 | 0.90 | 0.88 |
-| `auto`, `state` | 0.16 | 0.83 | 1.00 | 0.80 | 0.90 | 0.63 |
-| `graph`, `auto` | 0.72 | 0.82 | 0.81 | 0.88 | 0.87 | 0.82 |
-| `graph`, `gate` | 0.90 | 0.93 | 0.82 | 0.83 | 0.94 | 0.88 |
-| `graph`, `state` | 1.03 | 1.00 | 0.95 | 0.62 | 0.61 | 0.82 |
-
-`graph` with `state` on 40 QPUs was 10.2 in the previous CSV, so it is repaired. Some regressions at fidelity 0.95 exceed the
-sampling noise: that case has 3,639 errors against 3,105, the default on 64 QPUs 2,550 against 2,306, and `auto` with `gate` there
-3,220 against 2,769. On that network, `graph` with `auto` has 1,974 and beats the default. The default is lowest on 14 of the 25 networks,
-against 18 at e535cc0.
-
-Sixteen batches of eight random configurations were computed again on a Xeon, without a cluster. At ad58ba8, all digests are equal.
-After the planner's ab71669 and dacac46, none is. The sweep was not repeated with those commits. At c54622a, `qpunet plan` predicts
-these multiples of ad58ba8's rates at fidelity 0.95: 1.06, 1.26, 0.94, 0.90 and 0.81 for the default on 40 to 64 QPUs, 0.29 for `graph` with
-`state` on 40, and 0.86 to 1.31 for the others.
-
-## Earlier versions on 8 cores
-
-Three Zen 5 machines ran `benchmarks/throughput/sweeps.py fidelities --max-shots 262144` with each version's source, the same
-libraries and compiled kernels, in different orders. The baseline, e557366, had not finished on any of them after more than 11 minutes,
-when they were stopped. Its progress was not recorded, and the versions after it did not run.
-
-| Version | Machine 1 | Machine 2 | Machine 3 | Errors |
-|---|--:|--:|--:|--:|
-| ad58ba8 | 57.4 s | 47.9 s | 42.2 s | 201 |
-| e535cc0 | | | 82.8 s | 204 |
-| 21da57e | | 90.7 s | 92.3 s | 911 |
-
-## Faults and traffic again
-
-At ad58ba8, `python -m faults observe --seconds 540` repeated the [power losses](#power-losses), and one host also lost its
-replica and etcd data. It recorded 1,438 sweeps and 37,653 replies, with no violation, and all five hosts and three workers ran at the
-end. The protocol's simulation had no violation in seeds 0 to 999,999.
-
-At c54622a, `traffic.load` ran for 99 s on one EPYC machine of 32 cores without AVX-512, after 60 s of warm-up. A small job's median
-of 2.5 s is already near its p99 target of 3 s, so the failover alone does not explain that miss. Users were charged for 81% of the
-cores, but the backlog's batches had 13%, and the users' CPU times ranged from 22 to 275 s. The run is too short to show a steady state or fair shares.
-
-`traffic.reads` ran at c54622a on a shared Xeon of 32 cores, whose load average rose from 4 to 33 meanwhile. Every kind of read missed
-200 ms in every period. It has still not run on an idle machine.
-
-| Median and p99, in ms | Period 1 | Period 2 | Period 3 | Period 4 |
-|---|--:|--:|--:|--:|
-| Progress | 126, 545 | 40, 935 | 98, 2,010 | 341, 1,672 |
-| Results | 194, 608 | 79, 1,276 | 198, 4,567 | 418, 4,305 |
-| Submission | 508, 1,244 | 227, 1,320 | 1,336, 6,500 | 1,820, 4,832 |

@@ -74,11 +74,6 @@ three pairs, for no known reason. 128 hosts were not measured.
 The three seeds above stopped testing their bugs whenever a draw changed. Each is now a scripted test of the state
 machine, which must fail with its bug planted.
 
-## Relays
-
-The leader divides its N followers into groups of 2 sqrt(N). A host that is unresponsive for 0.4 s returns to a direct
-connection. At 128 hosts, replication rounds are at least 71 ms apart, and plans and batches share four records a second.
-
 ## Planted bugs
 
 `python -m faults.simulation bugs` gives the first seed that finds each:
@@ -92,8 +87,6 @@ connection. At 128 hosts, replication rounds are at least 71 ms apart, and plans
 | 1,135 and 2,864 | `leader-ignores-later-term`*, `bare-majority-cold-start` |
 | 8,827 | `snapshot-before-blobs`* |
 | None below 10,000 | `admission-below-head`, `commit-of-earlier-epoch`, `one-round-of-promises` |
-
-Version 0.3.0 gives the same seeds for the twelve bugs of the first five rows. The others were not searched again.
 
 Those marked * show as a lack of progress. The last row is the simulation's limit: a rule that matters only after
 several exactly timed faults can be broken without a violation. `--bug NAME` searches for one of them further.

@@ -23,8 +23,8 @@ host. Clients choose hosts at random, so the usual case has three times the slot
 
 - **Slots** give most of the gain. A long poll leaves its slot while it waits and queues again afterwards, which
   spreads the burst after a commit. A slot ends when the reply starts, so a suspended client holds none.
-- **Pauses** halve what remains. A released read slot stays unused for a multiple of the CPU time spent while it
-  was held, now [only by its own request](read-latency.md). The multiple grows with the queue, so a user with no queue is never slowed.
+- **Pauses** halve what remains. A released read slot stays unused for a multiple of the loop's CPU time while it
+  was held. The multiple grows with the queue, so a user with no queue is never slowed.
 - Writes have 32 slots and no pause, since concurrent ones share a disk sync.
 - A replay's reply is now mapped rather than copied, sent in pieces, and computed at the nodes' priority. These
   three were not measured by themselves.

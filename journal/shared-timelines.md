@@ -73,24 +73,14 @@ were equal alone, in the sweep and with 14 nodes killed.
 
 ## Correlation
 
-`python -m benchmarks.throughput.timeline_correlation` measured surface-code memories with engine 3, to about 0.001:
-
-| Noise | Distance, rounds | Error rate | Correlation within a basis | Between X and Z |
-|---|---|---|---|---|
-| Defaults, circuit noise 0.001 | 3 to 9 | 0.0006 to 0.015 | -0.002 to 0.001 | -0.001 to 0.001 |
-| Only waiting, T1 = T2 = 0.1 s | 3, 1 | 0.15 | 0.058 | 0.036 |
-| Only waiting, T1 = T2 = 1 s | 3, 1 | 0.004 | 0.004 | 0.002 |
-| Only waiting, T1 = T2 = 1 s | 5, 5 | 0.10 | 0.015 | 0.014 |
-| Only waiting, T1 = T2 = 2 s | 9, 9 | 0.064 | 0.004 | 0.006 |
-
-The correlation between two configurations' logical errors was 0.07 to 1.6 times their error rate where
+`docs/physical-model.md` has the figures. The correlation between two configurations' logical errors was 0.07 to 1.6 times their error rate where
 waiting was the only noise, at most 0.058, and was not detectable with default noise. It is positive, so it makes intervals of
 differences conservative and those of sums too narrow, by at most 3% for two configurations in these cases.
 
 ## Not shared, and not gained
 
 - Configurations that differ only in their decoder have equal records, so one QPU run could serve them. That would save 30 us beside
-  decoders that mostly take far longer, and would tie their retries together. It was [built later](utilization.md#one-qpu-run-for-several-decoders).
+  decoders that mostly take far longer, and would tie their retries together. Not built.
 - Sharing local faults between fidelities would make a configuration's shots depend on more than its own key.
 - In a group, a profile of all nodes has decoder kernels at 75%, QPU kernels at 9%, system time at 7% and Python at 5%.
   The QPU nodes' Python is flat: no function has over 2% of their time.

@@ -61,31 +61,3 @@ A first version gave nodes an OOM score adjustment of 900, and counted a SIGKILL
 kernel's OOM counter had risen. When an unrelated program filled the machine, the kernel killed small
 nodes again and again in its place. The adjustment is now 20, and a SIGKILL is a fault only for a node
 that had used half of its memory limit.
-
-## Slow machines
-
-A processor that is twice as slow reports twice the CPU time, so its lease looked like a long batch and was never
-repeated. The leader now keeps each machine's cost relative to the mean of the machines that ran the same configuration.
-
-The table has the mean seconds of 16 runs in the tests' simulation, where a quarter of the machines are twice as slow.
-
-| Rule | 8 x 2 cores, batches of 60 s | 8 x 8, reference jobs | 24 x 1, one lease of 30 s each | 24 x 1, two each |
-|---|--:|--:|--:|--:|
-| No repetition | 428.5 | 179.3 | 249.1 | 277.6 |
-| The old rule | 415.1 | 179.2 | 249.1 | 277.3 |
-| With measured speeds | 419.8 | 177.9 | 249.1 | 277.5 |
-| Busy machines also keep their programs | 433.9 | 177.9 | 246.6 | 267.0 |
-| The fastest idle holder also chooses first (kept) | 411.1 | 177.2 | 245.3 | 257.3 |
-| Equal machines with the same total speed | 465.3 | 175.9 | 244.7 | 260.4 |
-
-Knowing the speeds gained nothing by itself: the repeated batch went to whichever machine was asked first, which was often
-another slow one. With the kept rule, the mixed pool is within 1% of the equal one, or faster. Requiring a gain of 1.2
-instead of 1.5 made no difference.
-
-A compilation that overruns is now repeated like a batch, and the loser is cancelled when the plan commits. Each
-repetition raises the limit fourfold, so that work which is long everywhere wastes a bounded share.
-
-## A spinning agent
-
-A heartbeat to the watchdog would also kill an agent that is paused, or that waits for its disk. The event loop instead
-resets a timer of 30 CPU seconds, whose signal prints the stack and ends the process.

@@ -43,24 +43,8 @@ decompresses but is wrong can still fail a configuration once it has shots.
 
 Twice, hundreds of `wrong_estimate` violations came from expected results that an earlier commit had computed.
 
-## Too few faults of workers
+## Open: a paused leader
 
-Only 30 of a campaign's 1,385 faults hit workers. Most of them last until the open sweeps have ended on the other worker,
-which is their point, so shortening them would have weakened those scenarios. The `churn-*` scenarios were added instead.
-Each of their four workers has its own sequence of faults, which overlap and wait for nothing but a lease. Three such scenarios
-gave 161 faults of workers among 233.
-
-Their second run found that no estimate ran on a machine with one compile thread: the estimation file was written before the
-decoder tables that it reads, and the error counted as transient. No fault was involved. A report now also counts the sweeps
-with estimates, top-ups and cancelled shared timelines, since a run that has none says nothing about them.
-
-Their third run found that a worker exited if its cache was emptied while it ran its known batch.
-
-## A workload whose size was random
-
-New sampled bits took the workload's estimate from 23 runs to 80. That was chance: six seeds need 19 to 52 runs at 70e37eb, and 19 to 80
-afterwards. But three users then needed 170 CPU seconds of one core, within a timeout of 120 s, so `worker-faults` failed
-while runs were committed steadily. A longer timeout would have weakened every scenario, and another fixed seed lasts only until the bits
-change again. The harness now takes the first seed that needs 23 to 28 runs, which is never less work than before.
-
-The slow commits after a paused leader have [their own entry](failover.md).
+In 4 of 11 pauses of the leader's host, the next commit took 5.6 to 7.4 s. The new term began after 1.8 to 1.9 s in each.
+In three of them the paused nodes were found only at 6.6 to 6.9 s, after 1.4 s without an answer, so nothing seems to
+have used them until about 5.2 s. The 5 s timeout of a transfer from the paused host would explain that, but this is untested.

@@ -48,14 +48,6 @@ paused machine would have stopped all others. Waiting saves nothing across machi
 cores. The lock is now an abstract socket, which is local to a machine. With six workers of two processor types on one
 cold cache, the two that were compiling were killed after 30 s, and the other four connected within 2 minutes.
 
-`python -m benchmarks.cluster.shared_home --workers 64 --machines 4` ran on 8 cores, with four separate locks and two
-processor types. All connected after 127 s on an empty cache and after 25 s on a full one, and their results were right.
-The machine's memory limited the count, and no network file system was available.
-
-The systemd unit ran under systemd 252 in a container, with `DynamicUser`. It computed a sweep, restarted after SIGKILL,
-stopped in 0.06 s, and stayed down with code 3 once its file was revoked. The container needs a shared mount at `/run`, or
-the service cannot read its credential.
-
 ## Members of a lease
 
 Members share a timeline only if their batches start together. Waiting for all of them at every batch lets one slow
@@ -82,19 +74,3 @@ A start costs about 8 CPU seconds on this machine: 0.9 for the main process, 1.8
 compiler's imports and examples. Turning the garbage collector off during the fork servers' imports saved 0.9.
 Importing only after `PR_SET_PDEATHSIG` matters more: a worker killed during its start had left both servers running
 until their imports ended.
-
-## A worker of 8 cores
-
-`python -m benchmarks.cluster.one_worker --cores 8`, on idle Zen 5 machines. The figures are the busy part of its cores.
-On the machine of 8 cores, the hosts shared them.
-
-| Workload | 12 cores, 80 ms | 8 cores, longer leases, no delay | The same at 80 ms |
-|---|--:|--:|--:|
-| Batches of 10 ms | 52% | 65% | 62% |
-| Distance 11 | 87% | 86% | 89% |
-| Reference circuit | 98% | 93% | 93% |
-| Estimates | 93% | | |
-| Configurations of 0.1 s | 75% | | |
-
-A lease had at most 64 batches, which 8 cores finish in one round trip. That limit now grows with the cores, and the
-first row went from 223,000 to 317,000 shots a core-second. It no longer depends on the delay; what else limits it was not examined.

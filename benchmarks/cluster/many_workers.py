@@ -35,7 +35,6 @@ from qpunet.network.concurrency import run_first
 from qpunet.worker.connection import HostConnector
 from qpunet.worker.known_batch import run_known_batch
 from qpunet.worker.protocol import OpenSession
-from qpunet.worker.resuming_channel import ResumingChannel
 from qpunet.worker.runtime import ComputeRuntime
 from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import run_command
@@ -77,11 +76,7 @@ def start_hosts(directory: Path) -> Iterator[Client]:
                 "cluster", *command, "--data-dir", directory / str(index), *options
             )
             assert process.returncode == 0, process.stderr
-        with Client(directory / "0/client.toml") as client:  # It names only the first host.
-            endpoints = tuple(host["endpoint"] for host in client.get_cluster_status()["hosts"])
-        yield cleanup.enter_context(
-            Client(dataclasses.replace(client.settings, endpoints=endpoints))
-        )
+        yield cleanup.enter_context(Client(directory / "0/client.toml"))
 
 
 async def compute_known_digest(directory: Path) -> str:
@@ -96,8 +91,7 @@ def run_workers(worker_file: Path, encoded: bytes, known_digest: str, count: int
         connector, executor = HostConnector(credential), SimulatedExecutor(simulation)
         while True:
             with contextlib.suppress(UnavailableError):
-                session = await connector.open_session(request)
-                await executor.serve_session(ResumingChannel(session, connector, request))
+                await executor.serve_session(await connector.open_session(request))
 
     async def run_all() -> None:
         await asyncio.gather(*map(run_worker, range(count)))
@@ -144,17 +138,8 @@ def measure_period(
         f"{label}: {(samples[-1][1] - samples[0][1]) / (times[-1] - times[0]):,.0f} commits/s, "
         f"longest pause {max(np.diff(times)):.1f} s; leader {cores[0]:.2f} cores and "
         f"{agents[0].memory_info().rss >> 20} MiB, followers {max(cores[1:]):.2f}; reads p50 "
-        f"{p50:.0f} ms, p99 {p99:.0f} ms, max {1000 * max(read_s):.0f} ms; "
-        f"{busy_count} of {len(status['workers'])} workers busy",
+        f"{p50:.0f} ms, p99 {p99:.0f} ms; {busy_count} of {len(status['workers'])} workers busy",
         flush=True,
-    )
-
-
-def remove_leader_endpoint(client: Client, path: Path) -> None:
-    hosts = client.get_cluster_status()["hosts"]
-    endpoints = tuple(host["endpoint"] for host in hosts if not host["is_leader"])
-    path.write_text(
-        msgspec.structs.replace(read_worker_file(path), endpoints=endpoints).format_toml()
     )
 
 
@@ -164,8 +149,6 @@ def run_benchmark(directory: Path, client: Client, options: argparse.Namespace) 
     encoded = msgspec.msgpack.encode(Simulation(*samples, *costs))
     known_digest = uvloop.run(compute_known_digest(directory))
     client.create_worker_file(directory / "worker.toml")
-    if options.without_leader:
-        remove_leader_endpoint(client, directory / "worker.toml")
     readers = []
     for index in range(options.users):
         settings = add_user(client, f"user-{index}")
@@ -209,7 +192,6 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20, help="of each period")
     parser.add_argument("--periods", type=int, default=4)
     parser.add_argument("--faults", nargs="*", choices=["leader", "workers"], default=[])
-    parser.add_argument("--without-leader", action="store_true", help="connect only to followers")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with tempfile.TemporaryDirectory() as directory, start_hosts(Path(directory)) as client:

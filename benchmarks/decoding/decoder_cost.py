@@ -13,7 +13,7 @@ import pandas as pd
 import stim
 
 from benchmarks.decoding.hypergraph_decoders import load_product_decoder, measure_decoder
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.cost import count_entries, estimate_decoder_cost
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
@@ -28,13 +28,13 @@ def draw_circuit(rng: random.Random) -> tuple[str, list[str]]:
     noise = 10 ** rng.uniform(-3.4, -1.9)
     distance, rounds = rng.choice([3, 5, 7, 9]), rng.choice([2, 4, 8, 12])
     if rng.random() < 0.25:
-        code = css_codes.build_surface_code(distance)
+        code = codes.build_surface_code(distance)
         return codes.generate_transversal_cnot(code, rounds // 2, noise), _HYPERGRAPH_DECODERS
     code, names = rng.choice(
         [
-            (css_codes.build_bicycle_code(rng.choice([6, 12])), _HYPERGRAPH_DECODERS),
-            (css_codes.build_color_code(distance), [*_HYPERGRAPH_DECODERS, "chromobius"]),
-            (css_codes.build_surface_code(2 * distance + 1), _MATCHERS),
+            (codes.build_bicycle_code(rng.choice([6, 12])), _HYPERGRAPH_DECODERS),
+            (codes.build_color_code(distance), [*_HYPERGRAPH_DECODERS, "chromobius"]),
+            (codes.build_surface_code(2 * distance + 1), _MATCHERS),
         ]
     )
     return codes.generate_code_memory(code, rounds, noise), names

@@ -21,7 +21,7 @@ import scipy.sparse
 import stim
 
 from qpunet.arrays import Array, map_arrays
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import build_decoder_model
@@ -37,28 +37,16 @@ Decode = Callable[[Array], Array]
 
 _MEMORY, _CNOT = codes.generate_code_memory, codes.generate_transversal_cnot
 CASES = {
-    "bicycle-72": (lambda: _MEMORY(css_codes.build_bicycle_code(), 6, 0.003, basis="X"), 4, 0.985),
-    "bicycle-144": (
-        lambda: _MEMORY(css_codes.build_bicycle_code(12), 12, 0.003, basis="X"),
-        8,
-        0.987,
-    ),
-    "cnot-5": (lambda: _CNOT(css_codes.build_surface_code(5), 5, 0.003, basis="X"), 3, 0.97),
-    "cnot-9": (lambda: _CNOT(css_codes.build_surface_code(9), 4, 0.005, basis="X"), 8, 0.97),
-    "color-5": (lambda: _MEMORY(css_codes.build_color_code(5), 5, 0.002, basis="X"), 3, 0.97),
-    "color-9": (lambda: _MEMORY(css_codes.build_color_code(9), 5, 0.003, basis="X"), 4, 0.97),
-    "color-7-erasure": (
-        lambda: _MEMORY(css_codes.build_color_code(7), 3, 1e-3, erasure=0.02),
-        2,
-        0.98,
-    ),
-    "bicycle-72-saturated": (lambda: _MEMORY(css_codes.build_bicycle_code(), 6, 0.003), 4, 0.85),
-    "bicycle-144-saturated": (
-        lambda: _MEMORY(css_codes.build_bicycle_code(12), 12, 0.003),
-        8,
-        0.85,
-    ),
-    "cnot-5-saturated": (lambda: _CNOT(css_codes.build_surface_code(5), 5, 0.03), 3, 0.85),
+    "bicycle-72": (lambda: _MEMORY(codes.build_bicycle_code(), 6, 0.003, basis="X"), 4, 0.985),
+    "bicycle-144": (lambda: _MEMORY(codes.build_bicycle_code(12), 12, 0.003, basis="X"), 8, 0.987),
+    "cnot-5": (lambda: _CNOT(codes.build_surface_code(5), 5, 0.003, basis="X"), 3, 0.97),
+    "cnot-9": (lambda: _CNOT(codes.build_surface_code(9), 4, 0.005, basis="X"), 8, 0.97),
+    "color-5": (lambda: _MEMORY(codes.build_color_code(5), 5, 0.002, basis="X"), 3, 0.97),
+    "color-9": (lambda: _MEMORY(codes.build_color_code(9), 5, 0.003, basis="X"), 4, 0.97),
+    "color-7-erasure": (lambda: _MEMORY(codes.build_color_code(7), 3, 1e-3, erasure=0.02), 2, 0.98),
+    "bicycle-72-saturated": (lambda: _MEMORY(codes.build_bicycle_code(), 6, 0.003), 4, 0.85),
+    "bicycle-144-saturated": (lambda: _MEMORY(codes.build_bicycle_code(12), 12, 0.003), 8, 0.85),
+    "cnot-5-saturated": (lambda: _CNOT(codes.build_surface_code(5), 5, 0.03), 3, 0.85),
 }
 """The circuit, the number of QPUs and the links' fidelity. Most saturated shots fail."""
 

@@ -6,8 +6,7 @@ from collections.abc import Iterable, Sequence
 
 import stim
 
-from qpunet.circuit.codes import generate_transversal_circuit
-from qpunet.circuit.css_codes import build_surface_code
+from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 
 

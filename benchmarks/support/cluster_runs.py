@@ -62,8 +62,6 @@ def run_on_cluster(client: Client, sweep: Sweep) -> ClusterRun:
 
 
 def add_user(administrator: Client, name: str) -> ClientSettings:
-    """Add the user `name`, and return settings with every host, as `qpunet user add` does."""
+    """Add the user `name`, and return the settings of that user's clients."""
     token = administrator.request("POST", "/v1/users", json={"name": name}).json()["token"]
-    hosts = administrator.get_cluster_status()["hosts"]
-    endpoints = tuple(host["endpoint"] for host in hosts if host["endpoint"])
-    return replace(administrator.settings, token=token, endpoints=endpoints)
+    return replace(administrator.settings, token=token)

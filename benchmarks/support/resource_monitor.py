@@ -28,27 +28,6 @@ class ResourceUsage:
     peak_memory_bytes: int = 0
 
 
-def list_agent_pids(client: Client) -> list[int]:
-    rows = client.get_cluster_status()["processes"]
-    return [row["pid"] for row in rows if row["role"] == "agent"]
-
-
-def list_processes(agent_pids: list[int]) -> list[tuple[str, psutil.Process]]:
-    """Return the agents and their descendants, each with its role."""
-    children: defaultdict[int, list[psutil.Process]] = defaultdict(list)
-    processes = []
-    for process in psutil.process_iter(["ppid", "name"]):
-        children[process.info["ppid"]].append(process)
-        if process.pid in agent_pids:
-            processes.append(("agent", process))
-    for _, parent in processes:  # The list grows by each generation of descendants.
-        processes += [
-            (_ROLES_BY_PROCESS_NAME.get(child.info["name"], "compiler"), child)
-            for child in children[parent.pid]
-        ]
-    return processes
-
-
 class ResourceMonitor:
     """Samples the agents and all of their descendants in a thread, from its creation to `stop`.
 
@@ -58,7 +37,8 @@ class ResourceMonitor:
 
     def __init__(self, client: Client) -> None:
         self.peak_memory_bytes = 0
-        self._agent_pids = list_agent_pids(client)
+        rows = client.get_cluster_status()["processes"]
+        self._agent_pids = [row["pid"] for row in rows if row["role"] == "agent"]
         self._usage: defaultdict[str, ResourceUsage] = defaultdict(ResourceUsage)
         self._sizes: dict[int, tuple[int, int]] = {}  # RSS and PSS by process ID.
         self._add_cpu_times(sign=-1)
@@ -73,8 +53,23 @@ class ResourceMonitor:
         self._add_cpu_times(sign=1)
         return dict(self._usage)
 
+    def _list_processes(self) -> list[tuple[str, psutil.Process]]:
+        """Return each process with its role."""
+        children: defaultdict[int, list[psutil.Process]] = defaultdict(list)
+        processes = []
+        for process in psutil.process_iter(["ppid", "name"]):
+            children[process.info["ppid"]].append(process)
+            if process.pid in self._agent_pids:
+                processes.append(("agent", process))
+        for _, parent in processes:  # The list grows by each generation of descendants.
+            processes += [
+                (_ROLES_BY_PROCESS_NAME.get(child.info["name"], "compiler"), child)
+                for child in children[parent.pid]
+            ]
+        return processes
+
     def _add_cpu_times(self, sign: int) -> None:
-        for role, process in list_processes(self._agent_pids):
+        for role, process in self._list_processes():
             with contextlib.suppress(psutil.Error):
                 times = process.cpu_times()
                 self._usage[role].user_s += sign * (times.user + times.children_user)
@@ -90,7 +85,7 @@ class ResourceMonitor:
     def _sample_memory(self) -> None:
         while True:
             sizes: Counter[str] = Counter()
-            for role, process in list_processes(self._agent_pids):
+            for role, process in self._list_processes():
                 with contextlib.suppress(psutil.Error):
                     sizes[role] += self._measure_pss(process)
             for role, size in sizes.items():

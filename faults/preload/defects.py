@@ -99,11 +99,11 @@ def _plant_partial_commit() -> None:
 
     from qpunet.ledger import sampling
 
-    def commit_batch(original: Any, state: Any, entry: Any, **options: Any) -> Any:
+    def commit_batch(original: Any, state: Any, entry: Any, *args: Any) -> Any:
         if entry.batch_index == 1:
             result = replace(entry.result, qpu_records=entry.result.qpu_records[:-1])
             entry = replace(entry, result=result)
-        return original(state, entry, **options)
+        return original(state, entry, *args)
 
     _wrap_function(sampling, "commit_batch", commit_batch)
     _wrap_function(sampling, "require_complete_batch", lambda *_: None)

@@ -55,7 +55,7 @@ def test_intervals_cover_the_true_values_with_scatter_between_cuts(distance_coun
 def test_without_sampling_error_the_margin_is_that_of_student(distance_count):
     distances = 3 + 2.0 * np.arange(distance_count)
     log_rates = -distances + np.random.default_rng(0).normal(0, 0.01, distance_count)
-    slope = fit_slope(*zip(distances, log_rates, [1e-6] * distance_count, strict=True))
+    slope = fit_slope(distances, log_rates, np.full(distance_count, 1e-6))
     expected = stats.linregress(distances, log_rates)
     assert slope.value == pytest.approx(expected.slope)
     quantile = stats.t.ppf(0.975, distance_count - 2)

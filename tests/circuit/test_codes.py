@@ -1,7 +1,7 @@
 import pytest
 import stim
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 
 
 def find_distance(text):
@@ -17,15 +17,15 @@ def find_distance(text):
 @pytest.mark.parametrize(
     ("code", "data_count", "logical_count"),
     [
-        (css_codes.build_bicycle_code(), 72, 12),
-        (css_codes.build_bicycle_code(10), 90, 8),
-        (css_codes.build_bicycle_code(12), 144, 12),
-        (css_codes.build_bicycle_code(18), 288, 12),
-        (css_codes.build_bicycle_code(24), 360, 12),
-        (css_codes.build_bicycle_code(34), 756, 16),
-        (css_codes.build_toric_code(4), 32, 2),
-        (css_codes.build_surface_code(5), 25, 1),
-        (css_codes.build_color_code(5), 19, 1),
+        (codes.build_bicycle_code(), 72, 12),
+        (codes.build_bicycle_code(10), 90, 8),
+        (codes.build_bicycle_code(12), 144, 12),
+        (codes.build_bicycle_code(18), 288, 12),
+        (codes.build_bicycle_code(24), 360, 12),
+        (codes.build_bicycle_code(34), 756, 16),
+        (codes.build_toric_code(4), 32, 2),
+        (codes.build_surface_code(5), 25, 1),
+        (codes.build_color_code(5), 19, 1),
     ],
 )
 def test_experiments_are_deterministic(code, data_count, logical_count, basis):
@@ -41,5 +41,5 @@ def test_experiments_are_deterministic(code, data_count, logical_count, basis):
 
 @pytest.mark.parametrize("basis", "XZ")
 def test_surface_code_schedule_keeps_the_distance(basis):
-    code = css_codes.build_surface_code(3)
+    code = codes.build_surface_code(3)
     assert find_distance(codes.generate_transversal_cnot(code, 2, 0.001, basis=basis)) == 3

@@ -1,8 +1,7 @@
 import pytest
 import stim
 
-from qpunet.circuit.codes import generate_transversal_circuit
-from qpunet.circuit.css_codes import build_surface_code
+from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 
 
 @pytest.mark.parametrize("basis", "XZ")

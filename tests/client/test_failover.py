@@ -3,15 +3,12 @@
 import dataclasses
 import http.server
 import shutil
-import socket
 import threading
-import time
 
 import pytest
 
 from qpunet import Client, QpunetError
 from qpunet.client.connection import ClusterUnavailableError
-from qpunet.deployment.client_file import ClientSettings
 from tests.support.cluster import RunningCluster, wait_until
 from tests.support.commands import run_qpunet
 
@@ -35,17 +32,6 @@ def test_an_internal_error_is_final_only_if_it_recurs(shared_cluster):
         with Client(settings) as client, pytest.raises(QpunetError, match=r"^HTTP status 500"):
             client.list_sweeps()
         server.shutdown()
-
-
-def test_a_host_that_delays_its_handshakes_counts_as_running(monkeypatch):
-    monkeypatch.setattr("qpunet.client.connection._FIRST_CONTACT_TIMEOUT_S", 0)
-    monkeypatch.setattr("qpunet.client.connection._RESPONSE_TIMEOUTS_S", (0.1,))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        settings = ClientSettings((f"https://127.0.0.1:{listener.getsockname()[1]}",), "token")
-        start_s = time.monotonic()
-        with Client(settings, retry_timeout=1) as client, pytest.raises(ClusterUnavailableError):
-            client.list_sweeps()
-    assert time.monotonic() - start_s >= 1
 
 
 def test_clients_are_told_when_only_leave_or_recover_helps(tmp_path, caplog):

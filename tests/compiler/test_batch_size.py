@@ -1,7 +1,6 @@
 import pytest
 
-from qpunet.circuit.codes import generate_code_memory
-from qpunet.circuit.css_codes import build_bicycle_code
+from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
 from tests.support.simulation import compile_text
 

@@ -6,7 +6,7 @@ from qpunet.circuit.model import PAULI_Z
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.evaluation import change_options, evaluate_routing
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, STORE, Routing
+from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.serialized_plans import serialize_plan
 from qpunet.pipeline.compilation import compile_configuration
@@ -17,7 +17,7 @@ from tests.support.simulation import (
     compile_text,
     simulate_batch,
 )
-from tests.support.timelines import CERTAIN_LINKS, INSTANT_OPERATIONS, evaluate_actions
+from tests.support.timelines import CERTAIN_LINKS, INSTANT_OPERATIONS
 
 
 def evaluate_text(text, partition, *layers):
@@ -88,16 +88,6 @@ def test_independent_chains_overlap_although_written_one_after_the_other():
     layers = (INSTANT_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 2}})
     evaluation = change_options(evaluate_text(chains, [0, 1] * 4, *layers), ScheduleOptions(False))
     assert evaluation.pilot.mean_duration_s == pytest.approx(0.12)
-
-
-@pytest.mark.parametrize(("early_copies", "expected_s"), [(False, 0.02), (True, 0.01)])
-def test_early_copy_does_not_wait_for_the_other_operand(early_copies, expected_s):
-    rows = [(0, OPEN_COPY, PAULI_Z, 1, 0), (1, CLOSE_COPY, 0, 1, 0)]
-    rows += [(2, OPEN_COPY, PAULI_Z, 2, 0), (2, STORE, 0, 2, 0), (3, CLOSE_COPY, 0, 2, 0)]
-    evaluation = evaluate_actions(
-        "CZ 0 1\nH 0\nCZ 0 2", [0, 1, 1], rows, CERTAIN_LINKS, early_copies=early_copies
-    )
-    assert evaluation.pilot.mean_duration_s == pytest.approx(expected_s)
 
 
 def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():

@@ -7,7 +7,7 @@ import re
 import pytest
 import stim
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.decoding.models import get_decoder_name
 from tests.support.decoding import (
     count_correlated_errors,
@@ -28,14 +28,14 @@ def build_toric_code(size):
         face = [(x, y, 0), (x, y, 1), (x + 1, y, 1), (x, y + 1, 0)]
         vertex = [(x, y - 1, 1), (x - 1, y, 0), (x, y, 0), (x, y, 1)]
         for basis, edges in (("Z", face), ("X", vertex)):
-            checks.append(css_codes.Check(basis, (x, y), [find_edge(*edge) for edge in edges]))
-    return css_codes.CssCode(2 * size**2, checks)
+            checks.append(codes.Check(basis, (x, y), [find_edge(*edge) for edge in edges]))
+    return codes.CssCode(2 * size**2, checks)
 
 
-REPETITION_CODE = css_codes.CssCode(5, [css_codes.Check("Z", (i, 0), [i, i + 1]) for i in range(4)])
+REPETITION_CODE = codes.CssCode(5, [codes.Check("Z", (i, 0), [i, i + 1]) for i in range(4)])
 ERASURE_CIRCUITS = {
     "repetition": codes.generate_code_memory(REPETITION_CODE, 4, 0.005, erasure=0.08),
-    "surface": codes.generate_code_memory(css_codes.build_surface_code(3), 3, 0.001, erasure=0.02),
+    "surface": codes.generate_code_memory(codes.build_surface_code(3), 3, 0.001, erasure=0.02),
     "toric": codes.generate_code_memory(build_toric_code(3), 2, 0, basis="X", erasure=0.025),
 }
 CIRCUITS = {
@@ -43,7 +43,7 @@ CIRCUITS = {
     "rotated": generate_memory(distance=5),
     "unrotated": generate_memory("surface_code:unrotated_memory_z"),
     "toric": codes.generate_code_memory(build_toric_code(3), 3, 0.008),
-    "color": codes.generate_code_memory(css_codes.build_color_code(3), 2, 0.005),
+    "color": codes.generate_code_memory(codes.build_color_code(3), 2, 0.005),
     "erasure": ERASURE_CIRCUITS["surface"],
 }
 

@@ -2,15 +2,11 @@
 
 import re
 
-import numpy as np
-import pytest
-
 from benchmarks.decoding.error_floor import Problem
-from benchmarks.estimation.exact_rates import build_repetition_codes
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from tests.support.decoding import sample_shots, tally_shots
 
-COLOR = codes.generate_code_memory(css_codes.build_color_code(7), 3, 0.002)
+COLOR = codes.generate_code_memory(codes.build_color_code(7), 3, 0.002)
 
 
 def insert_before_last_round(text, instruction):
@@ -20,8 +16,8 @@ def insert_before_last_round(text, instruction):
 
 def test_an_error_that_the_search_cannot_confirm_is_not_applied_twice():
     """The burst explains the syndrome, but is too unlikely for the search to rule out others."""
-    text = codes.generate_code_memory(css_codes.build_bicycle_code(), 2, 0.001)
-    noiseless = codes.generate_code_memory(css_codes.build_bicycle_code(), 2, 0)
+    text = codes.generate_code_memory(codes.build_bicycle_code(), 2, 0.001)
+    noiseless = codes.generate_code_memory(codes.build_bicycle_code(), 2, 0)
     burst = "X0 X11 X22 X33 X44 X55"
     shots = sample_shots(insert_before_last_round(noiseless, f"E(1) {burst}"), 1)
     assert shots.observables.any()
@@ -44,19 +40,10 @@ def test_triples_that_tesseract_corrects_are_corrected_at_low_noise():
 
 
 def test_connected_detectors_include_the_heralds():
-    text = codes.generate_code_memory(css_codes.build_color_code(5), 3, 0.001, erasure=0.02)
+    text = codes.generate_code_memory(codes.build_color_code(5), 3, 0.001, erasure=0.02)
     shots, undeclared = sample_shots(text, 1000), re.sub(r"DETECTOR rec.*\n", "", text)
     errors, undeclared_errors = (
         tally_shots(circuit, "bp-ensemble", shots, detectors="connected").errors
         for circuit in (text, undeclared)
     )
     assert errors < undeclared_errors / 3
-
-
-@pytest.mark.parametrize("distance", [11, 21, 51])
-def test_a_repetition_code_beside_a_color_code_is_decoded_by_majority(distance):
-    code = build_repetition_codes((distance, 0.35))[0].replace("INCLUDE(0)", "INCLUDE(1)")
-    shots = sample_shots(f"{code}\n{COLOR}", 500)
-    majority_count = np.count_nonzero(2 * shots.measurements[:, :distance].sum(axis=1) > distance)
-    text = f"{code.replace('0.35', '0.01')}\n{COLOR}"
-    assert tally_shots(text, "auto", shots).observable_errors[1] == majority_count

@@ -10,7 +10,7 @@ import pytest
 import stim
 from tesseract_decoder import tesseract
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import get_decoder_name
 from qpunet.decoding.packed_rows import convert_to_words
@@ -25,10 +25,10 @@ from tests.support.decoding import (
     tally_shots,
 )
 
-BICYCLE = codes.generate_code_memory(css_codes.build_bicycle_code(), 4, 0.005)
-COLOR = codes.generate_code_memory(css_codes.build_color_code(5), 2, 0.008)
-CNOT = codes.generate_transversal_cnot(css_codes.build_surface_code(3), 2, 0.005, basis="X")
-ERASURE = codes.generate_code_memory(css_codes.build_color_code(5), 3, 0.001, erasure=0.02)
+BICYCLE = codes.generate_code_memory(codes.build_bicycle_code(), 4, 0.005)
+COLOR = codes.generate_code_memory(codes.build_color_code(5), 2, 0.008)
+CNOT = codes.generate_transversal_cnot(codes.build_surface_code(3), 2, 0.005, basis="X")
+ERASURE = codes.generate_code_memory(codes.build_color_code(5), 3, 0.001, erasure=0.02)
 
 
 def predict_flips(model, detectors):
@@ -54,7 +54,7 @@ def test_other_basis_lowers_the_errors_of_a_bicycle_code():
 
 
 def test_observables_of_both_bases_are_decoded_by_sector():
-    code = css_codes.build_color_code(5)
+    code = codes.build_color_code(5)
     products = " ".join("*".join(f"{c.basis}{qubit}" for qubit in c.support) for c in code.checks)
     detectors = "".join(f"DETECTOR rec[-{index}] rec[-{index + 18}]\n" for index in range(1, 19))
     observables = "".join(
@@ -82,7 +82,7 @@ def test_heralds_lower_the_errors_of_a_color_code():
 
 def test_one_short_leg_decodes_many_independent_blocks_as_well_as_one():
     """No lane solves all 40 blocks at once, so this needs their results to be merged."""
-    block = codes.generate_code_memory(css_codes.build_color_code(5), 2, 0.004)
+    block = codes.generate_code_memory(codes.build_color_code(5), 2, 0.004)
     text = "".join(block.replace("INCLUDE(0)", f"INCLUDE({index})") for index in range(40))
     options = {"detectors": "connected", "num_sets": 1, "pre_iter": 1, "stop_nconv": 16}
     together = tally_shots(text, "bp-ensemble", sample_shots(text, 250), **options)
@@ -104,13 +104,13 @@ def test_libraries_drop_the_other_basis_only_where_it_is_costly():
 
     assert (count_nodes(BICYCLE, "bplsd"), count_nodes(BICYCLE, "bposd")) == (5 * 36, 8 * 36)
     assert count_nodes(COLOR, "bplsd") == stim.Circuit(COLOR).num_detectors
-    long_memory = codes.generate_code_memory(css_codes.build_bicycle_code(), 12, 0.005)
+    long_memory = codes.generate_code_memory(codes.build_bicycle_code(), 12, 0.005)
     assert count_nodes(long_memory.replace("DEPOLARIZE2", "Y_ERROR"), "bplsd") == 24 * 36
 
 
 @pytest.mark.parametrize("name", ["auto", "bposd", "bplsd", "relay-bp", "tesseract", "chromobius"])
 def test_prediction_does_not_depend_on_other_shots(name):
-    text = codes.generate_code_memory(css_codes.build_color_code(5), 3, 0.02)
+    text = codes.generate_code_memory(codes.build_color_code(5), 3, 0.02)
     options = {} if name in ("auto", "chromobius") else {"detectors": "connected"}
     model, detectors = create_model(text, name, **options), sample_shots(text, 500).detectors
     order = np.random.default_rng(0).permutation(500)[:333]
@@ -172,7 +172,7 @@ def test_special_option_values_decode(name, options):
 
 
 def test_bplsd_takes_an_order_above_the_size_of_its_clusters():
-    text = codes.generate_code_memory(css_codes.build_color_code(3), 1, 0.02)
+    text = codes.generate_code_memory(codes.build_color_code(3), 1, 0.02)
     shots = sample_shots(text, 1000)
     errors = tally_shots(text, "bplsd", shots, max_iter=1, lsd_order=15).errors
     assert 0 < errors < shots.observables.sum()

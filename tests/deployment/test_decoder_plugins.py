@@ -5,8 +5,7 @@ import itertools
 import pytest
 import stim
 
-from qpunet.circuit.codes import generate_code_memory
-from qpunet.circuit.css_codes import build_color_code
+from qpunet.circuit.codes import build_color_code, generate_code_memory
 from tests.support.cluster import RunningCluster, create_sweep
 from tests.support.decoder_plugins import install_plugins
 

@@ -9,7 +9,6 @@ from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.clock_window import get_window_type
-from qpunet.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.spec.batches import LinkStatistics
@@ -99,14 +98,12 @@ def test_occupancy_and_stall_time_of_one_deterministic_pair():
 
 def count_sparse_events(buffer, packed_count, sparse_count):
     """Return the number of events of each sparse site in a QPU's buffer."""
-    counts, position = np.zeros(sparse_count, int), 0
+    counts, position = 0, 0
     while position < len(buffer):
         position += packed_count * TILE_SHOTS // 4
-        offsets = np.ndarray(-(-sparse_count // MAX_BLOCK_SITES) + 1, np.int64, buffer, position)
-        events = np.ndarray(offsets[-1], np.uint32, buffer, position + offsets.nbytes)
-        position += offsets.nbytes + 8 * -(-offsets[-1] // 2)
-        for index, block in enumerate(np.split(events, offsets[1:-1])):
-            np.add.at(counts, index * MAX_BLOCK_SITES + (block[:-1] >> EVENT_SITE_SHIFT), 1)
+        offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
+        position += 8 * (sparse_count // 2 + 1 + (offsets[-1] + 3) // 4)
+        counts += np.diff(offsets)
     return counts
 
 

@@ -8,7 +8,7 @@ from tests.support.simulation import build_configuration, simulate_batch
 
 STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
-DIGESTS_BY_VERSION = {4: ("9fed32d34e82ffc5f13a9ff7a3480c04", "7944f1e2a566f22b45cccff94f36eeba")}
+DIGESTS_BY_VERSION = {3: ("32bfd25ee09850e35d6f8f3ebdb5e022", "3fc628f073d26a63c6ebd0b503887b81")}
 
 
 def test_change_of_bits_raises_the_engine_version():

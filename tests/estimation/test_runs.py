@@ -4,8 +4,7 @@ import pytest
 
 from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
 from qpunet.arrays import map_arrays
-from qpunet.circuit.codes import generate_code_memory
-from qpunet.circuit.css_codes import build_bicycle_code
+from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.tally import Tallier

@@ -48,7 +48,6 @@ def create_results(start_s, indices, state="running", row=None, **fields):
     digest = combine_digests(BATCHES[index].digest for index in indices) if indices else None
     result = {"state": state, "reason": None, "outcome_digest": digest, "min_pair_fidelity": 0.95}
     result["counts"] = EXPECTED_RESULTS_BY_NAME["plain"].sum_counts(indices)
-    result["missing_batches"] = sorted(set(range(max(indices, default=0))) - set(indices))
     return create_call("results", start_s, [DEFAULT_FIELDS | result | (row or {})], **fields)
 
 
@@ -188,13 +187,9 @@ def test_finds_a_stale_row_among_many_equal_ones():
 
 def test_identifies_a_subset_of_many_batches():
     batches = [ExpectedBatch(str(i), {"committed_shots": 10, "errors": 2 * i}) for i in range(62)]
-    indices = [index for index in range(55) if index % 2 == 0]
+    indices = [index for index in range(55) if index not in (7, 50, 53)]
     digest, expected_results = combine_digests(map(str, indices)), ExpectedResults(batches)
-    missing = list(range(1, 55, 2))
-    result = {"outcome_digest": digest, "counts": {"committed_shots": 10 * len(indices)}}
-    assert expected_results.find_batches(result | {"missing_batches": missing}) == set(indices)
-    for wrong in ([], [0, *missing[1:]], [*missing, 55], list(range(40))):
-        assert expected_results.find_batches(result | {"missing_batches": wrong}) is None
+    assert expected_results.find_batches(digest, 10 * len(indices)) == set(indices)
     assert expected_results.has_subset(10 * len(indices), 2 * sum(indices))
     assert not expected_results.has_subset(10 * len(indices), 2 * sum(indices) + 1)
 

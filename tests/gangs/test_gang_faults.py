@@ -19,13 +19,12 @@ from qpunet.nodes.messages import (
     Probe,
     encode_message,
 )
+from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
-    assert_expected_results,
     build_program,
     compute_expected_result,
     list_pids,
     remove_costs,
-    run_async,
     start_pool,
     wait_until,
 )
@@ -38,49 +37,54 @@ def program(tmp_path_factory):
     return dataclasses.replace(program, timeline_digest="")
 
 
+@pytest.fixture
+def build_plugin_program(tmp_path, monkeypatch):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    return lambda name: build_program(tmp_path / name, decoder=f"plugin:{name}")
+
+
 def get_unhealthy_states(pool):
     return {p.pid: p.state for p in pool.list_processes() if p.state != "running"}
 
 
 @pytest.mark.parametrize("role", ["qpu", "link", "decoder"])
-@run_async
-async def test_a_paused_node_is_blamed_alone_and_cannot_corrupt_later_batches(
-    program, tmp_path, role
-):
-    async with start_pool(tmp_path) as pool:
-        await pool.run_batch(program, 0, 9001)  # Unmeasured programs spare one decoder.
-        pid = list_pids(pool, role)[0]
-        os.kill(pid, signal.SIGSTOP)
-        results = await asyncio.gather(*(pool.run_batch(program, 0, 9001) for _ in range(4)))
-        assert get_unhealthy_states(pool) == {pid: "stalled"}
-        assert max(result.costs["attempt_count"] for result in results) == 2
-        os.kill(pid, signal.SIGCONT)
-        results.append(await pool.run_batch(program, 0, 9001))
-        await wait_until(lambda: not get_unhealthy_states(pool))
-        results.append(await pool.run_batch(program, 0, 9001))
-    assert_expected_results(program, results, 9001)
-
-
-@pytest.mark.parametrize("is_idle", [False, True])
-@run_async
-async def test_all_nodes_of_a_paused_host_are_found_together(program, tmp_path, caplog, is_idle):
-    async with (
-        start_pool(tmp_path, counts=(1, 1, 1)) as pool,
-        start_pool(tmp_path, host="host-1", counts=(10, 1, 1)) as paused_pool,
-    ):
-        await pool.run_batch(program, 0, 9001)
-        pids = [process.pid for process in paused_pool.list_processes()]
-        for pid in pids:
+def test_a_paused_node_is_blamed_alone_and_cannot_corrupt_later_batches(program, tmp_path, role):
+    async def run():
+        async with start_pool(tmp_path) as pool:
+            await pool.run_batch(program, 0, 9001)  # Unmeasured programs spare one decoder.
+            pid = list_pids(pool, role)[0]
             os.kill(pid, signal.SIGSTOP)
-        try:
-            await wait_until(lambda: not is_idle or caplog.text.count("is stalled:") >= len(pids))
-            result = await pool.run_batch(program, 0, 9001)
-        finally:
+            results = await asyncio.gather(*(pool.run_batch(program, 0, 9001) for _ in range(4)))
+            assert get_unhealthy_states(pool) == {pid: "stalled"}
+            assert max(result.costs["attempt_count"] for result in results) == 2
+            os.kill(pid, signal.SIGCONT)
+            results.append(await pool.run_batch(program, 0, 9001))
+            await wait_until(lambda: not get_unhealthy_states(pool))
+            return [*results, await pool.run_batch(program, 0, 9001)]
+
+    expected = compute_expected_result(program, 0, 9001)
+    assert [remove_costs(result) for result in asyncio.run(run())] == [expected] * 6
+
+
+def test_all_nodes_of_a_paused_host_are_found_together(program, tmp_path):
+    async def run():
+        async with (
+            start_pool(tmp_path, counts=(1, 1, 1)) as pool,
+            start_pool(tmp_path, host="host-1", counts=(10, 1, 1)) as paused_pool,
+        ):
+            await pool.run_batch(program, 0, 9001)
+            pids = [process.pid for process in paused_pool.list_processes()]
             for pid in pids:
-                os.kill(pid, signal.SIGCONT)
-    assert_expected_results(program, [result], 9001)
-    # One gang at a time would need 4 attempts or more.
-    assert result.costs["attempt_count"] in ((1,) if is_idle else (2, 3))
+                os.kill(pid, signal.SIGSTOP)
+            try:
+                return await pool.run_batch(program, 0, 9001)
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+
+    result = asyncio.run(run())
+    assert remove_costs(result) == compute_expected_result(program, 0, 9001)
+    assert 2 <= result.costs["attempt_count"] <= 3  # One gang at a time would need 4 or more.
 
 
 @contextlib.asynccontextmanager
@@ -105,22 +109,24 @@ async def throttle_process(pid):
 
 
 @pytest.mark.parametrize("role", ["qpu", "link", "decoder"])
-@run_async
-async def test_a_slow_node_is_avoided_until_it_recovers(program, tmp_path, role):
+def test_a_slow_node_is_avoided_until_it_recovers(program, tmp_path, role):
     expected = compute_expected_result(program, 0, 16384)
 
     async def run_batches(pool):
         while True:
             assert remove_costs(await pool.run_batch(program, 0, 16384)) == expected
 
-    async with start_pool(tmp_path, counts=(4, 3, 3)) as pool, asyncio.TaskGroup() as group:
-        pid = list_pids(pool, role)[0]
-        load = [group.create_task(run_batches(pool)) for _ in range(6)]
-        async with throttle_process(pid):
-            await wait_until(lambda: get_unhealthy_states(pool).get(pid) == "slow")
-        await wait_until(lambda: pid not in get_unhealthy_states(pool))
-        for task in load:
-            task.cancel()
+    async def run():
+        async with start_pool(tmp_path, counts=(4, 3, 3)) as pool, asyncio.TaskGroup() as group:
+            pid = list_pids(pool, role)[0]
+            load = [group.create_task(run_batches(pool)) for _ in range(6)]
+            async with throttle_process(pid):
+                await wait_until(lambda: get_unhealthy_states(pool).get(pid) == "slow")
+            await wait_until(lambda: pid not in get_unhealthy_states(pool))
+            for task in load:
+                task.cancel()
+
+    asyncio.run(run())
 
 
 @contextlib.asynccontextmanager
@@ -168,7 +174,7 @@ def run_with_rewritten_correction(program, directory, rewrite_first):
 def test_a_dropped_correction_is_noticed_and_the_batch_runs_again(program, tmp_path):
     result = run_with_rewritten_correction(program, tmp_path, lambda header, payload: b"")
     assert result.costs["attempt_count"] == 2
-    assert_expected_results(program, [result], 4096)
+    assert remove_costs(result) == compute_expected_result(program, 0, 4096)
 
 
 def test_correction_bits_from_the_socket_decide_the_result(program, tmp_path):
@@ -188,7 +194,7 @@ def test_a_correction_of_another_attempt_is_ignored(program, tmp_path):
 
     result = run_with_rewritten_correction(program, tmp_path, prepend_stale_frame)
     assert result.costs["attempt_count"] == 1
-    assert_expected_results(program, [result], 4096)
+    assert remove_costs(result) == compute_expected_result(program, 0, 4096)
 
 
 @pytest.mark.parametrize(
@@ -200,94 +206,111 @@ def test_a_correction_of_another_attempt_is_ignored(program, tmp_path):
         ("allocating", "a decoder node exceeded its memory limit"),
     ],
 )
-@run_async
-async def test_a_failing_configuration_gets_a_reason_and_others_go_on(
+def test_a_failing_configuration_gets_a_reason_and_others_go_on(
     program, build_plugin_program, tmp_path, name, reason
 ):
     failing_program = build_plugin_program(name)
-    async with start_pool(tmp_path / "sockets", memory_limit_bytes=1 << 30) as pool:
-        failing_batch = asyncio.create_task(pool.run_batch(failing_program, 0, 128))
-        results = []
-        while not failing_batch.done():
-            results.append(await pool.run_batch(program, 0, 4096))
-        with pytest.raises(BatchFailedError, match=reason):
-            await failing_batch
-    assert_expected_results(program, results, 4096)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", memory_limit_bytes=1 << 30) as pool:
+            failing_batch = asyncio.create_task(pool.run_batch(failing_program, 0, 128))
+            results = []
+            while not failing_batch.done():
+                results.append(await pool.run_batch(program, 0, 4096))
+            with pytest.raises(BatchFailedError, match=reason):
+                await failing_batch
+            return results
+
+    expected = compute_expected_result(program, 0, 4096)
+    assert all(remove_costs(result) == expected for result in asyncio.run(run()))
 
 
-@run_async
-async def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path):
+def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path):
     sleeping_program = build_plugin_program("sleeping")
-    async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
-        result = await pool.run_batch(sleeping_program, 0, 64)
-    assert result.costs["attempt_count"] == 1
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
+            return await pool.run_batch(sleeping_program, 0, 64)
+
+    assert asyncio.run(run()).costs["attempt_count"] == 1
 
 
-@run_async
-async def test_a_slow_decoder_blocks_no_other_user_and_can_be_cancelled(
+def test_a_slow_decoder_blocks_no_other_user_and_can_be_cancelled(
     program, build_plugin_program, tmp_path
 ):
     slow_program = build_plugin_program("spinning")
-    async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
-        # At 5 ms a shot this batch outlasts the test's timeout.
-        slow_batch = asyncio.create_task(pool.run_batch(slow_program, 0, 1 << 19, user="a"))
-        await asyncio.sleep(3)
-        await pool.run_batch(program, 0, 16384, user="b")
-        assert not slow_batch.done()
-        slow_batch.cancel()
-        # Within one user and configuration, this batch would wait for the older one.
-        result = await pool.run_batch(slow_program, 0, 100, user="a")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            # At 5 ms a shot this batch outlasts the test's timeout.
+            slow_batch = asyncio.create_task(pool.run_batch(slow_program, 0, 1 << 19, user="a"))
+            await asyncio.sleep(3)
+            await pool.run_batch(program, 0, 16384, user="b")
+            assert not slow_batch.done()
+            slow_batch.cancel()
+            # Within one user and configuration, this batch would wait for the older one.
+            return await pool.run_batch(slow_program, 0, 100, user="a")
+
+    result = asyncio.run(run())
     assert (result.tally.shot_count, result.costs["attempt_count"]) == (100, 1)
 
 
-@run_async
-async def test_a_retry_decodes_only_the_missing_shots(build_plugin_program, tmp_path):
+def test_a_retry_decodes_only_the_missing_shots(build_plugin_program, tmp_path):
     slow_program = build_plugin_program("spinning")
-    async with start_pool(tmp_path / "sockets") as pool:
-        await pool.run_batch(slow_program, 0, 128)
-        pid = list_pids(pool, "decoder")[0]
-        batch = asyncio.create_task(pool.run_batch(slow_program, 0, 1000))
-        await asyncio.sleep(1.5)
-        os.kill(pid, signal.SIGKILL)
-        result = await batch
+
+    async def run():
+        async with start_pool(tmp_path / "sockets") as pool:
+            await pool.run_batch(slow_program, 0, 128)
+            pid = list_pids(pool, "decoder")[0]
+            batch = asyncio.create_task(pool.run_batch(slow_program, 0, 1000))
+            await asyncio.sleep(1.5)
+            os.kill(pid, signal.SIGKILL)
+            return await batch
+
+    result = asyncio.run(run())
     assert result.costs["attempt_count"] == 2
-    assert_expected_results(slow_program, [result], 1000)
+    assert remove_costs(result) == compute_expected_result(slow_program, 0, 1000)
 
 
-@run_async
-async def test_a_decoder_that_never_returns_blocks_nobody_and_is_freed_by_cancelling(
+def test_a_decoder_that_never_returns_blocks_nobody_and_is_freed_by_cancelling(
     program, build_plugin_program, tmp_path
 ):
     hanging_program = build_plugin_program("hanging")
-    async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
-        old_pids = set(list_pids(pool, "decoder"))
-        hanging_batch = asyncio.create_task(pool.run_batch(hanging_program, 0, 4096))
-        await asyncio.sleep(1)
-        result = await pool.run_batch(program, 0, 9001)
-        assert not hanging_batch.done()
-        hanging_batch.cancel()
-        await wait_until(lambda: len(set(list_pids(pool, "decoder")) - old_pids) == 2)
-    assert_expected_results(program, [result], 9001)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
+            old_pids = set(list_pids(pool, "decoder"))
+            hanging_batch = asyncio.create_task(pool.run_batch(hanging_program, 0, 4096))
+            await asyncio.sleep(1)
+            result = await pool.run_batch(program, 0, 9001)
+            assert not hanging_batch.done()
+            hanging_batch.cancel()
+            await wait_until(lambda: len(set(list_pids(pool, "decoder")) - old_pids) == 2)
+            return result
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 9001)
 
 
-@run_async
-async def test_idle_time_before_a_probe_is_not_busy_time(tmp_path):
-    async with start_pool(tmp_path, counts=(1, 0, 0)) as pool:
-        with contextlib.chdir(tmp_path):
-            reader, writer = await asyncio.open_unix_connection(
-                pool.list_addresses()[0].socket_name
-            )
-        with contextlib.closing(writer):
-            replies = []
-            for delay_s, request in [
-                (0, Connect(PROTOCOL_VERSION)),
-                (0, Probe()),
-                (2, Probe()),
-            ]:
-                await asyncio.sleep(delay_s)
-                payload = encode_message(request)
-                writer.write(FRAME_HEADER.pack(0, len(payload), 0, *CONTROL_LABEL) + payload)
-                size = FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size))[1]
-                replies.append(REPLY_DECODER.decode(await reader.readexactly(size)))
-            first, second = replies[1:]
+def test_idle_time_before_a_probe_is_not_busy_time(tmp_path):
+    async def run():
+        async with start_pool(tmp_path, counts=(1, 0, 0)) as pool:
+            with contextlib.chdir(tmp_path):
+                reader, writer = await asyncio.open_unix_connection(
+                    pool.list_addresses()[0].socket_name
+                )
+            with contextlib.closing(writer):
+                replies = []
+                for delay_s, request in [
+                    (0, Connect(PROTOCOL_VERSION)),
+                    (0, Probe()),
+                    (2, Probe()),
+                ]:
+                    await asyncio.sleep(delay_s)
+                    payload = encode_message(request)
+                    writer.write(FRAME_HEADER.pack(0, len(payload), 0, *CONTROL_LABEL) + payload)
+                    size = FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size))[1]
+                    replies.append(REPLY_DECODER.decode(await reader.readexactly(size)))
+                return replies[1:]
+
+    first, second = asyncio.run(run())
     assert second.busy_ns - first.busy_ns < 1e9 + second.queued_ns - first.queued_ns

@@ -13,10 +13,10 @@ from qpunet.gangs import batch_memory
 from qpunet.gangs.batch_program import BatchFailedError
 from qpunet.nodes.messages import TlsFiles
 from tests.support.node_pools import (
-    assert_expected_results,
     build_program,
+    compute_expected_result,
     list_pids,
-    run_async,
+    remove_costs,
     start_pool,
 )
 
@@ -55,19 +55,22 @@ async def start_machines(directory, local_options, remote_options):
             yield local, remote
 
 
-@run_async
-async def test_a_gang_across_machines_gives_the_same_bits_and_survives_remote_faults(
-    program, tmp_path
-):
+def test_a_gang_across_machines_gives_the_same_bits_and_survives_remote_faults(program, tmp_path):
     options = create_tls_options(tmp_path / "cluster")
-    async with start_machines(tmp_path, options, options) as (local, remote):
-        results = [await local.run_batch(program, 0, SHOT_COUNT)]
-        paused_pid, killed_pid, *_ = list_pids(remote, "qpu")
-        os.kill(paused_pid, signal.SIGSTOP)
-        results.append(await local.run_batch(program, 0, SHOT_COUNT))
-        os.kill(killed_pid, signal.SIGKILL)
-        results.append(await local.run_batch(program, 0, SHOT_COUNT))
-    assert_expected_results(program, results, SHOT_COUNT)
+
+    async def run():
+        async with start_machines(tmp_path, options, options) as (local, remote):
+            results = [await local.run_batch(program, 0, SHOT_COUNT)]
+            paused_pid, killed_pid, *_ = list_pids(remote, "qpu")
+            os.kill(paused_pid, signal.SIGSTOP)
+            results.append(await local.run_batch(program, 0, SHOT_COUNT))
+            os.kill(killed_pid, signal.SIGKILL)
+            results.append(await local.run_batch(program, 0, SHOT_COUNT))
+            return results
+
+    results = asyncio.run(run())
+    expected = compute_expected_result(program, 0, SHOT_COUNT)
+    assert [remove_costs(result) for result in results] == [expected] * 3
     # The second attempt shows that the paused node, on the other machine, was in the gang.
     assert [result.costs["attempt_count"] for result in results[:2]] == [1, 2]
 
@@ -105,82 +108,94 @@ def count_used_qpu_nodes(pool):
     return sum(any("/qpu-" in entry.path for entry in entries) for entries in mappings)
 
 
-@run_async
-async def test_batches_over_the_memory_limit_span_machines_in_turn(program, tmp_path):
+def test_batches_over_the_memory_limit_span_machines_in_turn(program, tmp_path):
     shot_count = count_oversized_shots(program)
-    async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as pools:
-        results = [await pools[0].run_batch(program, 0, shot_count)]
-        assert count_used_qpu_nodes(pools[0]) == 3
-        batches = [asyncio.create_task(p.run_batch(program, 0, shot_count)) for p in pools]
-        while not any(batch.done() for batch in batches):
-            assert not all(pool._attempts for pool in pools)
-            await asyncio.sleep(0.005)
-        results += await asyncio.gather(*batches)
-    assert_expected_results(program, results, shot_count)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as pools:
+            results = [await pools[0].run_batch(program, 0, shot_count)]
+            assert count_used_qpu_nodes(pools[0]) == 3
+            batches = [asyncio.create_task(p.run_batch(program, 0, shot_count)) for p in pools]
+            while not any(batch.done() for batch in batches):
+                assert not all(pool._attempts for pool in pools)
+                await asyncio.sleep(0.005)
+            return results + await asyncio.gather(*batches)
+
+    expected = compute_expected_result(program, 0, shot_count)
+    assert [remove_costs(result) for result in asyncio.run(run())] == [expected] * 3
 
 
-@run_async
-async def test_a_batch_over_the_memory_limit_survives_a_paused_remote_node(
-    program, tmp_path, caplog
-):
+def test_a_batch_over_the_memory_limit_survives_a_paused_remote_node(program, tmp_path, caplog):
     shot_count = count_oversized_shots(program)
-    async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
-        await local.run_batch(program, 0, shot_count)
-        for pid in list_pids(remote, "qpu")[:4]:  # At least one of them is in the gang.
-            os.kill(pid, signal.SIGSTOP)
-        result = await local.run_batch(program, 0, shot_count)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
+            await local.run_batch(program, 0, shot_count)
+            for pid in list_pids(remote, "qpu")[:4]:  # At least one of them is in the gang.
+                os.kill(pid, signal.SIGSTOP)
+            return await local.run_batch(program, 0, shot_count)
+
+    result = asyncio.run(run())
     assert "is stalled" in caplog.text
-    assert_expected_results(program, [result], shot_count)
+    assert remove_costs(result) == compute_expected_result(program, 0, shot_count)
 
 
 @pytest.mark.parametrize("has_answered", [True, False])
-@run_async
-async def test_a_batch_over_the_memory_limit_waits_for_a_machine_that_is_down(
+def test_a_batch_over_the_memory_limit_waits_for_a_machine_that_is_down(
     program, tmp_path, monkeypatch, has_answered
 ):
     monkeypatch.setattr(batch_memory, "_MACHINE_TIMEOUT_S", 0.1)
     shot_count = count_oversized_shots(program)
-    async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
-        if has_answered:
-            await local.run_batch(program, 0, shot_count)
-        fork_server_pid = psutil.Process(list_pids(remote, "qpu")[0]).ppid()
-        os.kill(fork_server_pid, signal.SIGSTOP)
-        for pid in list_pids(remote, "qpu"):
-            os.kill(pid, signal.SIGKILL)
-        batch = asyncio.create_task(local.run_batch(program, 0, shot_count))
-        await asyncio.sleep(1)
-        assert not batch.done()
-        os.kill(fork_server_pid, signal.SIGCONT)
-        result = await batch
-    assert_expected_results(program, [result], shot_count)
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
+            if has_answered:
+                await local.run_batch(program, 0, shot_count)
+            fork_server_pid = psutil.Process(list_pids(remote, "qpu")[0]).ppid()
+            os.kill(fork_server_pid, signal.SIGSTOP)
+            for pid in list_pids(remote, "qpu"):
+                os.kill(pid, signal.SIGKILL)
+            batch = asyncio.create_task(local.run_batch(program, 0, shot_count))
+            await asyncio.sleep(1)
+            assert not batch.done()
+            os.kill(fork_server_pid, signal.SIGCONT)
+            return await batch
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, shot_count)
 
 
-@run_async
-async def test_a_batch_fails_if_the_other_machines_are_too_small(program, tmp_path, monkeypatch):
+def test_a_batch_fails_if_the_other_machines_are_too_small(program, tmp_path, monkeypatch):
     monkeypatch.setattr(batch_memory, "_MACHINE_TIMEOUT_S", 1.0)
-    limits_bytes = [MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES // 4]
-    async with start_small_machines(tmp_path, limits_bytes) as (local, _):
-        with pytest.raises(
-            BatchFailedError, match=r"needs 1 more with \d+ MiB each, but 0 answered"
-        ):
+
+    async def run():
+        limits_bytes = [MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES // 4]
+        async with start_small_machines(tmp_path, limits_bytes) as (local, _):
             await local.run_batch(program, 0, count_oversized_shots(program))
 
+    with pytest.raises(BatchFailedError, match=r"needs 1 more with \d+ MiB each, but 0 answered"):
+        asyncio.run(run())
 
-@run_async
-async def test_nodes_of_another_cluster_are_not_used(program, tmp_path, caplog):
+
+def test_nodes_of_another_cluster_are_not_used(program, tmp_path, caplog):
     local_options, remote_options = (create_tls_options(tmp_path / name) for name in "xy")
-    async with start_machines(tmp_path, local_options, remote_options) as (local, _):
-        result = await local.run_batch(program, 0, 5000)
-    assert_expected_results(program, [result], 5000)
+
+    async def run():
+        async with start_machines(tmp_path, local_options, remote_options) as (local, _):
+            return await local.run_batch(program, 0, 5000)
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 5000)
     assert "CERTIFICATE_VERIFY_FAILED" in caplog.text
 
 
-@run_async
-async def test_a_node_refuses_a_coordinator_with_a_foreign_certificate(program, tmp_path):
+def test_a_node_refuses_a_coordinator_with_a_foreign_certificate(program, tmp_path):
     foreign, remote_options = (create_tls_options(tmp_path / name) for name in "xy")
     files = TlsFiles(remote_options["tls"].ca, foreign["tls"].certificate, foreign["tls"].key)
-    async with start_machines(tmp_path, foreign | {"tls": files}, remote_options) as machines:
-        result = await machines[0].run_batch(program, 0, 5000)
+
+    async def run():
+        async with start_machines(tmp_path, foreign | {"tls": files}, remote_options) as machines:
+            return await machines[0].run_batch(program, 0, 5000)
+
+    result = asyncio.run(run())
     # An accepted coordinator would have lost an attempt: its own nodes have the same certificate.
     assert result.costs["attempt_count"] == 1
-    assert_expected_results(program, [result], 5000)
+    assert remove_costs(result) == compute_expected_result(program, 0, 5000)

@@ -15,12 +15,10 @@ from qpunet.gangs import batch_costs
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_options import NodeCounts
 from tests.support.node_pools import (
-    assert_expected_results,
     build_program,
     compute_expected_result,
     list_pids,
     remove_costs,
-    run_async,
     start_pool,
     wait_until,
 )
@@ -45,13 +43,13 @@ def is_alive(pid):
     ("counts", "qpus_per_node"),
     [((11, 3, 3), None), ((2, 1, 2), None), ((5, 2, 1), 2), ((3, 1, 1), 5)],
 )
-@run_async
-async def test_results_do_not_depend_on_node_count_or_packing(
-    program, tmp_path, counts, qpus_per_node
-):
-    async with start_pool(tmp_path, counts=counts, qpus_per_node=qpus_per_node) as pool:
-        batches = (pool.run_batch(program, *batch) for batch in enumerate(SHOT_COUNTS))
-        results = await asyncio.gather(*batches)
+def test_results_do_not_depend_on_node_count_or_packing(program, tmp_path, counts, qpus_per_node):
+    async def run():
+        async with start_pool(tmp_path, counts=counts, qpus_per_node=qpus_per_node) as pool:
+            batches = (pool.run_batch(program, *batch) for batch in enumerate(SHOT_COUNTS))
+            return await asyncio.gather(*batches)
+
+    results = asyncio.run(run())
     for (index, shot_count), result in zip(enumerate(SHOT_COUNTS), results, strict=True):
         assert remove_costs(result) == compute_expected_result(program, index, shot_count)
         assert result.costs["attempt_count"] == 1
@@ -60,84 +58,96 @@ async def test_results_do_not_depend_on_node_count_or_packing(
     assert len({result.shot_digest for result in results}) == len(results)
 
 
-@run_async
-async def test_hosts_of_a_machine_share_their_nodes(program, tmp_path):
+def test_hosts_of_a_machine_share_their_nodes(program, tmp_path):
     directory = tmp_path / ("long-" * 30)
-    async with (
-        start_pool(directory, host="a", counts=(3, 0, 0)) as first,
-        start_pool(directory, host="b", counts=(2, 1, 1)) as second,
-    ):
-        assert [process.id for process in first.list_processes()] == [
-            f"a/qpu-{index}" for index in range(3)
-        ]
-        results = await asyncio.gather(*(p.run_batch(program, 0, 5000) for p in (first, second)))
-    assert_expected_results(program, results, 5000)
+
+    async def run():
+        async with (
+            start_pool(directory, host="a", counts=(3, 0, 0)) as first,
+            start_pool(directory, host="b", counts=(2, 1, 1)) as second,
+        ):
+            assert [process.id for process in first.list_processes()] == [
+                f"a/qpu-{index}" for index in range(3)
+            ]
+            return await asyncio.gather(*(p.run_batch(program, 0, 5000) for p in (first, second)))
+
+    for result in asyncio.run(run()):
+        assert remove_costs(result) == compute_expected_result(program, 0, 5000)
     assert stat.S_IMODE(directory.stat().st_mode) == 0o700
     assert not list(directory.iterdir())
 
 
-@run_async
-async def test_coordinators_of_a_machine_share_few_of_many_qpu_nodes(program, tmp_path):
+def test_coordinators_of_a_machine_share_few_of_many_qpu_nodes(program, tmp_path):
     """One decoder node stands for one core, which a single gang keeps busy."""
 
     def count_sockets(pools):
         pids = [pid for pool in pools for pid in list_pids(pool, "qpu")]
         return [psutil.Process(pid).num_fds() for pid in pids]
 
-    async with (
-        start_pool(tmp_path, host="a", counts=(12, 1, 1)) as first,
-        start_pool(tmp_path, host="b", counts=(12, 0, 0)) as second,
-    ):
-        pools = (first, second)
-        await wait_until(lambda: len(set(count_sockets(pools))) == 1 and second.can_run_batches)
-        await asyncio.sleep(1)  # Both coordinators receive the last nodes' handshake frames.
-        idle_count = max(count_sockets(pools))
-        batches = [pool.run_batch(program, 0, 5000) for pool in pools for _ in range(4)]
-        results = await asyncio.gather(*batches)
-        used_node_count = sum(count > idle_count for count in count_sockets(pools))
+    async def run():
+        async with (
+            start_pool(tmp_path, host="a", counts=(12, 1, 1)) as first,
+            start_pool(tmp_path, host="b", counts=(12, 0, 0)) as second,
+        ):
+            pools = (first, second)
+            await wait_until(lambda: len(set(count_sockets(pools))) == 1 and second.can_run_batches)
+            await asyncio.sleep(1)  # Both coordinators receive the last nodes' handshake frames.
+            idle_count = max(count_sockets(pools))
+            batches = [pool.run_batch(program, 0, 5000) for pool in pools for _ in range(4)]
+            results = await asyncio.gather(*batches)
+            return results, sum(count > idle_count for count in count_sockets(pools))
+
+    results, used_node_count = asyncio.run(run())
     assert used_node_count == program.qpu_count
-    assert_expected_results(program, results, 5000)
+    assert all(remove_costs(r) == compute_expected_result(program, 0, 5000) for r in results)
 
 
-@run_async
-async def test_large_batches_of_two_coordinators_take_turns_without_a_retry(program, tmp_path):
+def test_large_batches_of_two_coordinators_take_turns_without_a_retry(program, tmp_path):
     shot_count = 1 << 19  # Enough for the QPU nodes to queue the batches for admission.
-    async with (
-        start_pool(tmp_path, host="a", counts=(5, 3, 1)) as first,
-        start_pool(tmp_path, host="b", counts=(0, 3, 1)) as second,
-    ):
-        pools = (first, second) * 4
-        results = await asyncio.gather(*(p.run_batch(program, 0, shot_count) for p in pools))
+
+    async def run():
+        async with (
+            start_pool(tmp_path, host="a", counts=(5, 3, 1)) as first,
+            start_pool(tmp_path, host="b", counts=(0, 3, 1)) as second,
+        ):
+            pools = (first, second) * 4
+            return await asyncio.gather(*(p.run_batch(program, 0, shot_count) for p in pools))
+
     expected = compute_expected_result(program, 0, shot_count)
-    for result in results:
+    for result in asyncio.run(run()):
         assert (remove_costs(result), result.costs["attempt_count"]) == (expected, 1)
 
 
-@run_async
-async def test_batches_survive_the_death_of_any_node(program, tmp_path):
-    results = []
-    async with start_pool(tmp_path, counts=(5, 1, 1)) as pool:
-        for role in ("qpu", "link", "decoder"):
-            pid = list_pids(pool, role)[0]
-            os.kill(pid, signal.SIGSTOP)
-            batch = asyncio.create_task(pool.run_batch(program, 0, 9001))
-            await asyncio.sleep(0.2)
-            os.kill(pid, signal.SIGKILL)
-            results.append(await batch)
-            await wait_until(lambda role=role, pid=pid: pid not in list_pids(pool, role))
+def test_batches_survive_the_death_of_any_node(program, tmp_path):
+    async def run():
+        results = []
+        async with start_pool(tmp_path, counts=(5, 1, 1)) as pool:
+            for role in ("qpu", "link", "decoder"):
+                pid = list_pids(pool, role)[0]
+                os.kill(pid, signal.SIGSTOP)
+                batch = asyncio.create_task(pool.run_batch(program, 0, 9001))
+                await asyncio.sleep(0.2)
+                os.kill(pid, signal.SIGKILL)
+                results.append(await batch)
+                await wait_until(lambda role=role, pid=pid: pid not in list_pids(pool, role))
+                await pool.wait_until_ready()
+        return results
+
+    for result in asyncio.run(run()):
+        assert remove_costs(result) == compute_expected_result(program, 0, 9001)
+        assert result.costs["attempt_count"] >= 2
+
+
+def test_a_dead_fork_server_is_replaced_with_its_nodes(tmp_path):
+    async def run():
+        async with start_pool(tmp_path, counts=(1, 1, 1)) as pool:
+            old_pids = {process.pid for process in pool.list_processes()}
+            os.kill(psutil.Process(min(old_pids)).ppid(), signal.SIGKILL)
+            await wait_until(lambda: not pool.list_processes())
             await pool.wait_until_ready()
-    assert_expected_results(program, results, 9001)
-    assert min(result.costs["attempt_count"] for result in results) >= 2
+            return old_pids, {process.pid for process in pool.list_processes()}
 
-
-@run_async
-async def test_a_dead_fork_server_is_replaced_with_its_nodes(tmp_path):
-    async with start_pool(tmp_path, counts=(1, 1, 1)) as pool:
-        old_pids = {process.pid for process in pool.list_processes()}
-        os.kill(psutil.Process(min(old_pids)).ppid(), signal.SIGKILL)
-        await wait_until(lambda: not pool.list_processes())
-        await pool.wait_until_ready()
-        new_pids = {process.pid for process in pool.list_processes()}
+    old_pids, new_pids = asyncio.run(run())
     assert len(new_pids - old_pids) == 3
     assert not any(map(is_alive, old_pids | new_pids))
 
@@ -167,20 +177,25 @@ asyncio.run(main())
     asyncio.run(wait_until(lambda: not any(map(is_alive, pids))))
 
 
-@run_async
-async def test_a_missing_program_is_not_the_configurations_fault(tmp_path):
+def test_a_missing_program_is_not_the_configurations_fault(tmp_path):
     program = build_program(tmp_path / "program")
     (program.directory / "qpu-2.bin").unlink()
-    async with start_pool(tmp_path / "sockets") as pool:
-        with pytest.raises(ProgramUnavailableError, match=r"qpu-2\.bin"):
+
+    async def run():
+        async with start_pool(tmp_path / "sockets") as pool:
             await pool.run_batch(program, 0, 100)
 
+    with pytest.raises(ProgramUnavailableError, match=r"qpu-2\.bin"):
+        asyncio.run(run())
 
-@run_async
-async def test_a_batch_over_the_memory_limit_fails_before_it_runs(program, tmp_path):
-    async with start_pool(tmp_path, memory_limit_bytes=64 << 20) as pool:
-        with pytest.raises(BatchFailedError, match="over the memory limit of 64 MiB"):
+
+def test_a_batch_over_the_memory_limit_fails_before_it_runs(program, tmp_path):
+    async def run():
+        async with start_pool(tmp_path, memory_limit_bytes=64 << 20) as pool:
             await pool.run_batch(program, 0, 1 << 24)
+
+    with pytest.raises(BatchFailedError, match="over the memory limit of 64 MiB"):
+        asyncio.run(run())
 
 
 def test_shares_of_a_machine_add_up():

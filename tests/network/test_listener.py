@@ -1,9 +1,7 @@
 import asyncio
-import contextlib
 import resource
-import ssl
 
-from qpunet.network.listener import BULK_ALPN_PROTOCOL, Listener
+from qpunet.network.listener import Listener
 from qpunet.resource_limits import get_limit
 from tests.support.ledger_cluster import run_async
 
@@ -54,22 +52,3 @@ async def list_survivors(names):
 async def test_a_full_listener_evicts_from_whoever_holds_the_most():
     assert await list_survivors("ab" + "?" * 30 + "c") == "ab?????c"
     assert await list_survivors("?aa" + "b" * 30 + "c") == "?aabbbbc"
-
-
-@run_async
-async def test_a_handshake_does_not_wait_for_those_of_bulk_peers():
-    async def start_handshake(protocols):
-        """The server has no certificate, so a handshake fails as soon as it gets its turn."""
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.set_alpn_protocols(protocols)
-        with contextlib.suppress(OSError):
-            await asyncio.open_connection(*listener._socket.getsockname(), ssl=context)
-
-    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    listener = Listener(("127.0.0.1", 0), LoginProtocol, server_context, 0.5, handshake_rate=1e-3)
-    pending = {asyncio.create_task(start_handshake([BULK_ALPN_PROTOCOL])) for _ in range(8)}
-    while len(pending) > 4:
-        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-    await asyncio.wait_for(start_handshake(["http/1.1"]), 30)
-    assert sum(task.cancel() for task in pending) == 4
-    await listener.close()

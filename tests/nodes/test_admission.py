@@ -1,7 +1,7 @@
 import itertools
 import random
 
-from qpunet.nodes.admission import POLL_INTERVAL_S, SLOT_COUNT, AdmissionQueue
+from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.messages import TaskHeader
 from qpunet.nodes.task import Task
 
@@ -24,31 +24,31 @@ def create_queue(tasks, overload=1.0):
     return queue
 
 
-def test_tasks_fill_the_slots_and_the_oldest_go_first():
-    tasks = [IdleTask(start_ns) for start_ns in range(SLOT_COUNT + 2)]
+def test_two_tasks_run_at_once_and_the_oldest_go_first():
+    tasks = [IdleTask(start_ns) for start_ns in range(4)]
     queue = create_queue(reversed(tasks))
-    assert queue.admit_tasks(0.0) == tasks[:-2]
+    assert queue.admit_tasks(0.0) == tasks[:2]
     assert queue.admit_tasks(0.1) == []
     queue.discard(tasks[1])
-    assert queue.admit_tasks(0.2) == [tasks[-2]]
-    assert [task in queue for task in tasks] == [False] * (SLOT_COUNT + 1) + [True]
+    assert queue.admit_tasks(0.2) == [tasks[2]]
+    assert [task in queue for task in tasks] == [False, False, False, True]
 
 
 def test_stalled_tasks_lose_their_slots():
-    tasks = [IdleTask(start_ns) for start_ns in range(SLOT_COUNT + 1)]
+    tasks = [IdleTask(start_ns) for start_ns in range(3)]
     queue = create_queue(tasks)
     queue.admit_tasks(10.0)
     assert queue.admit_tasks(10.9) == []
-    assert queue.admit_tasks(11.0) == [tasks[-1]]
+    assert queue.admit_tasks(11.0) == [tasks[2]]
     assert not queue
 
 
 def test_idle_cores_admit_one_more_task_per_interval():
-    tasks = [IdleTask(start_ns) for start_ns in range(SLOT_COUNT + 3)]
+    tasks = [IdleTask(start_ns) for start_ns in range(5)]
     queue = create_queue(tasks, overload=0.5)
-    assert queue.admit_tasks(0.0) == tasks[:-2]
+    assert queue.admit_tasks(0.0) == tasks[:3]
     assert queue.admit_tasks(POLL_INTERVAL_S / 2) == []
-    assert queue.admit_tasks(POLL_INTERVAL_S) == [tasks[-2]]
+    assert queue.admit_tasks(POLL_INTERVAL_S) == [tasks[3]]
 
 
 def test_nodes_that_see_batches_in_different_orders_need_no_timeout():
@@ -56,7 +56,7 @@ def test_nodes_that_see_batches_in_different_orders_need_no_timeout():
     generator = random.Random(0)
     for _ in range(200):
         queues = [create_queue([]) for _ in range(3)]
-        tasks = [IdleTask(start_ns) for start_ns in range(3 * SLOT_COUNT)]
+        tasks = [IdleTask(start_ns) for start_ns in range(6)]
         arrivals = list(itertools.product(queues, tasks))
         generator.shuffle(arrivals)
         for queue, task in arrivals:

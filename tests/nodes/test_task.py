@@ -7,16 +7,16 @@ from qpunet.nodes.messages import TaskHeader
 from qpunet.nodes.task import (
     STEP_NS,
     AmortizingStepSizer,
+    FairQueue,
     LoadedPrograms,
     StepSizer,
     Task,
 )
-from qpunet.nodes.task_queue import FairQueue
 
 
 class EndlessTask(Task):
-    def __init__(self, user, queue_key, step_ns):
-        super().__init__(TaskHeader(0, user, "", "", 0, 0, 0, 0, queue_key=queue_key), None)
+    def __init__(self, user, program_key, step_ns):
+        super().__init__(TaskHeader(0, user, program_key, "", 0, 0, 0, 0), None)
         self.step_ns = step_ns
 
     def is_runnable(self):

@@ -39,8 +39,7 @@ def test_fidelities_share_templates_and_bases_share_a_schedule(tmp_path):
         for fidelity, noise in ((0.8, 0.001), (0.85, 0.001), (0.9, 0.002)):
             layer = {"link": {"fidelity": fidelity}}
             assert_equal_digests(tmp_path, layer, basis=basis, noise=noise, serialized_plan=plan)
-    schedule_count, template_count, uncut_distance_count = 1, 2, 4
-    assert len(list(tmp_path.iterdir())) == schedule_count + template_count + uncut_distance_count
+    assert len(list(tmp_path.iterdir())) == 3
 
 
 def test_unlike_configurations_in_one_cache_keep_their_digests(tmp_path):

@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.cache import StageCache
@@ -17,7 +17,7 @@ from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.search import search_candidates
-from qpunet.threads import ThreadPool
+from qpunet.planner.threads import ThreadPool
 from tests.support.simulation import build_configuration
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 8, 0.001)
@@ -36,7 +36,7 @@ def run_modes(*arguments):
     for generator in list_generators(builder.configuration):
         if generator.mode not in trials:
             candidate = builder.start_candidate(generator)
-            trials[generator.mode] = builder.run_trial(candidate, [False], ThreadPool())
+            trials[generator.mode] = builder.run_trial(candidate, [False])
             calibrated = dataclasses.replace(candidate, timing=next(iter(trials.values())).timing)
             estimates[generator.mode] = builder.estimate_objective(calibrated)
     return trials, estimates
@@ -89,8 +89,7 @@ def test_estimate_follows_the_dephasing_on_a_poor_qpu():
 
 
 @pytest.mark.parametrize(
-    ("code", "expected"),
-    [(css_codes.build_color_code(5), True), (css_codes.build_bicycle_code(), False)],
+    ("code", "expected"), [(codes.build_color_code(5), True), (codes.build_bicycle_code(), False)]
 )
 def test_listed_logical_errors_predict_only_where_they_cover_the_sum(code, expected):
     builder = create_builder(
@@ -126,13 +125,13 @@ def test_guest_on_a_full_qpu_costs_another_pair(data_qubits, expected):
 
 
 def test_compound_faults_count_more_without_a_prediction():
-    text = codes.generate_code_memory(css_codes.build_bicycle_code(), 2, 0.001)
+    text = codes.generate_code_memory(codes.build_bicycle_code(), 2, 0.001)
     trials, _ = run_modes(text, "hypergraph", {"network": {"qpu_count": 4}, "qpu": {"t2": "inf"}})
     assert trials[SHARED].expected_faults < 0.8 * trials[UNSHARED].expected_faults
     assert trials[SHARED].objective > 0.9 * trials[UNSHARED].objective
 
 
-@pytest.mark.parametrize("code", [css_codes.build_color_code(3), css_codes.build_surface_code(3)])
+@pytest.mark.parametrize("code", [codes.build_color_code(3), codes.build_surface_code(3)])
 def test_undetectable_fault_adds_its_probability_to_objective_and_estimate(code):
     def run_unprotected(probability):
         text = codes.generate_code_memory(code, 2, 0.001)
@@ -150,9 +149,9 @@ def test_each_purification_value_is_calibrated_by_its_own_pilot():
         MEMORY, "graph", sections, {"plan": {"objective": "duration", "effort": 0.1}}
     )
     finalists, _ = search_candidates([builder], ThreadPool())
-    assert {item.generator.purification_rounds for item in finalists} == {1}
+    assert {item.generator.purification_rounds for item in finalists} == {0, 1}
     for item in finalists:
-        start = builder.run_trial(builder.start_candidate(item.generator), [True], ThreadPool())
+        start = builder.run_trial(builder.start_candidate(item.generator), [True])
         assert item.timing.duration_s == pytest.approx(start.mean_duration_s, rel=0.3)
 
 

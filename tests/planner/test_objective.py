@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.routing_actions import OPEN_COPY
 from qpunet.pipeline.compilation import compile_configuration
@@ -126,9 +126,7 @@ def test_duration_objective_unloads_a_line():
 
 
 def test_plan_with_hyperedges_beats_the_one_with_the_fewest_faults():
-    texts = [
-        codes.generate_code_memory(css_codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"
-    ]
+    texts = [codes.generate_code_memory(codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"]
     sections = {"network": {"qpu_count": 3}, "link": {"fidelity": 0.97}, "qpu": {"t2": "inf"}}
     sections["network"]["topology"] = "line"
     accurate, fewest = (

@@ -8,8 +8,7 @@ import numpy as np
 import pytest
 
 from qpunet import Sweep
-from qpunet.circuit.codes import generate_transversal_circuit
-from qpunet.circuit.css_codes import build_surface_code
+from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration

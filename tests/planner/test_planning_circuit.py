@@ -5,13 +5,13 @@ import functools
 import numpy as np
 import pytest
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.cache import StageCache
 from qpunet.estimation.prediction import measure_distances
 from qpunet.planner.planning_circuit import build_planning_circuit
-from qpunet.planner.routing.assignment import GateAssignment
+from qpunet.planner.routing.assignment import Assignment
 
 
 def generate_memory(name, rounds, basis):
@@ -33,9 +33,9 @@ def test_memories_give_one_circuit_with_both_classes_at_full_distance(name, roun
 @pytest.mark.parametrize(
     ("generate", "code", "logical_qubit_count"),
     [
-        (codes.generate_code_memory, css_codes.build_color_code(5), 1),
-        (codes.generate_code_memory, css_codes.build_bicycle_code(), 12),
-        (codes.generate_transversal_cnot, css_codes.build_surface_code(3), 2),
+        (codes.generate_code_memory, codes.build_color_code(5), 1),
+        (codes.generate_code_memory, codes.build_bicycle_code(), 12),
+        (codes.generate_transversal_cnot, codes.build_surface_code(3), 2),
     ],
 )
 def test_each_logical_qubit_has_two_classes(generate, code, logical_qubit_count):
@@ -54,5 +54,5 @@ def test_class_that_no_detector_protects_does_not_count():
 def test_assignment_of_a_long_circuit_repeats_the_middle_period():
     planning = build_planning("REPEAT 11 {\nCX 0 1 1 2\nMR 1\n}", "ebits")
     pins = np.arange(32)
-    extended = planning.extend_assignment(GateAssignment(None, pins, pins[::2] // 2, pins))
+    extended = planning.extend_assignment(Assignment(None, pins, pins[::2] // 2, pins))
     assert extended.sites.tolist() == [*range(8), *[8, 9] * 3, *range(8, 16)]

@@ -7,7 +7,6 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.verifier import verify_plan
 from qpunet.errors import RefusalError
 from qpunet.planner.interactions import (
@@ -18,11 +17,10 @@ from qpunet.planner.interactions import (
     extract_interactions,
 )
 from qpunet.planner.network import build_network
-from qpunet.planner.routing.assignment import GateAssignment
+from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
 from tests.support.random_circuits import generate_reuse_circuit
 from tests.support.simulation import build_configuration, compile_text
-from tests.support.timelines import CERTAIN_LINKS, INSTANT_OPERATIONS
 
 QUBIT_COUNT = 12
 
@@ -52,29 +50,6 @@ def test_product_folds_and_unfolds_in_one_group():
     assert interactions.relations[interactions.first_pins[0]] == SAME_GROUP
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_moves_of_a_layer_take_the_fewest_waves_in_any_gate_order(seed):
-    """Each of 8 QPUs has one free slot and sends 3 qubits to the next, which takes 3 pair times."""
-    qubits = np.random.default_rng(seed).permutation(24)
-    text = "".join(f"CZ {qubit} {24 + qubit}\n" for qubit in qubits)
-    text += "".join(f"CZ {qubit} {24 + (qubit + 3) % 24}\n" for qubit in qubits)
-    sections = {"network": {"qpu_count": 8, "data_qubits": 7}}
-    hardware = Hardware.from_configuration(
-        build_configuration(text, sections, INSTANT_OPERATIONS, CERTAIN_LINKS)
-    )
-    interactions = extract_interactions(circuit := parse_circuit(text))
-    placement = np.arange(48, dtype=np.int32) // 3 % 8
-    sites = placement[interactions.qubits[1::2]]
-    routing = route_assignment(
-        interactions,
-        GateAssignment(placement, sites.repeat(2), sites, np.zeros(96, bool)),
-        build_network(hardware, "duration", 48),
-        RoutingPolicy(False, SAME_GROUP),
-    )
-    verify_plan(evaluation := evaluate_routing(circuit, routing, hardware, ScheduleOptions(False)))
-    assert evaluation.pilot.mean_duration_s == pytest.approx(0.03)
-
-
 @pytest.mark.parametrize("may_copy", [True, False])
 @pytest.mark.parametrize("topology", ["all_to_all", "ring"])
 @pytest.mark.parametrize("comm_qubits", [1, 2, 3, 4])
@@ -95,7 +70,7 @@ def test_random_assignments_pass_the_verifier(data_qubits, comm_qubits, topology
         roots = ((placement[interactions.qubits] + is_reassigned * shifts) % 4).astype(np.int32)
         sites = roots[np.arange(0, len(roots), 2) + random.integers(2, size=len(roots) // 2)]
         roots = roots if may_copy else np.repeat(sites, 2)
-        assignment = GateAssignment(placement, roots, sites, random.random(len(roots)) < 0.7)
+        assignment = Assignment(placement, roots, sites, random.random(len(roots)) < 0.7)
         policy = RoutingPolicy(may_copy, SAME_SEGMENT, bool(seed % 2))
         limits = build_network(hardware, "ebits", circuit.qubit_count)
         try:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from qpunet.circuit import codes, css_codes
+from qpunet.circuit import codes
 from qpunet.circuit.parser import parse_circuit
 from qpunet.planner import candidates
 from qpunet.planner.generators import Generator
@@ -29,9 +29,7 @@ def test_only_a_significant_gain_overrules_the_objective(error_count, expected):
 def test_sampling_overrules_an_objective_that_ranks_backwards(monkeypatch):
     compute_objective = candidates.compute_objective
     monkeypatch.setattr(candidates, "compute_objective", lambda *args: -compute_objective(*args))
-    texts = [
-        codes.generate_code_memory(css_codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"
-    ]
+    texts = [codes.generate_code_memory(codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"]
     sections = {"network": {"qpu_count": 3}, "link": {"fidelity": 0.9}, "plan": {"effort": 0.3}}
 
     def compute_rate():
@@ -50,7 +48,7 @@ def test_further_effort_samples_the_finalists_of_a_graph(monkeypatch):
         "qpunet.planner.selection.search_candidates",
         lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
     )
-    text = codes.generate_code_memory(css_codes.build_surface_code(3), 4, 0.001)
+    text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)
     plans = [
         compile_text(text, {"network": {"qpu_count": 2}, "plan": {"effort": x}}).plan
         for x in (1, 2)

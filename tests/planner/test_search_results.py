@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.pipeline.compilation import compile_configuration, run_search
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import compute_plan_key, compute_search_key
 
@@ -27,10 +27,7 @@ def compute_keys(configuration):
 
 @pytest.fixture(scope="module")
 def search_result():
-    shared = []
-    compile_configuration(create_configuration(), None, share_search=shared.append)
-    (content,) = shared
-    return content
+    return run_search(create_configuration(), None)
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,7 @@
 import asyncio
-import signal
 
 import pytest
 
-from qpunet.deployment import administration
 from qpunet.deployment.administration import change_member
 from qpunet.deployment.hosts import create_joining_host, create_local_hosts
 from qpunet.errors import InvalidInputError, QpunetError
@@ -80,22 +78,6 @@ async def test_leader_drains_and_leaves_but_no_change_gives_up_the_majority(tmp_
         with pytest.raises(InvalidInputError, match="'host-9' is not a member"):
             await change_member(tmp_path, "remove", "host-9")
         assert await cluster.count_batches(second) == 2
-
-
-@run_async
-async def test_operator_request_tells_a_slow_host_from_a_stopped_one(tmp_path, monkeypatch):
-    async with LedgerCluster(tmp_path, 1) as cluster:
-        cluster.send_signal(signal.SIGSTOP, 0)
-        with monkeypatch.context() as patch:
-            patch.setattr(administration, "_REQUEST_TIMEOUT_S", 1.5)
-            with pytest.raises(QpunetError, match=r"no answer from host-0 within 1\.5 s"):
-                await change_member(tmp_path, "drain", "host-0")
-        asyncio.get_running_loop().call_later(3, cluster.send_signal, signal.SIGCONT, 0)
-        await change_member(tmp_path, "drain", "host-0")
-        assert (await cluster.read(0)).members["host-0"].is_draining
-        cluster.kill(0)
-        with pytest.raises(QpunetError, match=r"no host of .* is running"):
-            await change_member(tmp_path, "resume", "host-0")
 
 
 @run_async

@@ -108,13 +108,3 @@ def test_all_work_ends_despite_cancellations_requests_and_elections(ledger, monk
         > 0
         == ledger.state.sweeps.state_counts["failed"]
     )
-
-
-def test_a_new_leader_gives_no_priority_to_an_estimate_that_has_runs(ledger):
-    cluster, sweep = Cluster(ledger, 0), create_sweep("0", shots=100, estimate_precision=1.3)
-    ledger.apply(sweep)
-    while not any(estimate.run_count for estimate in ledger.state.active_estimates.values()):
-        cluster.run_step()
-    cluster.elect_leader()
-    cluster.feed.update_next()
-    assert not cluster.scheduler.queue.users[sweep.owner].priority_sweeps

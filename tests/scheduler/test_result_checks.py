@@ -55,15 +55,14 @@ def test_a_run_with_an_impossible_rate_is_rejected(rate):
         check_run(RunResult(rate, 0, 0, 1))
 
 
-def test_only_a_hosts_differing_batch_refutes_a_workers(ledger):
+def test_only_a_hosts_differing_batch_fails_a_configuration(ledger):
     key = start_configuration(ledger)
     differing = create_batch(key, 0, seed=1)
     ledger.apply(CommitResults([], [create_batch(key, 0), differing, create_batch(key, 1)]))
     status = ledger.state.get_status(key)
     assert (status.state, status.committed_shots) == ("running", 2 * BATCH_SIZE)
-    assert status.reason is None
     ledger.apply(CommitResults([differing], []))
-    assert "may be wrong" in ledger.state.get_status(key).reason
+    assert "not reproducible" in ledger.state.get_status(key).reason
 
 
 def test_unshared_batches_count_but_are_not_offered(ledger):

@@ -75,29 +75,6 @@ def test_a_hung_machine_does_not_keep_unleased_work(batch_count, compile_seconds
     assert all(job.finished_at for job in jobs)
 
 
-@pytest.mark.parametrize("is_cluster_full", [False, True])
-def test_a_compilation_that_never_ends_runs_elsewhere(is_cluster_full):
-    simulation, [worker] = create_cluster(0, 1)
-    worker.cost_factor = 1e9
-    [job] = simulation.submit("ada", 1, 4, batch_seconds=1, compile_seconds=1)
-    simulation.run(1)
-    worker.cost_factor = 1
-    simulation.add_machine(2, is_worker=True)
-    if is_cluster_full:
-        simulation.submit("bob", 1, 10_000, batch_seconds=1, compile_seconds=1)
-    simulation.run(1200 if is_cluster_full else 40)
-    assert job.finished_at
-
-
-def test_the_last_batches_of_a_twice_slower_processor_run_elsewhere():
-    simulation = Simulation(0)
-    slow, *_ = [simulation.add_machine(1, is_worker=True) for _ in range(4)]
-    slow.cost_factor = 1.95
-    [job] = simulation.submit("ada", 1, 15, batch_seconds=60, compile_seconds=1)
-    simulation.run(5.2 * 60)  # The slow machine starts the last batch at 3.9 and ends it at 5.85.
-    assert job.finished_at
-
-
 def test_a_hung_lease_is_repeated_on_a_full_cluster():
     simulation, workers = create_cluster(0, 2)
     jobs = simulation.submit("ada", 4, 10, batch_seconds=1, compile_seconds=1)

@@ -1,17 +1,15 @@
 """Limits on each user's requests, and what a host tells a client that waits."""
 
-import asyncio
 import contextlib
 import select
 import socket
-import time
 import urllib.parse
 
 import pytest
 
 from qpunet.deployment.client_file import HEARTBEAT_HEADER
 from qpunet.deployment.launcher import ClusterSize
-from qpunet.server.admission import CpuMeter, RateLimiter
+from qpunet.server.admission import RateLimiter
 from tests.support.cluster import RunningCluster, create_sweep, wait_until
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
@@ -46,30 +44,6 @@ def test_the_rate_limit_allows_a_burst_and_then_the_rate():
     assert [limiter.acquire("ada", now=100) for _ in range(22)] == [0] * 20 + [0.25] * 2
     assert limiter.acquire("grace", now=100) == 0
     assert [limiter.acquire("ada", now=100.5) for _ in range(3)] == [0, 0, 0.25]
-
-
-def test_a_request_is_charged_only_its_own_cpu_time_until_its_cancellation():
-    def consume_cpu(seconds):
-        deadline = time.thread_time() + seconds
-        while time.thread_time() < deadline:
-            pass
-
-    async def handle_request():
-        consume_cpu(0.01)
-        asyncio.get_running_loop().call_soon(consume_cpu, 0.5)
-        try:
-            await asyncio.Event().wait()
-        finally:
-            consume_cpu(0.01)
-
-    async def run_request():
-        async with asyncio.timeout(0.05):
-            await meter.run_metered(handle_request())
-
-    meter = CpuMeter()
-    with pytest.raises(TimeoutError):
-        asyncio.run(run_request())
-    assert 0.02 <= meter.cpu_s < 0.5
 
 
 def test_a_flood_is_limited_for_its_user_only(tmp_path):

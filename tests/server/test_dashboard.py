@@ -164,24 +164,6 @@ def test_error_banners_clear_when_the_host_answers_again(shared_cluster, page):
     expect(page.locator("#message")).to_be_hidden()
 
 
-def test_a_declined_position_is_sent_again(shared_cluster, page):
-    """A restored cluster has a later epoch. Adopting it would show lower counts unnoticed."""
-    open_dashboard(page, shared_cluster.client)
-    expect(page.locator("#hosts")).to_be_visible()
-    reply = {"status": 503, "headers": {"Qpunet-Position": "9999.1"}, "json": {"detail": "older"}}
-    page.route("**/v1/**", lambda route: route.fulfill(**reply))
-    expect(page.locator("#message")).to_contain_text("older")
-    page.unroute("**/v1/**")
-    expect(page.locator("#message")).to_be_hidden()
-
-
-def test_a_fidelity_near_one_is_not_shown_as_one(shared_cluster, page):
-    open_dashboard(page, shared_cluster.client)
-    expect(page.locator("#hosts")).to_be_visible()
-    texts = page.evaluate("[0, 0.123456, 0.97001, 0.9999876, 1].map(formatNumber)")
-    assert texts == ["0", "0.1235", "0.97", "0.999988", "1"]
-
-
 @IN_EACH_BROWSER
 def test_wrong_tokens_and_sign_out_lead_to_the_form(shared_cluster, page):
     settings = shared_cluster.client.settings

@@ -3,7 +3,7 @@
 import asyncio
 import fcntl
 import json
-import shutil
+import tarfile
 from dataclasses import replace
 from pathlib import Path
 
@@ -33,7 +33,8 @@ def expected(request, tmp_path):
     """Extract an archive into `tmp_path`, and yield its `expected.json`."""
     with Path(__file__).with_name(f"{request.param}.tar.xz").open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # The stored hosts have fixed ports.
-        shutil.unpack_archive(file.name, tmp_path)
+        with tarfile.open(fileobj=file) as archive:
+            archive.extractall(tmp_path, filter="data")
         stored = json.loads((tmp_path / "expected.json").read_text())
         if "unfinished_id" in stored:
             stored["half_run"] = stored | {"sweep_id": stored["unfinished_id"]}

@@ -1,7 +1,7 @@
 """Sweep files for commit 21da57e, each with the results.json that its `qpunet run` wrote."""
 
 import json
-import shutil
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -13,7 +13,8 @@ from tests.stored_data.test_archives import assert_includes
 
 @pytest.fixture(params=["cuts", "budget", "overrides", "distances", "decoders"])
 def results_path(request, tmp_path):
-    shutil.unpack_archive(Path(__file__).with_name("results-1.tar.xz"), tmp_path)
+    with tarfile.open(Path(__file__).with_name("results-1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
     return tmp_path / f"{request.param}.json"
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import time
 
 import msgspec
@@ -59,22 +58,6 @@ def compute_expected_result(program, batch_index, shot_count):
 
 def remove_costs(result):
     return msgspec.structs.replace(result, costs={})
-
-
-def assert_expected_results(program, results, shot_count, batch_index=0):
-    """Each of `results`, of which there must be one, equals a run in this process."""
-    expected = compute_expected_result(program, batch_index, shot_count)
-    assert list(map(remove_costs, results)) == [expected] * max(len(results), 1)
-
-
-def run_async(test):
-    """Let pytest call the coroutine function `test`, in a new event loop."""
-
-    @functools.wraps(test)
-    def run_test(**arguments):
-        asyncio.run(test(**arguments))
-
-    return run_test
 
 
 @contextlib.asynccontextmanager

@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
-from qpunet.scheduler.protocol import LeaseUsage, SessionClosed, SessionOpened, ShotCost
+from qpunet.scheduler.protocol import LeaseUsage, SessionOpened, ShotCost
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.work import WorkTraits
 from qpunet.spec.plans import ConfigurationKey
@@ -48,24 +48,14 @@ class Lease:
     reported_at: float
     used_seconds: float = 0.0
 
-    def get_rank(self):
-        """Return 0 with priority, 1 for any other urgent lease, and 2 for the rest."""
-        if self.used_seconds < self.assignment.priority_seconds:
-            return 0
-        return 1 if self.assignment.is_urgent else 2
-
 
 @dataclass(eq=False)
 class Executor:
-    """`failure` returns the cause and reason with which a job fails here, or None.
-
-    It gets the fraction `speed` of its cores' time, and needs `cost_factor` times the CPU time.
-    """
+    """`failure` returns the cause and reason with which a job fails here, or None."""
 
     info: ExecutorInfo
     is_worker: bool
     speed: float = 1.0
-    cost_factor: float = 1.0
     failure: object = None
     leases: dict = field(default_factory=dict)
     prepared: dict = field(default_factory=dict)
@@ -87,8 +77,7 @@ class Simulation:
     """Each machine shares its cores between its leases, in proportion to what they can use.
 
     All batches together compete with compilations as one process for each core.
-    Leases with priority can get 95%. Other urgent ones have scheduling groups of their own, and so
-    can get at least half of the rest.
+    Urgent compilations have scheduling groups of their own, and so can get at least half.
     """
 
     def __init__(self, machine_count=1, hosts_per_machine=2, core_count=8, oversubscription=1):
@@ -98,7 +87,6 @@ class Simulation:
         self.now = 0.0
         self.cpu_seconds = Counter()
         self.kind_seconds = Counter()
-        self.priority_seconds = Counter()
         self.compile_counts = Counter()
         self.search_count = self.timeline_count = 0
         self.may_gain_machines = True
@@ -134,7 +122,6 @@ class Simulation:
 
     def disconnect(self, executor):
         self.machines[executor.info.machine].remove(executor)
-        self._send(executor, SessionClosed())
         self.scheduler.remove_host(executor.info.name)
 
     def submit(self, user, job_count, batch_count, batch_seconds, compile_seconds, **options):
@@ -194,9 +181,7 @@ class Simulation:
             is_cached = self.compile_counts[assignment.keys[0], executor.info.machine]
             seconds = 0 if is_cached else search_seconds + job.compile_seconds * REBUILD_FRACTION
         core_count = sum(job.batch_core_count for job in jobs) if assignment.indices else 1
-        lease = Lease(
-            assignment, seconds * executor.cost_factor, search_seconds, core_count, self.now
-        )
+        lease = Lease(assignment, seconds, search_seconds, core_count, self.now)
         executor.leases[assignment.lease_id] = lease
         if not seconds:
             self._finish_lease(executor, lease)
@@ -204,30 +189,27 @@ class Simulation:
     def _advance_machine(self, executors):
         demands = {
             (executor, lease): lease.assignment.thread_count**0.6
-            if lease.search_seconds and lease.assignment.search_key
+            if lease.search_seconds
             else lease.core_count
             for executor in executors
             for lease in executor.leases.values()
         }
         core_count = executors[0].info.core_count if executors else 0
-        ranks = {key: key[1].get_rank() for key in demands}
-        runs = [key for key in demands if key[1].assignment.indices and ranks[key]]
+        runs = [key for key in demands if key[1].assignment.indices]
         node_scale = min(core_count / max(sum(demands[key] for key in runs), 1), 1)
         demands |= {key: demands[key] * node_scale for key in runs}
-        priority, urgent, other = totals = [
-            sum(demand for key, demand in demands.items() if ranks[key] == rank)
-            for rank in range(3)
-        ]
-        free_count = max(core_count - priority, 0.05 * core_count)
-        urgent_count = min(urgent, max(free_count / 2, free_count - other))
-        other_count = min(other, free_count - urgent_count)
-        counts = core_count - urgent_count - other_count, urgent_count, other_count
+        urgent = sum(demand for (_, x), demand in demands.items() if x.assignment.is_urgent)
+        other = sum(demands.values()) - urgent
+        urgent_cores = min(urgent, max(core_count / 2, core_count - other))
         for (executor, lease), demand in demands.items():
-            assignment, rank = lease.assignment, ranks[executor, lease]
-            seconds = STEP_S * demand * min(1, counts[rank] / totals[rank]) * executor.speed
-            user = self.jobs[assignment.keys[0]].user
-            self.cpu_seconds[user] += seconds
-            self.priority_seconds[user] += seconds * (rank == 0)
+            assignment = lease.assignment
+            rate = (
+                urgent_cores / urgent
+                if assignment.is_urgent
+                else (core_count - urgent_cores) / other
+            )
+            seconds = STEP_S * demand * min(1, rate) * executor.speed
+            self.cpu_seconds[self.jobs[assignment.keys[0]].user] += seconds
             self.kind_seconds[assignment.kind] += seconds
             lease.used_seconds += seconds
             if 0 < lease.search_seconds < lease.used_seconds + 1e-9:
@@ -246,7 +228,7 @@ class Simulation:
         del executor.leases[assignment.lease_id]
         for work in filter(None, map(self.scheduler.queue.works.get, assignment.keys)):
             job = self.jobs[work.key]
-            shot_seconds = job.batch_seconds * executor.cost_factor / BATCH_SIZE
+            shot_seconds = job.batch_seconds / BATCH_SIZE
             if failure := executor.failure and executor.failure(job):
                 self._send(executor, MemberFailed(assignment.lease_id, work.key, *failure))
             elif assignment.indices:

@@ -35,7 +35,7 @@ def simulate_cut(text, partition, shot_count=SHOT_COUNT, **sections):
     return simulate_batch(compiled, shot_count)
 
 
-def evaluate_actions(text, partition, action_rows, *layers, prefetch=False, early_copies=False):
+def evaluate_actions(text, partition, action_rows, *layers, prefetch=False):
     """Return the verified evaluation of an explicit routing, with instant operations by default."""
     network = {"network": {"qpu_count": max(partition) + 1}}
     configuration = build_configuration(text, network, INSTANT_OPERATIONS, *layers)
@@ -43,7 +43,7 @@ def evaluate_actions(text, partition, action_rows, *layers, prefetch=False, earl
         parse_circuit(text),
         Routing(np.array(partition, np.int32), np.array(action_rows, ACTION)),
         Hardware.from_configuration(configuration),
-        ScheduleOptions(prefetch, early_copies),
+        ScheduleOptions(prefetch),
     )
     verify_plan(evaluation)
     return evaluation

@@ -68,46 +68,6 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 
     subprocess_operations.run_task = fail_seeded_task
 """
-EMPTY_CACHE_ONCE = """
-import shutil, sys
-
-if "worker" in sys.orig_argv:
-    from qpunet.worker import known_batch
-
-    load_batch_program = known_batch.load_batch_program
-
-    def load_deleted_program(plan, directory):
-        known_batch.load_batch_program = load_batch_program
-        program = load_batch_program(plan, directory)
-        shutil.rmtree(directory.path)
-        return program
-
-    known_batch.load_batch_program = load_deleted_program
-"""
-GATED_BATCH = """
-import asyncio, pathlib, sys
-
-if "worker" in sys.orig_argv:
-    from qpunet.worker.lease_runner import LeaseRunner
-
-    sample_batch = LeaseRunner._sample_batch
-
-    async def sample_after_release(*arguments):
-        print("a batch has started", flush=True)
-        while not pathlib.Path(__file__).with_name("release").exists():
-            await asyncio.sleep(0.05)
-        await sample_batch(*arguments)
-
-    LeaseRunner._sample_batch = sample_after_release
-"""
-CORRUPT_TICKETS = """
-    from qpunet.leases import reports
-    from qpunet.worker import resuming_channel
-
-    resuming_channel.ResumeLease = lambda lease_id, ticket: reports.ResumeLease(
-        lease_id, bytes(16) + ticket[16:]
-    )
-"""
 
 
 def get_reason(client, sweep_id):
@@ -189,11 +149,6 @@ def test_a_worker_that_is_killed_during_its_imports_leaves_no_process(worker_fil
     wait_until(lambda: not any(map(is_alive, processes)))
 
 
-def test_a_worker_starts_although_its_cache_is_emptied_during_the_known_batch(client, worker_file):
-    with RunningWorker(worker_file, site_module=EMPTY_CACHE_ONCE) as worker:
-        worker.wait_until_connected(client)
-
-
 def test_an_idle_worker_exits(client, worker_file):
     sweep_id = client.submit(create_sweep(seed=11))
     with RunningWorker(worker_file, "--idle-timeout", "5s") as worker:
@@ -216,29 +171,6 @@ def test_a_worker_survives_the_loss_of_its_host_and_of_the_cluster(tmp_path):
             cluster.start()
             worker.wait_until_busy(cluster.client)
             wait_for_new_shots(cluster, sweep_id)
-
-
-@pytest.mark.parametrize(
-    ("fault", "start_count"), [("", 1), (CORRUPT_TICKETS, 2)], ids=["valid", "corrupt"]
-)
-def test_a_lease_with_a_valid_ticket_continues_on_another_host(
-    cluster, client, worker_file, fault, start_count
-):
-    # The cluster is shared, so a seed of another test would reuse its batch.
-    sweep = create_sweep(shots=4096, seed=9000 + start_count)
-    with RunningWorker(worker_file, site_module=GATED_BATCH + fault) as worker:
-        host_name = worker.wait_until_connected(client)["host"]
-        sweep_id = client.submit(sweep)
-        wait_until(lambda: "a batch has started" in worker.read_log())
-        [agent] = cluster.list_processes(role="agent", host=host_name)
-        agent.kill()
-        wait_until(lambda: "lost the host" in worker.read_log())
-        (worker.directory / "release").touch()
-        assert get_outcomes(client.wait_for_results(sweep_id)) == compute_outcomes(sweep)
-        assert worker.read_log().count("a batch has started") == start_count
-    wait_until(
-        lambda: all(host["state"] == "running" for host in client.get_cluster_status()["hosts"])
-    )
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,6 @@
 
 from collections.abc import Sequence
 
-import msgspec
-
 from qpunet.analysis.formatting import MISSING, shorten_key
 from qpunet.analysis.keys import (
     CONTINUOUS_KEYS,
@@ -66,20 +64,12 @@ def _describe_curve(curve: Sequence[Row], key: str) -> str:
     return text if key == "circuit" else f"{shorten_key(key)}={text}"
 
 
-def _describe_curves(curves: Sequence[Sequence[Row]], key: str) -> list[str]:
-    """Most curves of a grid have equal values of `key`, which are then described once."""
-    values = [msgspec.json.encode([row.parameters.get(key) for row in curve]) for curve in curves]
-    examples = dict(zip(values, curves, strict=True))
-    texts = {value: _describe_curve(curve, key) for value, curve in examples.items()}
-    return [texts[value] for value in values]
-
-
 def _name_curves(curves: Sequence[Sequence[Row]], keys: Sequence[str]) -> dict[str, list[str]]:
     """Return each curve's text for the keys that tell curves apart.
 
     The text of a key that adds no distinction joins that of the key which determines it.
     """
-    columns = {key: _describe_curves(curves, key) for key in keys}
+    columns = {key: [_describe_curve(curve, key) for curve in curves] for key in keys}
     counts = {key: len(set(column)) for key, column in columns.items()}
     texts_by_key: dict[str, list[str]] = {}
     names: list[tuple[str, ...]] = [()] * len(curves)

@@ -1,6 +1,5 @@
 """Combines an experiment's X and Z bases into the probability of either logical error."""
 
-import functools
 import itertools
 import math
 import re
@@ -29,12 +28,7 @@ def get_basis(row: Row) -> str:
     """Return "x", "z", "x+z", or "" for a circuit whose name has no basis."""
     if len(row.results) > 1:
         return _COMBINED_BASIS
-    return _find_basis_letter(row.parameters["circuit"])
-
-
-@functools.lru_cache
-def _find_basis_letter(circuit_name: str) -> str:
-    return "".join(_BASIS_LETTER.findall(circuit_name)).lower()[-1:]
+    return "".join(_BASIS_LETTER.findall(row.parameters["circuit"])).lower()[-1:]
 
 
 def _bound_correlation(x: Row, z: Row) -> float:

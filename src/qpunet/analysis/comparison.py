@@ -43,9 +43,7 @@ def is_appended_reference(row: Row) -> bool:
 
 
 def _list_keys(rows: Sequence[Row], prefixes: tuple[str, ...]) -> list[str]:
-    keys = set[str]().union(
-        *{keys for row in rows for keys in (row.parameter_keys, row.setting_keys)}
-    )
+    keys = set[str]().union(*(table for row in rows for table in (row.parameters, row.settings)))
     return [key for key in keys if key.startswith(prefixes)]
 
 
@@ -79,8 +77,7 @@ def _find_references(rows: Sequence[Row]) -> set[Row]:
 
 
 def _group_cuts(cuts: Sequence[Row], free_keys: Sequence[str]) -> list[list[Row]]:
-    ignored_keys = frozenset(free_keys)
-    return group_by(cuts, lambda row: row.identify_settings(ignored_keys))
+    return group_by(cuts, lambda row: row.identify_settings(free_keys))
 
 
 def _choose_free_keys(cuts: Sequence[Row]) -> tuple[list[str], bool]:
@@ -163,7 +160,7 @@ class _Comparer:
 
     def build_section(self, rows: Sequence[Row]) -> Document:
         cuts = [row for row in rows if row not in self.references]
-        ignored = frozenset(_list_keys(rows, REFERENCE_IGNORED_PREFIXES))
+        ignored = _list_keys(rows, REFERENCE_IGNORED_PREFIXES)
         by_settings = {r.identify_settings(ignored): r for r in rows[::-1] if r in self.references}
         references = {row: by_settings.get(row.identify_settings(ignored)) for row in cuts}
         originals: dict[Hashable, Row] = {row.identity.experiment: row for row in rows[::-1]}

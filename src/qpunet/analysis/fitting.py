@@ -56,7 +56,7 @@ def fit_suppression_factor(rows: Mapping[int, Row], metric: str = "round_rate") 
     samples = _read_log_rates(rows, metric)
     if len(samples) < 2:
         return None
-    slope = fit_slope(*samples)
+    slope = fit_slope(*np.array(samples).T)
 
     def list_bounds(margin: float) -> list[float]:
         return [math.exp(-2 * (slope.value + sign * margin)) for sign in (1, -1)]
@@ -90,7 +90,7 @@ def _list_sections(family: CurveFamily, x_key: str, metric: str) -> list[_Sectio
         ]
         if len(points) > 1:
             by_distance = {distance: float(log_rate) for distance, log_rate, _ in points}
-            sections.append(_Section(x, position, by_distance, fit_slope(*points)))
+            sections.append(_Section(x, position, by_distance, fit_slope(*np.transpose(points))))
     return sections
 
 

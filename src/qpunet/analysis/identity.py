@@ -3,11 +3,8 @@
 Labels, file names, sample sizes and the spelling of the JSON are no part of it.
 """
 
-import functools
 import json
-import operator
-import sys
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple, get_args
 
 from qpunet.analysis.keys import (
@@ -73,12 +70,11 @@ def read_parameters(result: Result) -> dict[str, Any]:
 
 def extract_settings(parameters: Mapping[str, Any]) -> dict[str, Any]:
     """Return the hashable values of those of `read_parameters` that can change a rate."""
-    settings = dict(parameters)
-    settings |= {
-        key: json.dumps(v) if v else "[]" for key, v in settings.items() if type(v) is list
+    settings = {
+        key: json.dumps(value) if type(value) is list else value
+        for key, value in parameters.items()
+        if key not in _NON_SETTING_KEYS
     }
-    for key in _NON_SETTING_KEYS:
-        settings.pop(key, None)
     for key in INDEX_LIST_KEYS:
         is_list = isinstance(parameters[key], list) and parameters[key]
         settings[f"{key}_digest"] = settings[key] if is_list else None
@@ -112,36 +108,11 @@ def identify_plan(result: Result) -> str | None:
 def identify_result(result: Result, settings: Mapping[str, Any]) -> Identity:
     """Return the identity of `result`, whose `extract_settings` are `settings`."""
     plan = identify_plan(result)
-    option_keys = _list_option_keys(tuple(settings))
-    options = (
-        bool(settings[k]) if plan and k in _PLAN_SOURCE_KEYS else settings[k] for k in option_keys
-    )
-    select_settings = build_selector(intern_keys(tuple(settings)), intern_keys(option_keys))
-    experiment = plan, result["decoder"], select_settings(settings)
-    return Identity(experiment, (*option_keys, *options))
-
-
-@functools.lru_cache
-def _list_option_keys(keys: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(
-        key
-        for key in keys
-        if key.startswith(PLANNING_PREFIXES) or key in ("decoder", "network.data_qubits")
-    )
-
-
-@functools.lru_cache
-def intern_keys(keys: tuple[str, ...]) -> frozenset[str]:
-    """Return one set for equal `keys`. Its hash is stored, so it is a fast key of a cache."""
-    return frozenset(keys)
-
-
-@functools.lru_cache
-def build_selector(
-    keys: frozenset[str], ignored_keys: frozenset[str]
-) -> Callable[[Mapping[str, Any]], Hashable]:
-    """Return a function whose value is equal for settings that differ only in `ignored_keys`."""
-    if not (kept := sorted(keys - ignored_keys)):
-        return lambda _: ()
-    names, get_values = sys.intern(repr(kept)), operator.itemgetter(*kept)
-    return lambda settings: (names, get_values(settings))
+    experiment: list[Hashable] = [plan, result["decoder"]]
+    options: list[Hashable] = []
+    for key, value in settings.items():
+        if key.startswith(PLANNING_PREFIXES) or key in ("decoder", "network.data_qubits"):
+            options.append((key, bool(value) if plan and key in _PLAN_SOURCE_KEYS else value))
+        else:
+            experiment.append((key, value))
+    return Identity(tuple(experiment), tuple(options))

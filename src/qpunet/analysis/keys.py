@@ -85,11 +85,8 @@ def _normalize_nested_value(key: str, value: Any) -> Any:
 def normalize_parameters(parameters: Mapping[str, Any]) -> dict[str, Any]:
     """Return `parameters` with defaults, and independent of how a JSON writer spelled them."""
     normalized = dict(DEFAULT_PARAMETERS)
-    for key in sorted(parameters.keys() - normalized.keys()):
-        if parameters[key] is not None:
-            normalized[key] = None
-    for key, value in {**normalized, **parameters}.items():
-        if type(value) is list and value:
+    for key, value in sorted((normalized | dict(parameters)).items()):
+        if type(value) is list:
             normalized[key] = _normalize_nested_value(key, value)
         elif value is not None:
             normalized[key] = float(value) if type(value) is int and key in _FLOAT_KEYS else value

@@ -92,7 +92,6 @@ def _pool_runs(runs: Sequence[Result]) -> Document:
     return pooled | {
         "parameters": pooled["parameters"] | {"seed": seeds, "shots": pooled["requested_shots"]},
         "outcome_digest": combine_digests(run["outcome_digest"] or "" for run in runs),
-        "missing_batches": None,
         "costs": _add_counts(run["costs"] for run in runs),
         "source": None,
         "pooled_from": [

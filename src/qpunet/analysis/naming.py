@@ -1,7 +1,6 @@
 """Chooses the keys and the text that tell rows or lists of rows apart. No figure depends on it."""
 
 import itertools
-import operator
 import re
 from collections.abc import Iterable, Sequence
 
@@ -26,12 +25,10 @@ def list_varying_keys(rows: Sequence[Row]) -> list[str]:
     """Return the parameter keys in which `rows` differ, without those that repeat another key."""
     if not rows:
         return []
-    first, key_sets = rows[0].parameters, {row.parameter_keys for row in rows}
-    all_keys, common_keys = frozenset.union(*key_sets), frozenset.intersection(*key_sets)
+    first, all_keys = rows[0].parameters, set[str]().union(*(row.parameters for row in rows))
+    common_keys = all_keys.intersection(*(row.parameters for row in rows))
     keys = [*filter(common_keys.__contains__, first), *sorted(all_keys - common_keys)]
-    absent, get_values = dict.fromkeys(all_keys - common_keys), operator.itemgetter(*keys)
-    tables = ({**absent, **row.parameters} if absent else row.parameters for row in rows)
-    columns = zip(*map(get_values, tables), strict=True)
+    columns = zip(*([*map(row.parameters.get, keys)] for row in rows), strict=True)
     keys = [
         k for k, column in zip(keys, columns, strict=True) if column.count(column[0]) < len(rows)
     ]

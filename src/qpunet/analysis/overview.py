@@ -10,7 +10,6 @@ from qpunet.analysis.keys import DISTANCE_KEY
 from qpunet.analysis.merging import build_pooled_rows
 from qpunet.analysis.ranking import describe_estimate_command
 from qpunet.errors import InvalidInputError
-from qpunet.garbage_collection import pause_garbage_collection
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import remove_details
 
@@ -56,7 +55,6 @@ class SweepAnalysis:
         return document | {"fit_indices": indices}
 
 
-@pause_garbage_collection()
 def build_overview(results: Mapping[str, Any], sweep_argument: str | None = None) -> Document:
     """Return what a page needs to draw a sweep, besides one configuration's details at a time."""
     analysis = SweepAnalysis(results, sweep_argument)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-import scipy
+from scipy.interpolate import PchipInterpolator
 
 from qpunet.analysis.keys import convert_to_strength
 from qpunet.analysis.rows import Point
@@ -162,7 +162,7 @@ class RequirementSearch:
         Args:
             margin: the least distance from either, as a fraction of the gap.
         """
-        curve = scipy.interpolate.PchipInterpolator(
+        curve = PchipInterpolator(
             *zip(*sorted(zip(self._positions, self._excesses, strict=True)), strict=True)
         )
         start, stop = self._positions[index : index + 2]

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
 from qpunet.analysis.output_files import write_output_file
-from qpunet.garbage_collection import pause_garbage_collection
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -43,14 +42,12 @@ class Results(Mapping[str, Any]):
         count = len(self.configurations)
         return f"<Results of {self['name']!r}: {self.state}, {count} configurations>"
 
-    @pause_garbage_collection()
     def __str__(self) -> str:
         from qpunet.analysis.tables import render_text
         from qpunet.analysis.text_report import build_text_report
 
         return render_text(build_text_report(self))
 
-    @pause_garbage_collection()
     def _repr_html_(self) -> str:
         from qpunet.analysis.tables import render_html
         from qpunet.analysis.text_report import build_text_report
@@ -72,21 +69,18 @@ class Results(Mapping[str, Any]):
         """Each configuration's parameters and figures."""
         return list(self["configurations"])
 
-    @pause_garbage_collection()
     def compare(self) -> dict[str, Any]:
         """Return the ranking of the cuts, with seeds pooled."""
         from qpunet.analysis.overview import SweepAnalysis
 
         return SweepAnalysis(self).compare_cuts()
 
-    @pause_garbage_collection()
     def merge(self, *others: Mapping[str, Any], name: str | None = None) -> Results:
         """Return these results with `others`. Independent seeds pool, and no shot counts twice."""
         from qpunet.analysis.merging import merge_results
 
         return Results(merge_results([self, *others], name))
 
-    @pause_garbage_collection()
     def fit(
         self, *, x_key: str | None = None, min_distance: int = 2, vary: Iterable[str] = ()
     ) -> dict[str, Any]:
@@ -133,7 +127,6 @@ class Results(Mapping[str, Any]):
 
         return format_csv(self)
 
-    @pause_garbage_collection()
     def to_html(self, *, source: str | os.PathLike[str] | None = None) -> str:
         """Return the text of `report.html`, which needs no other file and no network.
 

@@ -10,11 +10,9 @@ from typing import Any, NamedTuple, TypeVar
 from qpunet.analysis.identity import (
     Identity,
     Result,
-    build_selector,
     extract_settings,
     identify_result,
     identify_routing,
-    intern_keys,
     read_parameters,
 )
 from qpunet.spec.rates import compute_confidence_interval
@@ -67,14 +65,6 @@ class Row:
         return extract_settings(self.parameters)
 
     @cached_property
-    def parameter_keys(self) -> frozenset[str]:
-        return intern_keys(tuple(self.parameters))
-
-    @cached_property
-    def setting_keys(self) -> frozenset[str]:
-        return intern_keys(tuple(self.settings))
-
-    @cached_property
     def identity(self) -> Identity:
         experiments, options = zip(
             *(identify_result(result, self.settings) for result in self.results), strict=True
@@ -97,7 +87,10 @@ class Row:
 
     def identify_settings(self, ignored_keys: Collection[str]) -> Hashable:
         """Return a value that is equal for rows whose settings differ only in `ignored_keys`."""
-        return build_selector(self.setting_keys, frozenset(ignored_keys))(self.settings)
+        settings = dict(self.settings)
+        for key in ignored_keys:
+            settings.pop(key, None)
+        return (*settings, *settings.values())
 
 
 def sum_expected_faults(result: Result) -> float | None:
@@ -164,9 +157,6 @@ def group_by(items: Iterable[_Item], get_key: Callable[[_Item], Hashable]) -> li
 
 def group_rows(rows: Iterable[Row], keys: Collection[str]) -> list[list[Row]]:
     """Return the lists of `rows` that share the settings of `keys`."""
-    if len(keys) == 1:
-        (key,) = keys
-        return group_by(rows, lambda row: row.settings.get(key))
     return group_by(rows, lambda row: tuple(map(row.settings.get, keys)))
 
 

@@ -39,7 +39,7 @@ def group_along_key(
     Lists that have one value of `x_key` are then joined if every physical quantity in which they
     differ is proportional to `x_key` or to its inverse, as in a sweep of one overall noise scale.
     """
-    free_keys = frozenset([*free_keys, *filter(None, [x_key])])
+    free_keys = {*free_keys, *filter(None, [x_key])}
     groups = group_by(rows, lambda row: _identify_fixed_settings(row, free_keys))
     if x_key is None or x_key not in CONTINUOUS_KEYS:
         return groups
@@ -71,8 +71,7 @@ def list_ambiguous_keys(rows: Sequence[Row], axis_key: str, keys: Iterable[str])
     return [
         key
         for key in keys
-        if len({row.settings[key] for row in rows}) > 1
-        and not is_function((_get_position(row, key, axis_key), row.settings[key]) for row in rows)
+        if not is_function((_get_position(row, key, axis_key), row.settings[key]) for row in rows)
     ]
 
 

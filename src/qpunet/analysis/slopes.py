@@ -5,11 +5,10 @@ Few distances say little about that scatter, so the interval averages over its c
 distribution and does not rely on one estimate of it. See journal/fits.md.
 """
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
-import scipy
+from scipy.special import chdtrc, ndtr
 
 from qpunet.arrays import Array
 
@@ -44,23 +43,16 @@ class Slope(NamedTuple):
 def _find_margin(probabilities: Array, offsets: Array, deviations: Array) -> float:
     """Return the m for which -m to m holds 95% of a mixture of normal distributions."""
     low, high = deviations.min(), (np.abs(offsets) + NORMAL_QUANTILE * deviations).max()
-    inverses = np.tile(1 / deviations, 2)
-    scores, probabilities = np.append(offsets, -offsets) * inverses, np.tile(probabilities, 2)
     for _ in range(_BISECTION_STEP_COUNT):
         margin = (low * high) ** 0.5
-        tails = scipy.special.ndtr(scores - margin * inverses)
+        tails = ndtr((offsets - margin) / deviations) + ndtr((-offsets - margin) / deviations)
         is_too_small = probabilities @ tails > 2 * _TAIL_PROBABILITY
         low, high = (margin, high) if is_too_small else (low, margin)
     return float(high)
 
 
-@functools.lru_cache
-def fit_slope(*samples: tuple[int, float, float]) -> Slope:
-    """Return the slope through two or more (distance, log rate, standard error).
-
-    A threshold per round and the suppression factors need the same slopes, so they are cached.
-    """
-    distances, log_rates, standard_errors = np.transpose(samples)
+def fit_slope(distances: Array, log_rates: Array, standard_errors: Array) -> Slope:
+    """Return the slope through two or more distances."""
     # Each row of these arrays is the fit for one value of `_SCATTER_GRID`.
     weights = 1 / (standard_errors**2 + _SCATTER_GRID[:, None] ** 2)
     shares = weights / weights.sum(axis=1, keepdims=True)
@@ -81,7 +73,7 @@ def fit_slope(*samples: tuple[int, float, float]) -> Slope:
         for column in (slopes, sampling_margins, _SCATTER_GRID)
     )
     count = np.searchsorted(_SCATTER_GRID[:-1], max(_MAX_UNOBSERVED_SCATTER, 2 * scatter)) + 1
-    probabilities = np.diff([0, *scipy.special.chdtrc(degree_count, chi_squared[: count - 1]), 1])
+    probabilities = np.diff([0, *chdtrc(degree_count, chi_squared[: count - 1]), 1])
     margin = _find_margin(probabilities, slopes[:count] - value, np.sqrt(variances[:count]))
     reduced_chi_squared = float(chi_squared[0]) / degree_count
     return Slope(value, max(margin, sampling_margin), sampling_margin, scatter, reduced_chi_squared)

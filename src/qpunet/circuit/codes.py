@@ -5,12 +5,29 @@ import itertools
 from collections.abc import Sequence
 
 from qpunet.circuit.css_codes import (
+    Check,
     CssCode,
+    build_bicycle_code,
+    build_color_code,
     build_surface_code,
+    build_toric_code,
     find_logical_operators,
     list_patch_checks,
 )
 from qpunet.circuit.experiment_text import ExperimentText
+
+__all__ = [
+    "Check",
+    "CssCode",
+    "build_bicycle_code",
+    "build_color_code",
+    "build_surface_code",
+    "build_toric_code",
+    "generate_code_memory",
+    "generate_lattice_surgery",
+    "generate_transversal_circuit",
+    "generate_transversal_cnot",
+]
 
 
 class _Experiment(ExperimentText):

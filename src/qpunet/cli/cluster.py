@@ -197,8 +197,7 @@ def show_status(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes, the workers and the users' shares."""
-    from qpunet.client.connection import ClusterUnavailableError
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.client.connection import ClusterUnavailableError, find_client_file
     from qpunet.deployment.machine import DataDirectory
 
     client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()

@@ -31,7 +31,7 @@ from qpunet.cli.output import (
 from qpunet.cli.run_records import RunRecords
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
-from qpunet.spec.states import ABORTED_STATES, FINAL_STATES, find_aborted_part
+from qpunet.spec.states import FINAL_STATES
 
 _MAX_LIST_WIDTH = 100
 
@@ -39,7 +39,7 @@ _MAX_LIST_WIDTH = 100
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.client.connection import find_client_file
 
     client_file = find_client_file()
     if client_file is None:
@@ -59,7 +59,7 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
 
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.client.connection import find_client_file
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
@@ -93,10 +93,16 @@ def _wait_for_sweep(
 
 
 def _has_stopped_cluster(output: Path) -> bool:
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.client.connection import find_client_file
     from qpunet.deployment.machine import DataDirectory
 
     return not (find_client_file() or DataDirectory(output / "cluster").get_watchdog_pid())
+
+
+def _is_final(results: qpunet.Results) -> bool:
+    """A sweep with a failed or cancelled part is submitted again by the next `run`."""
+    parts = (part for row in results.configurations for part in (row, row["estimate"]) if part)
+    return all(part["state"] not in ("failed", "cancelled") for part in parts)
 
 
 def run_sweep(
@@ -115,8 +121,8 @@ def run_sweep(
     Uses the configured cluster, else starts a local one and stops it. After an interruption, the
     same command resumes the sweep, or cancels it if the file has changed.
     """
-    from qpunet.client.early_searches import open_search_pool
-
+    sweep = qpunet.Sweep.from_file(sweep_file)
+    records = RunRecords(output, sweep_file)
     options = {
         "hosts": hosts,
         "qpu_nodes": qpu_nodes,
@@ -126,26 +132,19 @@ def run_sweep(
         "etcd": etcd,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
-    has_limits = cores is not None or memory_limit_mib is not None
-    with open_search_pool(
-        is_enabled=not has_limits and _has_stopped_cluster(output)
-    ) as start_searches:
-        sweep = qpunet.Sweep.from_file(sweep_file)
-        records, content = RunRecords(output, sweep_file), sweep.submission.encode_json()
-        with records.lock_output():
-            is_finished = _has_stopped_cluster(output) and records.is_finished(content)
-            results = qpunet.Results.from_file(output) if is_finished else None
-        if results is None:
-            start_searches(sweep.submission)
-            with connect_or_start(output / "cluster", given_options) as client:
-                results = _wait_for_sweep(client, sweep, output, records)
-        else:
-            print_message(f"Sweep {results.sweep_id} has already finished")
+    content = sweep.submission.encode_json()
+    with records.lock_output():
+        is_finished = _has_stopped_cluster(output) and records.is_finished(content)
+        results = qpunet.Results.from_file(output) if is_finished else None
+    if results is None:
+        with connect_or_start(output / "cluster", given_options) as client:
+            results = _wait_for_sweep(client, sweep, output, records)
+    else:
+        print_message(f"Sweep {results.sweep_id} has already finished")
     with records.lock_output():
         results.write_files(output)
-        # The next `run` submits a sweep with an aborted part again.
-        if _has_stopped_cluster(output) and not any(map(find_aborted_part, results.configurations)):
+        if _has_stopped_cluster(output) and _is_final(results):
             records.mark_finished(content)
     print_results(results, output_format, sweep_argument=shlex.quote(str(output)))
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
-    exit_with_verdict(results.configurations, ABORTED_STATES)
+    exit_with_verdict(results.configurations, ("failed", "cancelled"))

@@ -18,20 +18,17 @@ import httpx
 
 from qpunet.analysis.results import Results
 from qpunet.client.connection import (
+    CLIENT_FILE_VARIABLE,
     ClusterConnection,
     decode_document,
-)
-from qpunet.deployment.client_file import (
-    CLIENT_FILE_VARIABLE,
-    ClientSettings,
     find_client_file,
-    read_client_file,
 )
+from qpunet.deployment.client_file import ClientSettings, read_client_file
 from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.spec.states import FINAL_STATES, find_aborted_part
+from qpunet.spec.states import FINAL_STATES
 
 if TYPE_CHECKING:
     from qpunet.analysis.solutions import Solutions
@@ -120,10 +117,12 @@ class Client:
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
 
-        def is_aborted(sweep_id: str) -> bool:
-            return any(map(find_aborted_part, self.get_progress(sweep_id)["configurations"]))
+        def has_stopped(sweep_id: str) -> bool:
+            progress = self.get_progress(sweep_id)
+            parts = [progress, *(row["estimate"] for row in progress["configurations"])]
+            return any(part and part["state"] in ("cancelled", "failed") for part in parts)
 
-        return next(itertools.filterfalse(is_aborted, sweep_ids))
+        return next(itertools.filterfalse(has_stopped, sweep_ids))
 
     def rerun(self, sweep_id: str, *, idempotency_key: str | None = None) -> str:
         """Submit a stored sweep again on the current engine, and return the new sweep's ID.

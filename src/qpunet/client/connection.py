@@ -1,7 +1,9 @@
 """HTTP requests to a cluster, with failover between its hosts."""
 
+import gc
 import itertools
 import logging
+import os
 import random
 import ssl
 import threading
@@ -9,19 +11,22 @@ import time
 import uuid
 from collections.abc import Mapping
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any
 
 import httpx
 import msgspec
 
 from qpunet.deployment.client_file import (
+    CLIENT_FILE_NAME,
     HEARTBEAT_HEADER,
     IDEMPOTENCY_HEADER,
     POSITION_HEADER,
     ClientSettings,
 )
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.garbage_collection import pause_garbage_collection
+
+CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 
 _RESPONSE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
@@ -44,10 +49,28 @@ class ClusterUnavailableError(QpunetError):
     """No host answered in time. A write may still have taken effect, and is safe to repeat."""
 
 
+def find_client_file() -> Path | None:
+    """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
+    if path := os.environ.get(CLIENT_FILE_VARIABLE):
+        return Path(path)
+    directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
+    default_path = directory / "qpunet" / CLIENT_FILE_NAME
+    return default_path if os.path.exists(default_path) else None
+
+
 def decode_document(response: httpx.Response) -> dict[str, Any]:
-    """Return the JSON object in `response`."""
-    with pause_garbage_collection():
+    """Return the JSON object in `response`.
+
+    The garbage collector pauses meanwhile. JSON has no cycles, and scanning the growing document
+    would take twice as long as decoding it.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
         return msgspec.json.decode(response.content, type=dict[str, Any])
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def _get_error_message(response: httpx.Response) -> str:
@@ -62,12 +85,6 @@ def _raise_for_status(response: httpx.Response) -> None:
         raise InvalidInputError(_get_error_message(response))
     if not response.is_success:
         raise QpunetError(_get_error_message(response))
-
-
-def _has_connected(error: Exception) -> bool:
-    """A host that many workers join at once accepts a connection, but delays its TLS handshake."""
-    is_handshake_timeout = isinstance(error, httpx.ConnectTimeout) and "handshake" in str(error)
-    return is_handshake_timeout or isinstance(error, httpx.ReadTimeout)
 
 
 def _build_body_options(json: object) -> dict[str, object]:
@@ -188,7 +205,7 @@ class ClusterConnection:
             try:
                 response = self._send_request(method, endpoint + path, options)
             except (httpx.RequestError, httpx.InvalidURL) as error:
-                self._has_reached_host |= _has_connected(error)
+                self._has_reached_host |= isinstance(error, httpx.ReadTimeout)
                 failures.add_failure(endpoint, str(error) or type(error).__name__)
                 continue
             code = response.status_code

@@ -7,26 +7,12 @@ from qpunet.circuit.model import Circuit
 from qpunet.decoding.models import get_decoder_name
 from qpunet.error_model.distance import compute_distance
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.nodes.process import limit_memory
-from qpunet.pipeline.compilation import compile_configuration, fill_plan_cache
+from qpunet.pipeline.compilation import compile_configuration
 from qpunet.pipeline.suggestions import list_suggestions
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import build_configuration_result
-
-_EARLY_SEARCH_MEMORY_BYTES = 1 << 30
-
-
-def search_within_limit(
-    configuration: Configuration,
-    circuit_text: bytes | None,
-    cache_directory: Path,
-    thread_count: int,
-) -> None:
-    """Run `fill_plan_cache` in a subprocess. A larger search fails, and is left to the cluster."""
-    limit_memory(_EARLY_SEARCH_MEMORY_BYTES)
-    fill_plan_cache(configuration, circuit_text, cache_directory, thread_count)
 
 
 def _find_distances(circuits: dict[str, Circuit]) -> Document:

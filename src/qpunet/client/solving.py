@@ -31,7 +31,6 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import build_configuration_result
-from qpunet.spec.states import find_aborted_part
 from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, check_key, normalize_key
 
 if TYPE_CHECKING:
@@ -285,8 +284,9 @@ def _limit_shots(configuration: Configuration, target: float) -> Configuration:
 
 def _check_results(results: Sequence[Document], sweep_id: str) -> None:
     for result in results:
-        if part := find_aborted_part(result):
-            raise QpunetError(
-                f"configuration {result['index']} of sweep {sweep_id} is {part['state']}"
-                + (f": {part['reason']}" if part["reason"] else "")
-            )
+        for part in filter(None, (result, result["estimate"])):
+            if part["state"] in ("failed", "cancelled"):
+                raise QpunetError(
+                    f"configuration {result['index']} of sweep {sweep_id} is {part['state']}"
+                    + (f": {part['reason']}" if part["reason"] else "")
+                )

@@ -1,6 +1,7 @@
 """Turns a routing into a scheduled, timed and noisy distributed circuit."""
 
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -28,8 +29,7 @@ from qpunet.compiler.waiting_sites import (
 from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.engine.fault_format import FIRST_DATA_CLASS
 from qpunet.errors import RefusalError
-from qpunet.kernels.jit import kernel, leaf_kernel
-from qpunet.threads import locked_property
+from qpunet.kernels.jit import kernel
 
 _MIN_PROBABILITY = 1e-12
 """The floor for an error that can occur although no pilot shot waited for it. The error model
@@ -47,23 +47,6 @@ def _compute_constant_means(elapsed: Array, relaxation: Array, dephasing: Array)
             time, relaxation[index], dephasing[index]
         )
     return means
-
-
-@leaf_kernel
-def _add_fault_probabilities(
-    operations: Array, channels1: Array, two_qubit: Array, correlated: Array, totals: Array
-) -> None:
-    """Add each operation's fault probability to `totals[0]`, or to `totals[1]` for a protocol."""
-    for operation in operations:
-        kind, probability = operation.kind, 0.0
-        if kind == model.NOISE2:
-            probability = two_qubit[operation.argument]
-        elif kind == model.CORRELATED:
-            probability = correlated[operation.argument]
-        elif kind == model.NOISE1 or (model.WRITES_MEASUREMENT[kind] and operation.b >= 0):
-            row = operation.argument if kind == model.NOISE1 else operation.b
-            probability = channels1[row, 1] + channels1[row, 2] + channels1[row, 3]
-        totals[int(operation.flags & model.PROTOCOL > 0)] += probability
 
 
 @dataclass(frozen=True)
@@ -95,12 +78,12 @@ class Evaluation:
         pairs: Array = self.graph.tasks["pair"][self.schedule.request_tasks]
         return pairs
 
-    @locked_property
+    @cached_property
     def noisy(self) -> NoisyCircuit:
         pairs = self._build_pair_noise()
         return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs)
 
-    @locked_property
+    @cached_property
     def group_channels(self) -> Array:
         """The mean Pauli channel of each group of waiting sites."""
         groups = self.waiting.groups
@@ -131,17 +114,24 @@ class Evaluation:
         order = np.argsort(self.request_pairs)
         return PairNoise(np.pad(errors, [(0, 0), (1, 0)]), rows[order], routes.is_direct[order])
 
-    @locked_property
+    @cached_property
     def expected_faults(self) -> dict[str, float]:
         """The mean number of faults in a shot, by source."""
         circuit, groups = self.protocols.circuit, self.waiting.groups
-        totals = np.zeros(2)
-        channels = (
-            circuit.channels1,
-            circuit.channels2.sum(axis=1),
-            circuit.correlated_probabilities,
-        )
-        _add_fault_probabilities(circuit.operations, *channels, totals)
+        operations = circuit.operations
+        single, double = circuit.channels1[:, 1:].sum(axis=1), circuit.channels2.sum(axis=1)
+        kinds, probabilities = operations["kind"], np.zeros(len(operations))
+        for kind, field, table in (
+            (model.NOISE1, "argument", single),
+            (model.NOISE2, "argument", double),
+            (model.CORRELATED, "argument", circuit.correlated_probabilities),
+            (model.HERALD, "b", single),
+            (model.MEASURE, "b", single),
+            (model.PAD, "b", single),
+        ):
+            rows = np.flatnonzero((kinds == kind) & (operations[field] >= 0))
+            probabilities[rows] = table[operations[field][rows]]
+        is_protocol = (operations["flags"] & model.PROTOCOL) > 0
         site_counts = np.bincount(self.waiting.sites["group"], minlength=len(groups))
         is_comm = groups["decay_class"] < FIRST_DATA_CLASS
         waiting = np.bincount(is_comm, site_counts * self.group_channels.sum(axis=1), 2)
@@ -150,11 +140,11 @@ class Evaluation:
         sources, destinations = self.graph.tasks["qpus"][self.schedule.request_tasks].T
         fresh = np.minimum(self.hardware.pair_infidelity[sources, destinations], delivered)
         return {
-            "circuit": float(totals[0]),
+            "circuit": float(probabilities[~is_protocol].sum()),
             "pair_infidelity": float(fresh.sum()),
             "pair_ageing": float((delivered - fresh).sum() + waiting[1]),
             "data_waiting": float(waiting[0]),
-            "protocol": float(totals[1]),
+            "protocol": float(probabilities[is_protocol].sum()),
         }
 
 
@@ -204,9 +194,7 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    graph, pools, schedule = schedule_circuit(
-        protocols, hardware, options.early_copies, cache_directory
-    )
+    graph, pools, schedule = schedule_circuit(protocols, hardware, cache_directory)
     routes = order_routes(protocols, graph.tasks["pair"][schedule.request_tasks], hardware)
     check_links(routes, hardware)
     problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
@@ -215,7 +203,7 @@ def evaluate_routing(
 
 
 def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
-    """Return `evaluation` with another `options.prefetch`, without scheduling again."""
+    """Return what `evaluate_routing` gives for other `options`, without scheduling again."""
     problem = replace(evaluation.pilot.problem, prefetch=options.prefetch)
     waiting, pilot = _simulate_waits(evaluation.protocols, evaluation.graph, problem)
     return replace(evaluation, waiting=waiting, pilot=pilot)

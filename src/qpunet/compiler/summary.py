@@ -10,6 +10,7 @@ from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.timeline_summary import summarize_timeline
+from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
 
@@ -39,11 +40,10 @@ def _count_correction_bits(evaluation: Evaluation) -> int:
     """Count the records that each other QPU reads."""
     protocols = evaluation.protocols
     operations = protocols.circuit.operations
-    feedback = operations.compress(operations["kind"] == model.FEEDBACK)
+    feedback = operations[operations["kind"] == model.FEEDBACK]
     records, readers = feedback["argument"].astype(np.int64), protocols.qubit_qpus[feedback["a"]]
     is_remote = protocols.record_qpus[records] != readers
-    keys = np.sort((records * evaluation.hardware.qpu_count + readers)[is_remote])
-    return int(np.count_nonzero(np.diff(keys, prepend=-1)))
+    return len(np.unique((records * evaluation.hardware.qpu_count + readers)[is_remote]))
 
 
 def _bound_generation_times(evaluation: Evaluation) -> Array:
@@ -139,6 +139,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "predicted": _summarize_pilot(evaluation, float(np.max([generation_times, busy_times]))),
         "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
         "expected_faults": evaluation.expected_faults,
+        "predicted_error_rate": predict_error_rate(evaluation.distributed.circuit, circuit),
         "qpus": [
             dict(zip(qpu_columns, row, strict=True))
             for row in zip(*qpu_columns.values(), strict=True)

@@ -161,23 +161,6 @@ def _find_predecessors(
                 last_uses[qubits[qubit, 1]] = index
 
 
-@leaf_kernel
-def _find_missing_waits(
-    offsets: Array, sources: Array, gaps: Array, queries: Array, is_missing: Array
-) -> None:
-    """Mark each column (clock, source, minimum gap) of `queries` that no wait guarantees.
-
-    Clock c is at least `gaps[i]` after `sources[i]`, for i from `offsets[c]` to `offsets[c + 1]`.
-    """
-    for index in range(len(is_missing)):
-        clock, source, min_gap = queries[0, index], queries[1, index], queries[2, index]
-        row, stop = offsets[clock], offsets[clock + 1]
-        while row + 1 < stop:
-            middle = (row + stop) // 2
-            row, stop = (middle, stop) if sources[middle] <= source else (row, middle)
-        is_missing[index] = sources[row] != source or gaps[row] < min_gap
-
-
 def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Array:
     """Return, by request, the request after which its destination's slot is free again."""
     protocols, graph, schedule = evaluation.protocols, evaluation.graph, evaluation.schedule
@@ -187,19 +170,21 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     readers = np.arange(clock_count).repeat(np.diff(schedule.clocks["input_stop"], prepend=0))
     problem = "wait cycle: clock {} waits for itself or a later one"
     _reject_any(schedule.inputs["clock"] >= readers, problem, readers)
-    # Each clock's inputs and the clock itself, sorted by clock and then by offset.
+    # `gaps` is the least time between the two clocks of each key.
     inputs, diagonal = schedule.inputs, np.arange(clock_count)
-    sources, gaps = np.append(inputs["clock"], diagonal), np.append(inputs["offset"], diagonal * 0)
-    order = np.lexsort((gaps, np.append(readers, diagonal) * clock_count + sources))
-    waits = np.append(0, schedule.clocks["input_stop"] + diagonal + 1), sources[order], gaps[order]
+    keys = readers * clock_count + inputs["clock"]
+    keys = np.append(keys, diagonal * (clock_count + 1))
+    gaps = np.append(inputs["offset"], diagonal * 0)
+    order = np.lexsort((gaps, keys))
+    keys, gaps = keys[order], gaps[order]
 
     def find_early(earlier: Array, clocks: Array, offsets: Array | int) -> Array:
         """Return whether each time can precede the end of its operation in `earlier`."""
         ends = schedule.task_times.take(graph.operation_tasks[earlier])
-        min_gaps = ends["offset"] + graph.operation_offsets[earlier] - offsets
-        is_early = np.empty(len(earlier), np.bool_)
-        _find_missing_waits(*waits, np.stack((clocks, ends["clock"], min_gaps)), is_early)
-        return is_early
+        queries = clocks * clock_count + ends["clock"]
+        rows = np.searchsorted(keys, queries, "right") - 1
+        is_short = gaps[rows] + offsets < ends["offset"] + graph.operation_offsets[earlier]
+        return np.asarray((keys[rows] != queries) | is_short)
 
     predecessors = np.full((len(operations), 2), -1, np.int32)
     last_uses = np.empty(len(request_clocks), np.int64)

@@ -9,8 +9,7 @@ from typing import NamedTuple
 
 from qpunet.arrays import ArrayBundle
 from qpunet.decoding.bundles import decode_text, get_options
-from qpunet.spec.decoder_options import DEFAULT_OPTIONS
-from qpunet.spec.optional_decoders import PLUGIN_PREFIX
+from qpunet.spec.decoder_options import DEFAULT_OPTIONS, PLUGIN_PREFIX
 
 _POWER_LAWS = {
     "matching": (8e-8, 0, 1),

@@ -66,7 +66,7 @@ def find_heralds(circuit: Circuit) -> Array:
 
 
 def remove_redundant_detectors(
-    circuit: Circuit, *, keeps_global_sums: bool = False, parts: ErrorModel | None = None
+    circuit: Circuit, *, keeps_global_sums: bool = False
 ) -> tuple[Circuit, ErrorModel]:
     """Return `circuit` without its redundant detectors, and its decomposed error model.
 
@@ -76,9 +76,8 @@ def remove_redundant_detectors(
     Args:
         keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
             the last checks of a bicycle code. Belief propagation converges faster with them.
-        parts: the decomposed error model of `circuit`, if the caller has it.
     """
-    parts = parts or build_error_model(circuit, should_decompose=True)
+    parts = build_error_model(circuit, should_decompose=True)
     if parts.has_hyperedges():
         is_redundant = _find_redundant_detectors(circuit, keeps_global_sums)
         if is_redundant.any():

@@ -3,7 +3,7 @@
 import dataclasses
 
 import numpy as np
-import scipy
+import scipy.sparse
 
 from qpunet.arrays import Array
 from qpunet.circuit import model

@@ -32,8 +32,7 @@ from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_mod
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.errors import InvalidInputError
-from qpunet.spec.decoder_options import DECODER_NAMES, DecoderOptions
-from qpunet.spec.optional_decoders import PLUGIN_PREFIX
+from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 
 _DENSE_DEFECT_FRACTION = 0.08
 _DEEP_LEVEL_COUNT = 24
@@ -60,7 +59,6 @@ def build_decoder_model(
     *,
     input_text: str | bytes | None = None,
     options: DecoderOptions = _DEFAULT_OPTIONS,
-    get_parts: Callable[[], ErrorModel | None] = lambda: None,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
@@ -71,7 +69,6 @@ def build_decoder_model(
         input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
             would mispredict single faults of the code itself.
         input_text: its text. `pymatching-correlated` accepts every cut of one that Stim decomposes.
-        get_parts: returns the decomposed error model of `circuit`, if the caller shares it.
 
     Raises:
         RefusalError: the circuit has no error model, or the decoder cannot represent it.
@@ -91,7 +88,7 @@ def build_decoder_model(
             raise create_refusal(decoder_name, error) from error
     else:
         decoder_name, arrays = _build_native_arrays(
-            decoder_name, circuit, input_circuit, input_text, options, get_parts()
+            decoder_name, circuit, input_circuit, input_text, options
         )
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
@@ -99,7 +96,7 @@ def build_decoder_model(
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
 
 
-def add_lookup_tables(model_arrays: ArrayBundle, thread_count: int = 1) -> dict[str, Array]:
+def add_lookup_tables(model_arrays: ArrayBundle) -> dict[str, Array]:
     """Return the arrays of `decoder.bin` for a result of `build_decoder_model`.
 
     The matcher's tables are ten times the size of its graph, and integer functions of it, so each
@@ -114,7 +111,7 @@ def add_lookup_tables(model_arrays: ArrayBundle, thread_count: int = 1) -> dict[
         model_arrays["edge_observables"],
     )
     level_count = choose_level_count(node_count, model_arrays["edge_weights"])
-    return {**model_arrays, **build_matching_tables(node_count, *edges, level_count, thread_count)}
+    return {**model_arrays, **build_matching_tables(node_count, *edges, level_count)}
 
 
 def choose_level_count(node_count: int, edge_weights: Array) -> int:
@@ -137,10 +134,9 @@ def _build_native_arrays(
     input_circuit: Circuit | None,
     input_text: str | bytes | None,
     options: DecoderOptions,
-    parts: ErrorModel | None,
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
-    reduced_circuit, parts = remove_redundant_detectors(circuit, parts=parts)
+    reduced_circuit, parts = remove_redundant_detectors(circuit)
     # A cut moves flags between slots, so they are found in the input.
     source = dataclasses.replace(input_circuit or circuit, detectors=reduced_circuit.detectors)
     analysis = _Analysis(circuit, reduced_circuit, parts, find_heralds(source))

@@ -2,61 +2,23 @@
 
 import asyncio
 import secrets
-import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from qpunet.deployment.backup import write_backup
-from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
+from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.model import Position
-from qpunet.network.concurrency import TaskSet
 from qpunet.network.identity import list_identities
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
-from qpunet.replication.protocol.messages import MemberAction, MemberChange, ReplicaReport
+from qpunet.replication.protocol.messages import MemberAction, MemberChange
 
-_POLL_GRACE_S = 2.0
-"""How long a poll waits for the other hosts once one has answered."""
-
-_MAX_REFUSAL_DELAY_S = 1.0
-"""A call to a stopped host fails at once. A later failure may be a busy host's connect timeout."""
-
+_POLL_TIMEOUT_S = 2.0
 _REQUEST_TIMEOUT_S = 60.0
 _CHANGE_ATTEMPT_COUNT = 4
 """The leader also rejects a change if a running host misses a single round of heartbeats."""
-
-
-async def _request_report(rpc: RpcEndpoint, host: Member) -> ReplicaReport | None:
-    """Wait for the report of `host`, however slow it is. Return None if it is not running."""
-    while True:
-        start_time = time.monotonic()
-        try:
-            return await rpc.call(host, messages.REPORT, None, _REQUEST_TIMEOUT_S)
-        except UnavailableError:
-            if time.monotonic() - start_time < _MAX_REFUSAL_DELAY_S:
-                return None
-
-
-async def _poll_hosts(endpoints: Mapping[Member, RpcEndpoint]) -> list[ReplicaReport]:
-    """Return the first report and those that follow soon, or none if no host is running."""
-    tasks = TaskSet()
-    polls = [tasks.start(_request_report(rpc, host)) for host, rpc in endpoints.items()]
-    try:
-        for next_poll in asyncio.as_completed(polls, timeout=_REQUEST_TIMEOUT_S):
-            if await next_poll:
-                break
-        finished_polls, _ = await asyncio.wait(polls, timeout=_POLL_GRACE_S)
-        return [report for poll in polls if poll in finished_polls and (report := poll.result())]
-    except TimeoutError:
-        names = [host.name for host, poll in zip(endpoints, polls, strict=True) if not poll.done()]
-        raise QpunetError(
-            f"no answer from {', '.join(names)} within {_REQUEST_TIMEOUT_S:g} s; "
-            "check whether the machine is overloaded or its processes are paused"
-        ) from None
-    finally:
-        await tasks.cancel()
 
 
 @asynccontextmanager
@@ -70,7 +32,13 @@ async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndp
         for rpc in endpoints.values():
             stack.push_async_callback(rpc.close)
         # Each host is called with its own certificate, which it accepts even if that is revoked.
-        reports = await _poll_hosts({host.member: endpoints[host.name] for host in identities})
+        polls = (
+            endpoints[identity.name].call_all(
+                [identity.member], messages.REPORT, None, _POLL_TIMEOUT_S
+            )
+            for identity in identities
+        )
+        reports = [report for poll in await asyncio.gather(*polls) for report in poll.values()]
         if not reports:
             raise QpunetError(
                 f"no host of {data_directory} is running; start it with `qpunet cluster up`"

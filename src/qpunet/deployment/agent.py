@@ -2,19 +2,17 @@
 
 import asyncio
 import contextlib
-import faulthandler
 import functools
 import os
-import signal
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
-from qpunet.deployment.replay import verify_result
+from qpunet.deployment.replay import verify_batch
 from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
@@ -32,7 +30,6 @@ from qpunet.worker.runtime import ComputeRuntime
 _Response = TypeVar("_Response")
 _SESSION_RETRY_DELAY_S = 0.1
 _PEER_TIMEOUT_S = 1.0
-_MAX_BLOCKING_CPU_SECONDS, _CPU_TIMER_INTERVAL_S = 30.0, 1.0
 
 
 class AgentStatus(msgspec.Struct, frozen=True):
@@ -55,17 +52,6 @@ class _NodeAddresses(msgspec.Struct):
 
 _GET_STATUS = Method("get_agent_status", Empty, AgentStatus)
 _LIST_NODES = Method("list_nodes", Empty, _NodeAddresses)
-
-
-async def _limit_blocking_time() -> NoReturn:
-    """End the process with its stack trace if it computes without returning to the event loop.
-
-    The watchdog then restarts it. The timer counts CPU time, so a pause or a slow disk is harmless.
-    """
-    faulthandler.register(signal.SIGPROF, chain=True)
-    while True:
-        signal.setitimer(signal.ITIMER_PROF, _MAX_BLOCKING_CPU_SECONDS)
-        await asyncio.sleep(_CPU_TIMER_INTERVAL_S)
 
 
 class Agent:
@@ -106,7 +92,7 @@ class Agent:
         self.subprocesses = self.runtime.subprocesses
         self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         self._dispatcher = Dispatcher(self.host)
-        self._gateway = Gateway(self.host, functools.partial(verify_result, self))
+        self._gateway = Gateway(self.host, functools.partial(verify_batch, self))
         self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
@@ -120,7 +106,6 @@ class Agent:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.runtime.serve())
                 await self.host.start()
-                tasks.create_task(_limit_blocking_time())
                 tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
                 tasks.create_task(self._gateway.serve())

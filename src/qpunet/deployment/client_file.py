@@ -1,14 +1,12 @@
 """`client.toml`: the endpoints and the token with which a client reaches a cluster."""
 
 import json
-import os
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError
 
-CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 CLIENT_FILE_NAME = "client.toml"
 POSITION_HEADER = "Qpunet-Position"
 """The header in which replies state a ledger position, `<epoch>.<index>`, and clients return it."""
@@ -40,15 +38,6 @@ class ClientSettings:
         """Return the text of the client file."""
         values = {"version": _FORMAT_VERSION, **vars(self)}
         return "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items() if value)
-
-
-def find_client_file() -> Path | None:
-    """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
-    if path := os.environ.get(CLIENT_FILE_VARIABLE):
-        return Path(path)
-    directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
-    default_path = directory / "qpunet" / CLIENT_FILE_NAME
-    return default_path if os.path.exists(default_path) else None
 
 
 def read_client_file(path: Path) -> ClientSettings:

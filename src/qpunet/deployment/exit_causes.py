@@ -18,8 +18,6 @@ def describe_failure(exit_code: int, log_text: str) -> str | None:
     """
     if exit_code in _REQUESTED_EXIT_CODES:
         return None
-    if exit_code == -signal.SIGPROF:
-        return "its agent blocked its event loop and was restarted; its log has the stack trace"
     ending = signal.strsignal(-exit_code) if exit_code < 0 else f"status {exit_code}"
     cause, output = f"its agent ended ({ending})", ""
     for line in log_text.splitlines():

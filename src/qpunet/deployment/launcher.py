@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -37,7 +37,7 @@ from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.resource_limits import append_limits, require_file_limit
 
-_POLL_INTERVAL_S = 0.01
+_POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
@@ -86,7 +86,6 @@ def start_local_cluster(
     port: int | None = None,
     detach: bool = False,
     etcd_path: Path | None = None,
-    prepare_client: Callable[[], object] = lambda: None,
 ) -> ClientSettings:
     """Start the hosts of `data_directory` unless they run, and return once all are ready.
 
@@ -96,7 +95,6 @@ def start_local_cluster(
         port: the first host's HTTP port; the others follow. By default ports are chosen.
         detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
             calling process and its other users have ended, however they end.
-        prepare_client: runs while the hosts start.
     """
     with contextlib.ExitStack() as usage, contextlib.closing(PortReservations()) as reservations:
         with _lock_directory(data_directory) as directory:
@@ -110,7 +108,6 @@ def start_local_cluster(
             else:
                 _spawn_watchdog(directory, reservations)
                 reservations.close()
-        prepare_client()
         unready_reason = _wait_until_ready(directory, settings, client)
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)

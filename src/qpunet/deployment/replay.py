@@ -6,39 +6,19 @@ import asyncio
 from typing import TYPE_CHECKING
 
 from qpunet.errors import QpunetError, UnavailableError
-from qpunet.leases.orders import Programs
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.lease_builder import build_programs
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import ConfigurationKey, Plan
-from qpunet.worker.programs import FileFetcher
-from qpunet.worker.subprocess_tasks import (
-    EstimateRun,
-    EstimateTask,
-    PlanExport,
-    PlanExportTask,
-    Samples,
-    SampleTask,
-)
+from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
 from qpunet.worker.subprocesses import CpuAccount, SubprocessUnavailableError, UnsupportedTaskError
 
 if TYPE_CHECKING:
     from qpunet.deployment.agent import Agent
 
 _VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
-
-
-def _describe_programs(agent: Agent, key: ConfigurationKey) -> tuple[Programs, FileFetcher]:
-    async def fetch_file(digest: str) -> bytes:
-        if plan and digest == programs.serialized_plan_digest:
-            return compress_blob(plan.serialized_plan)
-        return await agent.host.get_blob(digest, is_compressed=True)
-
-    plan, programs = agent.host.state.get_plan(key), build_programs(agent.host.state, key)
-    return programs, fetch_file
 
 
 async def replay_batch(
@@ -55,7 +35,13 @@ async def replay_batch(
     assert plan and status and digest
     if plan.engine_version != ENGINE_VERSION:
         raise QpunetError(describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION))
-    programs, fetch_file = _describe_programs(agent, key)
+    programs = build_programs(state, key)
+
+    async def fetch_file(file_digest: str) -> bytes:
+        if file_digest == programs.serialized_plan_digest:
+            return compress_blob(plan.serialized_plan)
+        return await agent.host.get_blob(file_digest, is_compressed=True)
+
     try:
         directory = await agent.runtime.programs.open_replay_programs(
             programs,
@@ -74,26 +60,12 @@ async def replay_batch(
         return await agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
 
 
-async def _replay_run(agent: Agent, key: ConfigurationKey, run_index: int) -> RunResult:
-    (programs, fetch_file), account = _describe_programs(agent, key), CpuAccount(is_urgent=False)
-    builder = agent.runtime.programs
-    with await builder.open_programs(programs, "estimate", fetch_file, account) as directory:
-        task = EstimateTask(str(directory.path), programs.plan.stream_key, run_index)
-        return (await agent.subprocesses.run(task, EstimateRun, account)).result
-
-
-async def verify_result(
-    agent: Agent, key: ConfigurationKey, index: int, expected: str | RunResult
-) -> bool:
-    """Return whether this host reproduces the shot digest of a batch, or an estimate's run."""
+async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:
+    """Return whether this host reproduces the shot digest `digest` of a batch."""
     for _ in range(_VERIFICATION_ATTEMPT_COUNT):
-        if agent.host.state.get_plan(key) is None:
-            break
         try:
-            if isinstance(expected, RunResult):
-                return await _replay_run(agent, key, index) == expected
-            await replay_batch(agent, key, index, "observables", expected)
-        except (OSError, UnavailableError, SubprocessUnavailableError):
+            await replay_batch(agent, key, batch_index, "observables", digest)
+        except (UnavailableError, SubprocessUnavailableError):
             await asyncio.sleep(_VERIFICATION_RETRY_S)
         except QpunetError:
             return False

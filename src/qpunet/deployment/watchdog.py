@@ -26,7 +26,6 @@ from qpunet.deployment.exit_causes import describe_failure
 from qpunet.deployment.machine import DataDirectory
 from qpunet.durable_files import write_durably
 from qpunet.logs import configure_logging
-from qpunet.processes.interpreter import exit_without_teardown
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 from qpunet.processes.supervisor import ChildReaper, build_module_command, supervise_process
 from qpunet.replication.etcd.binary import ETCD_VARIABLE
@@ -207,4 +206,3 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
-    exit_without_teardown()

@@ -228,14 +228,11 @@ class WorkerEndpoint:
         self, stream: MessageStream, request: protocol.OpenSession, credential: WorkerCredential
     ) -> None:
         expected = await asyncio.shield(self._start_known_batch())
-        worker_id = request.info.machine[:_MAX_NAME_LENGTH]
-        reason = self._gateway.disputes.refusals.get(worker_id)
         if (digest := request.known_batch_digest[:_MAX_NAME_LENGTH]) != expected:
             reason = (
                 f"the worker does not reproduce the known batch: its digest is {digest}, and that "
                 f"of host {self._host.name} is {expected}; check its hardware and installation"
             )
-        if reason:
             self._record_refusal(stream.writer, reason)
             stream.send(protocol.SessionReply(refusal=reason))
             return
@@ -244,17 +241,16 @@ class WorkerEndpoint:
             request.info,
             name=request.info.name[:_MAX_NAME_LENGTH],
             is_computing=True,
-            machine=worker_id,
+            machine=secrets.token_hex(8),
             decoders=frozenset(decoders[:_MAX_DECODER_COUNT]),
         )
-        secret = secrets.token_hex(16)
-        session = self._gateway.open_session(info, is_worker=True, ticket_key=credential.ticket_key)
+        secret, session = secrets.token_hex(16), self._gateway.open_session(info, is_worker=True)
         worker = self._workers[secret] = _Worker(info, credential, session, stream)
         fields = {"worker": info.name, "worker_file": credential.id}
         self.event_counts["connected"] += 1
         _logger.info("a worker connected", extra=fields)
         try:
-            stream.timeout_s = None  # The gateway expires a silent session.
+            stream.timeout_s = SESSION_TIMEOUT_S
             stream.send(protocol.SessionReply(secret))
             await run_first(self._forward_reports(worker), self._forward_orders(worker))
         except (RefusalError, UnavailableError) as error:
@@ -268,8 +264,6 @@ class WorkerEndpoint:
             reports = await worker.messages.receive(_REPORTS)
             await self._limiter.wait_for_turn()
             self._require_credential(worker.credential.token_hash)
-            if reason := self._gateway.disputes.refusals.get(worker.info.machine):
-                raise RefusalError(reason)
             worker.session.send_reports(reports)
 
     async def _forward_orders(self, worker: _Worker) -> NoReturn:

@@ -11,16 +11,7 @@ from qpunet.arrays import Array, Row
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline, get_time_type
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
-from qpunet.kernels.simd import (
-    Vector,
-    broadcast,
-    convert,
-    load,
-    pack_mask,
-    select,
-    store,
-    to_unsigned,
-)
+from qpunet.kernels.simd import Vector, broadcast, convert, load, pack_mask, select, store
 
 _MARGIN = 3 / 8
 """The fraction of a register's positive range by which a step may advance, and the window moves."""
@@ -76,9 +67,15 @@ def widen_time(bases: Array, time: Vector) -> Vector:
 
 
 @inline_kernel
-def measure_interval(start: Vector, stop: Vector) -> Vector:
-    """Return `stop - start` in the unsigned type of the registers, which holds any interval."""
-    return to_unsigned(stop - start)
+def measure_biased(registers: Array, start: Vector, stop: Vector) -> Vector:
+    """Return `stop - start` plus the registers' lowest value, so that any interval fits."""
+    return stop - start + np.iinfo(registers.dtype).min
+
+
+@inline_kernel
+def remove_bias(registers: Array, bases: Array, interval: Vector) -> Vector:
+    """Return the length of an interval from `measure_biased`, in the type of `bases`."""
+    return convert(interval, bases.dtype) - np.iinfo(registers.dtype).min
 
 
 @leaf_kernel

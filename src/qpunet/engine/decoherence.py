@@ -15,9 +15,9 @@ from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Z
 from qpunet.engine import error_samplers as rows
 from qpunet.engine.fault_format import IDLE_SITE, SEGMENT
-from qpunet.engine.frame_format import EVENT_SITE_SHIFT, OUTCOME_BITS
 from qpunet.engine.streams import (
     IDLE_STREAMS,
+    TILE_BITS,
     TILE_SHOTS,
     compute_decay,
     derive_key,
@@ -145,9 +145,9 @@ def accept_candidates(sampler: Row, draw_count: int) -> None:
         drawn = values[rows.INTENSITIES + position] * decay.error_rate
         flip_limit = decay.relaxation * np.float32(0.25)
         pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
-        event = sites[position].site << EVENT_SITE_SHIFT | pauli
+        event = sites[position].site << 16 | pauli << TILE_BITS
         events[min(event_count, sampler.event_capacity)] = (
-            event | sampler.shot_in_tile + shots[position] << OUTCOME_BITS
+            event | sampler.shot_in_tile + shots[position]
         )
         accepted, event_count = accepted & accepted - 1, event_count + 1
     sampler.event_count = event_count
@@ -210,11 +210,10 @@ def sample_sparse_sites(
 
 
 @inline_kernel
-def locate_segment(sampler: Row, index: int) -> tuple[int, int]:
-    """Return the address and the size in bytes of the sites of segment `index`."""
-    segment = to_pointer(sampler.segments, SEGMENT)[index]
-    size = (segment.site_stop - segment.site_start) * _SITE_BYTES
-    return sampler.idle_sites + segment.site_start * _SITE_BYTES, size
+def get_segment_bytes(sampler: Row, index: int) -> Pointer:
+    """Return the start of the sites of segment `index`, for prefetching."""
+    site_start = to_pointer(sampler.segments, SEGMENT)[index].site_start
+    return to_pointer(sampler.idle_sites + site_start * _SITE_BYTES, np.uint8)
 
 
 @int64_kernel

@@ -8,42 +8,30 @@ from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
 from qpunet.kernels.simd import (
-    SHORT_LANES,
     Vector,
     convert,
     get_lane_indices,
     load,
-    load_short,
     max_lanes,
     select,
     store,
     sum_lanes,
 )
 
-AGE_MAXIMUM, LANE_WEIGHTS, _LINK_ROWS = range(3)
-"""Rows of the float32 lane sums of direct pairs. A lane's weight is 1 for a shot, and else 0."""
+# Rows of the float32 sums and maxima of direct pairs. Each link has three rows from `_LINK_ROWS`.
+AGE_MAXIMUM, _LINK_ROWS = range(2)
 ATTEMPT_SUM, EXPIRED_SUM, AGE_SUM, _ROWS_PER_LINK = range(4)
-"""The rows of each link, from `_LINK_ROWS` on. `ATTEMPT_SUM` counts attempts after an expiry."""
 
 
 def count_sum_rows(link_count: int) -> int:
     """Return the number of rows of the lane sums."""
-    return _LINK_ROWS + _ROWS_PER_LINK * link_count + link_count * SHORT_LANES // LANE_COUNT + 1
+    return _LINK_ROWS + _ROWS_PER_LINK * link_count
 
 
 @inline_int64_kernel
 def get_link_row(link: int, row: int) -> int:
     """Return the index of one of a link's rows in the lane sums."""
     return _LINK_ROWS + _ROWS_PER_LINK * link + row
-
-
-@inline_int64_kernel
-def get_first_attempt_address(link: int, link_count: int) -> int:
-    """Return where `SHORT_LANES` sums of a link's weighted attempts before any expiry start.
-
-    Every request adds to them, so they are one cache line. They follow the rows of all links.
-    """
-    return get_link_row(link_count, 0) * LANE_COUNT + link * SHORT_LANES
 
 
 @inline_int64_kernel
@@ -88,7 +76,6 @@ def flush_sums(sums: Array, hops: Array, shot_count: int, scalars: Array, links:
     max_cutoff = 0
     for link, row in enumerate(links):
         attempts = int(_sum_row(sums, get_link_row(link, ATTEMPT_SUM), shot_count))
-        attempts += int(sum_lanes(load_short(sums, get_first_attempt_address(link, len(links)))))
         expired = int(_sum_row(sums, get_link_row(link, EXPIRED_SUM), shot_count))
         age, hop = int(_sum_row(sums, get_link_row(link, AGE_SUM), shot_count)), hops[link]
         row[columns.ATTEMPTS] += attempts

@@ -11,38 +11,14 @@ unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i
 
 from typing import Any
 
-from numba import types
-from numba.extending import overload
-
 from qpunet.arrays import Array, Row
 from qpunet.engine.clock_window import get_max_time
-from qpunet.engine.timeline_format import LANE_COUNT, PLAIN_DEPTH, PLAIN_SIZE
+from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel
 from qpunet.kernels.simd import Vector, load, select, store
 
 Claims = Any
-"""An array or a tuple of rows with the fields of `CLAIM`. A plain claim has no `size` and `depth`,
-so that they are constants, and LLVM unrolls the loops over them."""
-
-
-def _get_shape(pool: Row) -> tuple[int, int]:
-    """Return the `size` and `depth` of a claim's pool."""
-    return pool.size, pool.depth
-
-
-@overload(_get_shape, inline="always", strict=False)  # type: ignore[untyped-decorator]
-def _overload_get_shape(pool: Any) -> Any:
-    return _get_shape if isinstance(pool, types.Record) else lambda pool: (PLAIN_SIZE, PLAIN_DEPTH)
-
-
-@inline_kernel
-def _get_size(pool: Row) -> int:
-    return _get_shape(pool)[0]
-
-
-@inline_kernel
-def _get_depth(pool: Row) -> int:
-    return _get_shape(pool)[1]
+"""An array or a tuple of rows with the fields of `CLAIM`."""
 
 
 @inline_int64_kernel
@@ -52,14 +28,14 @@ def _load_end(registers: Array, pool: Row, index: int) -> Vector:
 
 @inline_int64_kernel
 def _load_start(registers: Array, pool: Row, index: int) -> Vector:
-    return _load_end(registers, pool, _get_size(pool) + _get_depth(pool) + index)
+    return _load_end(registers, pool, pool.size + pool.depth + index)
 
 
 @inline_kernel
 def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the first time from `time` on at which every claim has an unreserved slot."""
     for claim in claims:
-        time = max(time, _load_end(registers, claim, _get_depth(claim) + claim.rank))
+        time = max(time, _load_end(registers, claim, claim.depth + claim.rank))
     return time
 
 
@@ -67,11 +43,9 @@ def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector
 def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Wait from `time` for an idle slot of each claim in turn. A slot to keep is not borrowed."""
     for claim in claims:
-        time = max(
-            time, _load_end(registers, claim, _get_depth(claim) if claim.hold_time < 0 else 0)
-        )
+        time = max(time, _load_end(registers, claim, claim.depth if claim.hold_time < 0 else 0))
     for claim in claims:
-        for index in range(_get_depth(claim)):
+        for index in range(claim.depth):
             end = max(time, _load_end(registers, claim, index + 1))
             time = select(_load_start(registers, claim, index) <= time, end, time)
     return time
@@ -82,7 +56,7 @@ def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the start of the first interval without an idle slot that ends after `time`."""
     interruption = get_max_time(registers)
     for claim in claims:
-        for index in range(_get_depth(claim)):
+        for index in range(claim.depth):
             start = _load_start(registers, claim, index)
             is_ahead = _load_end(registers, claim, index + 1) > max(start, time)
             interruption = select(is_ahead, min(interruption, start), interruption)
@@ -105,20 +79,18 @@ def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vect
     """Add a request that takes its slots at `start` and whose pair is consumed at `consume`."""
     for claim in claims:
         end = consume + claim.hold_time if claim.hold_time >= 0 else get_max_time(registers)
-        end_count = _get_size(claim) + _get_depth(claim)
+        end_count = claim.size + claim.depth
         replace_earliest(registers, claim.address, end_count, end)
-        if _get_depth(claim):
-            replace_earliest(
-                registers, claim.address + end_count * LANE_COUNT, _get_depth(claim), start
-            )
+        if claim.depth:
+            replace_earliest(registers, claim.address + end_count * LANE_COUNT, claim.depth, start)
 
 
 @inline_kernel
 def release_slot(registers: Array, pool: Row, time: Vector) -> None:
     """Replace the pool's last end, which is `get_max_time`, by `time`."""
-    if _get_depth(pool):  # The pool has forgotten which slots were idle before its first end.
+    if pool.depth:  # The pool has forgotten which slots were idle before its first end.
         time = max(time, _load_end(registers, pool, 0))
-    for index in range(_get_size(pool) + _get_depth(pool)):
+    for index in range(pool.size + pool.depth):
         entry = _load_end(registers, pool, index)
         store(registers, pool.address + index * LANE_COUNT, min(time, entry))
         time = max(time, entry)

@@ -9,26 +9,14 @@ from qpunet.engine import stored_pairs
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_max_time, widen_time
 from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
-from qpunet.engine.link_totals import LANE_WEIGHTS, get_first_attempt_address
+from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
 from qpunet.engine.pools import Claims, record_claims, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, TimelineTotals
-from qpunet.kernels.intrinsics import Pointer, get_pointers
-from qpunet.kernels.jit import inline_kernel, leaf_kernel
-from qpunet.kernels.simd import (
-    SHORT_LANES,
-    Vector,
-    allocate_aligned,
-    convert,
-    get_rows,
-    load,
-    load_short,
-    multiply_add,
-    pack_mask,
-    store,
-)
+from qpunet.kernels.jit import inline_kernel
+from qpunet.kernels.simd import Vector, allocate_aligned, convert, get_rows, load, pack_mask, store
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
@@ -36,13 +24,10 @@ DRAW_BLOCK = 16
 
 class _Claim(NamedTuple):
     address: int
+    size: int
     hold_time: int
     rank: int
-
-
-class _Hop(NamedTuple):
-    attempt_scale: float
-    attempt_ticks: float
+    depth: int
 
 
 class Workspace(NamedTuple):
@@ -51,7 +36,6 @@ class Workspace(NamedTuple):
     Attributes:
         bases: see `clock_window`.
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
-        durations: how long the attempts of those requests take, if they are direct.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
         samplers: a `SAMPLER` row for each configuration.
@@ -61,7 +45,6 @@ class Workspace(NamedTuple):
     registers: Array
     bases: Array
     draws: Array
-    durations: Array
     first_draws: Array
     samplers: Array
     pairs: PairScratch
@@ -79,7 +62,6 @@ def create_workspace(
         allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
         allocate_aligned(LANE_COUNT, columns.get_time_type(timeline)),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
-        allocate_aligned(DRAW_BLOCK * LANE_COUNT, register_type),
         np.empty(0, np.float32),
         samplers,
         stored_pairs.create_pair_scratch(timeline),
@@ -98,58 +80,21 @@ def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, i
         stride = len(first_draws) // request_count
         for row in range(count):
             store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
-    _convert_draws(
-        get_pointers(timeline.requests[index:]),
-        get_pointers(timeline.hops),
-        (count, timeline.parameters[0].link_count),
-        get_pointers(workspace.draws),
-        (get_pointers(workspace.durations), get_pointers(workspace.pairs.sums)),
-        (workspace.bases.dtype, workspace.registers.dtype),
-    )
-
-
-@leaf_kernel
-def _convert_draws(
-    requests: Pointer,
-    hops: Pointer,
-    counts: tuple[int, int],
-    draws: Pointer,
-    outputs: tuple[Pointer, Pointer],
-    types: tuple[Any, Any],
-) -> None:
-    """Write the duration of each direct request of a block, and add up its attempts.
-
-    Args:
-        counts: of the block's requests, and of the links.
-        outputs: the durations and the lane sums.
-        types: of times and of registers.
-    """
-    (durations, sums), (request_count, link_count) = outputs, counts
-    for index in range(request_count):
-        if requests[index].hop_start >= link_count:
-            continue
-        row = hops[requests[index].hop_start]
-        hop = _Hop(row.attempt_scale, row.attempt_ticks)
-        address = get_first_attempt_address(row.link, link_count)
-        total = load_short(sums, address)
-        for lane in range(0, LANE_COUNT, SHORT_LANES):
-            attempts = count_attempts(hop, load_short(draws, index * LANE_COUNT + lane))
-            total = multiply_add(
-                attempts, load_short(sums, LANE_WEIGHTS * LANE_COUNT + lane), total
-            )
-            duration = convert(to_ticks(hop, attempts, types[0]), types[1])
-            store(durations, index * LANE_COUNT + lane, duration)
-        store(sums, address, total)
 
 
 @inline_kernel
-def _get_draw_address(index: int) -> int:
-    return (index & DRAW_BLOCK - 1) * LANE_COUNT
+def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
+    """Return how long the attempts of direct request `index` take, and count them."""
+    attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
+    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+    return convert(to_ticks(hop, attempts, workspace.bases.dtype), workspace.registers.dtype)
 
 
 @inline_kernel
 def _unroll_claim(claim: Row) -> _Claim:
-    return _Claim(claim.address, max(claim.hold_time, 0), 0)
+    return _Claim(
+        claim.address, columns.PLAIN_SIZE, max(claim.hold_time, 0), 0, columns.PLAIN_DEPTH
+    )
 
 
 @inline_kernel
@@ -158,9 +103,9 @@ def serve_plain_request(
 ) -> tuple[Vector, Vector, Vector]:
     """Return the times of `TimelineTotals.trace`."""
     hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
+    duration = _draw_duration(workspace, hop, index)
     unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
     ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
-    duration = load(workspace.durations, _get_draw_address(index))
     start, herald = herald_pairs(workspace.registers, unrolled, (ready, ready, duration), ticks)
     record_claims(workspace.registers, unrolled, start, herald)
     return herald - duration, herald, herald
@@ -178,7 +123,7 @@ def _herald_direct_pair(
     (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
     request = timeline.requests[np.uint64(index)]
     hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
-    duration = load(workspace.durations, _get_draw_address(index))
+    duration = _draw_duration(workspace, hop, index)
     ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
     start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
     if not pack_mask(herald < ready):
@@ -209,7 +154,7 @@ def _herald_repeated_pair(
     request = timeline.requests[np.uint64(index)]
     store(times, START, widen_time(workspace.bases, start))
     store(times, READY, widen_time(workspace.bases, load(registers, request.ready_address)))
-    draws = get_rows(workspace.draws, _get_draw_address(index), LANE_COUNT)
+    draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     if len(workspace.first_draws):
         stride = len(workspace.first_draws) // len(timeline.requests)
         draws = get_rows(workspace.first_draws, index * stride, stride)

@@ -14,7 +14,6 @@ from qpunet.arrays import Array
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.simd import (
-    LINE_LANES,
     SHORT_LANES,
     VECTOR_LANES,
     Vector,
@@ -22,8 +21,6 @@ from qpunet.kernels.simd import (
     convert,
     get_half_lane_indices,
     get_lane,
-    get_line_lane_indices,
-    load_line,
     load_short,
     multiply_add,
     reinterpret,
@@ -38,11 +35,6 @@ TILE_WORDS = TILE_SHOTS // 64
 
 # Disjoint ranges of stream numbers under one batch key.
 FRAME_STREAMS, NOISE_STREAMS, PAIR_STREAMS, IDLE_STREAMS = (index << 56 for index in range(4))
-
-Generator = tuple[Vector, Vector, Vector, Vector]
-"""The state of `LINE_LANES` SFC64 generators. They need no multiplication, and so serve the long
-sequences of draws. A stream seeds them."""
-GENERATOR_WORDS = 4 * LINE_LANES
 
 _INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 _FIRST_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
@@ -111,45 +103,6 @@ def derive_key(key: Any, stream: int) -> Any:
 
 
 @inline_kernel
-def seed_generator(key: Any, index: int) -> Generator:
-    """Return generator number `index` of the stream with `key`."""
-    lanes, start = get_line_lane_indices(np.uint64), index * GENERATOR_WORDS
-    return (
-        draw_vector(key, start, lanes),
-        draw_vector(key, start + LINE_LANES, lanes),
-        draw_vector(key, start + 2 * LINE_LANES, lanes),
-        lanes,
-    )
-
-
-@inline_kernel
-def draw_line(generator: Generator) -> tuple[Vector, Generator]:
-    """Return `LINE_LANES` random uint64, and the generator's next state."""
-    a, b, c, counter = generator
-    bits = a + b + counter
-    return bits, (b ^ b >> 11, c + (c << 3), (c << 24 | c >> 40) + bits, counter + 1)
-
-
-@inline_kernel
-def load_generator(states: Any, index: int) -> Generator:
-    """Return generator `index` of uint64 `states`, which has `GENERATOR_WORDS` for each."""
-    start = index * GENERATOR_WORDS
-    return (
-        load_line(states, start),
-        load_line(states, start + LINE_LANES),
-        load_line(states, start + 2 * LINE_LANES),
-        load_line(states, start + 3 * LINE_LANES),
-    )
-
-
-@inline_kernel
-def store_generator(states: Any, index: int, generator: Generator) -> None:
-    """The inverse of `load_generator`."""
-    for part in range(len(generator)):
-        store(states, index * GENERATOR_WORDS + part * LINE_LANES, generator[part])
-
-
-@inline_kernel
 def to_uniform(bits: Vector) -> Vector:
     """Map the low 31 bits of each lane to float32 in (0, 1), with resolution 2^-31 near 0."""
     uniform = (convert(convert(bits, np.int32) & 0x7FFFFFFF, np.float32) + 0.5) * 2.0**-31
@@ -187,11 +140,11 @@ def to_exponential(bits: Vector) -> Vector:
 def to_coarse_exponential(bits: Vector) -> Vector:
     """Like `to_exponential` for int32 `bits` at half the cost, with an absolute error of 2e-6."""
     value, terms = convert(bits & 0x7FFFFFFF | 1, np.float32), _COARSE_LOG_SERIES
-    exponent = reinterpret(value, np.int32) - (_SQRT_HALF_BITS + (31 << 23)) & -1 << 23
-    x = multiply_add(reinterpret(reinterpret(value, np.int32) - exponent, np.float32), 2.0**-31, -1)
+    shifted = reinterpret(value, np.int32) - (_SQRT_HALF_BITS + (31 << 23))
+    x = reinterpret((shifted & 0x7FFFFF) + _SQRT_HALF_BITS, np.float32) - 1
     series = multiply_add(multiply_add(x, terms[5], terms[4]), x, terms[3])
     series = multiply_add(multiply_add(multiply_add(series, x, terms[2]), x, terms[1]), x, terms[0])
-    return multiply_add(series, x, convert(exponent, np.float32) * (-_LOG_2 * 2.0**-23))
+    return multiply_add(series, x, convert(shifted >> 23, np.float32) * -_LOG_2)
 
 
 @leaf_kernel
@@ -207,13 +160,9 @@ def fill_exponentials(samples: Array, key: Any, index: int) -> None:
     c = reinterpret(load_short(samples, 2 * SHORT_LANES), np.uint32)
     d = reinterpret(load_short(samples, 3 * SHORT_LANES), np.uint32)
     for offset in range(0, len(samples), SHORT_LANES):
-        store(samples, offset, reinterpret(a + d, np.float32))
+        store(samples, offset, to_coarse_exponential(reinterpret(a + d >> 1, np.int32)))
         c, d = c ^ a, d ^ b
         a, b, c, d = a ^ d, b ^ c, c ^ b << 9, d << 11 | d >> 21
-    # In one loop, the state and the constants would not fit the 16 registers of AVX2.
-    for offset in range(0, len(samples), SHORT_LANES):
-        bits = reinterpret(load_short(samples, offset), np.uint32) >> 1
-        store(samples, offset, to_coarse_exponential(reinterpret(bits, np.int32)))
 
 
 @inline_kernel

@@ -10,18 +10,12 @@ from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_window import get_max_time, is_behind_window
 from qpunet.engine.decoherence import (
     accept_candidates,
-    locate_segment,
+    get_segment_bytes,
     sample_segment,
     start_lane_group,
 )
 from qpunet.engine.error_samplers import finish_tile
-from qpunet.engine.link_totals import (
-    LANE_WEIGHTS,
-    flush_sums,
-    mask_lanes,
-    sum_ticks,
-    update_maximum,
-)
+from qpunet.engine.link_totals import flush_sums, sum_ticks, update_maximum
 from qpunet.engine.pools import release_slot
 from qpunet.engine.requests import (
     DRAW_BLOCK,
@@ -33,7 +27,6 @@ from qpunet.engine.requests import (
 from qpunet.engine.stored_pairs import flush_infidelities
 from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
 from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, TimelineTotals
-from qpunet.kernels.intrinsics import to_pointer
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.simd import (
     Vector,
@@ -49,6 +42,8 @@ from qpunet.kernels.simd import (
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
+_SITE_LINES_PER_STEP = 2
+"""Cache lines of the segment's sites that each step prefetches."""
 
 
 @inline_kernel
@@ -103,14 +98,12 @@ def _run_steps(
     input_index = claim_start = request_index = release_index = 0
     for segment_index in range(len(totals.envelopes)):
         earliest_read = get_max_time(registers)
-        envelope = clock_window.measure_interval(earliest_read, earliest_read)
-        first_step = segment_index * SEGMENT_STEPS
-        site_address, site_size = locate_segment(workspace.samplers[0], segment_index)
-        site_stride = site_size // SEGMENT_STEPS
+        envelope, first_step = ~earliest_read, segment_index * SEGMENT_STEPS
+        site_bytes = get_segment_bytes(workspace.samplers[0], segment_index)
         for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
             step = timeline.steps[np.uint64(step_index)]
-            prefetch(to_pointer(site_address, np.uint8), 0)
-            site_address += site_stride
+            for line in range(_SITE_LINES_PER_STEP):
+                prefetch(site_bytes, 64 * ((step_index - first_step) * _SITE_LINES_PER_STEP + line))
             time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
             if is_large:
                 _prefetch_inputs(timeline, registers, input_index, input_stop)
@@ -145,7 +138,7 @@ def _run_steps(
                 update_maximum(scalars, columns.MAX_HOLD, hold_time, shot_count)
                 claim_start, release_index = claim_start + 1, release_index + 1
             store(registers, step.address, time)
-            interval = clock_window.measure_interval(earliest, time)
+            interval = clock_window.measure_biased(registers, earliest, time)
             envelope, earliest_read = max(envelope, interval), min(earliest_read, earliest)
             if pack_mask(time > window_end):
                 if scalars[columns.ABANDONED] or scalars[columns.OUT_OF_WINDOW]:
@@ -156,7 +149,7 @@ def _run_steps(
         if is_behind_window(workspace.registers, earliest_read, parameters.max_offset):
             scalars[columns.OUT_OF_WINDOW] = 1
             return False
-        envelope_ticks = convert(envelope, time_type)
+        envelope_ticks = clock_window.remove_bias(registers, workspace.bases, envelope)
         if traced_count:
             totals.envelopes[segment_index] += sum_ticks(envelope_ticks, LANE_COUNT)
         bound = convert(envelope_ticks, np.float32)
@@ -204,8 +197,6 @@ def simulate_shots(
         for sampler in workspace.samplers:
             start_lane_group(sampler, shot)
         shot_count = min(end_shot - shot, LANE_COUNT)
-        weights = mask_lanes(broadcast(np.float32(1)), shot_count)
-        store(workspace.pairs.sums, LANE_WEIGHTS * LANE_COUNT, weights)
         key = derive_key(timeline_key, PAIR_STREAMS + shot)
         if not _run_steps(timeline, workspace, key, shot_count, totals):
             return

@@ -12,7 +12,6 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.estimation import timelines
 from qpunet.estimation.chain_settings import choose_chains
-from qpunet.estimation.distance_classes import choose_distance_classes
 from qpunet.estimation.fault_model import FaultModel, build_fault_model
 from qpunet.estimation.path_graph import build_path_graph
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
@@ -34,7 +33,7 @@ def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Pat
     sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
     settings, chains = choose_chains(sampler, choose_settings(sampler))
     arrays |= {name: np.asarray(value) for name, value in settings._asdict().items()}
-    arrays |= chains._asdict() | choose_distance_classes(sampler, settings)
+    arrays |= chains._asdict()
     (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
 
 

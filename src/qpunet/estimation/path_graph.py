@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
-import scipy
+import scipy.sparse
+from scipy.sparse.csgraph import dijkstra
 
 from qpunet.arrays import Array
 from qpunet.error_model.graphs import (
@@ -27,7 +28,6 @@ from qpunet.kernels.set_table import SetTable
 _MAX_SEARCHED_EDGE_COUNT = 1 << 23
 """Without a boundary, each source node of cycles takes a search. This limits all of them."""
 _MIN_ARC_BUDGET = 1 << 17
-_MAX_DISTANCE_SOURCE_COUNT = 16
 
 
 class PathGraph(NamedTuple):
@@ -56,11 +56,17 @@ class _Edges(NamedTuple):
 
 def build_path_graph(model: FaultModel) -> PathGraph:
     """Return the paths of all observables."""
-    empty = np.zeros(0, np.int64)
-    arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [empty], [empty]
+    nodes = model.list_bits(0, model.node_count)
+    observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
+    bits, rows = np.unique(observables.elements), observables.list_rows()
+    components = label_components(nodes.select(np.flatnonzero(nodes.sizes == 2)), model.node_count)
+    arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [rows[:0]], [rows[:0]]
     vertex_count, edge_count = 1, 0
-    for edges, budget_share in _iterate_observable_edges(model):
-        for part in _list_acyclic_parts(edges, budget_share):
+    for bit in bits:
+        flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
+        if not (edges := _list_edges(nodes, components, flips, model.intensities)):
+            continue
+        for part in _list_acyclic_parts(edges, 1 / len(bits)):
             inner_count = part[:2].max(initial=0)
             part[:2] += (part[:2] > 0) * (vertex_count - 1)
             part[2] += edge_count
@@ -81,50 +87,6 @@ def build_path_graph(model: FaultModel) -> PathGraph:
         np.argsort(edge_order).astype(np.int32)[inverse],
         *edge_faults.select(used[edge_order]),
     )
-
-
-def measure_fault_distances(model: FaultModel) -> Array:
-    """Return, by fault, about the fewest edges of a logical path through one of its nodes, or 0."""
-    nodes = model.list_bits(0, model.node_count)
-    distances, node_distances = np.full(nodes.set_count, np.inf), np.full(model.node_count, np.inf)
-    for edges, _ in _iterate_observable_edges(model):
-        edge_distances = _measure_node_distances(edges)[edges.graph.states >> 1].max(axis=0)
-        np.minimum.at(distances, edges.faults.elements, edge_distances[edges.faults.list_rows()])
-    np.minimum.at(node_distances, nodes.elements, distances[rows := nodes.list_rows()])
-    np.minimum.at(distances, rows, node_distances[nodes.elements])
-    return np.asarray(np.nan_to_num(distances, posinf=0), np.int32)
-
-
-def _measure_node_distances(edges: _Edges) -> Array:
-    """Count the edges of paths from the boundary, and of cycles through the farthest cut nodes."""
-    edges, cut_nodes = edges._replace(lengths=np.ones(len(edges.lengths))), edges.graph.cut_nodes
-    arcs = _list_arcs(edges)
-    # A path that passed through the boundary would join independent codes.
-    cover = _build_cover(edges, arcs[:, arcs[1] >> 1 != BOUNDARY])
-    distances: Array = (
-        scipy.sparse.csgraph.dijkstra(cover, indices=2 * BOUNDARY).reshape(-1, 2).sum(axis=1)
-    )
-    for _ in range(min(len(cut_nodes), _MAX_DISTANCE_SOURCE_COUNT)):
-        source = cut_nodes[distances[cut_nodes].argmax()]
-        cut_nodes = cut_nodes[cut_nodes != source]
-        lengths = (
-            scipy.sparse.csgraph.dijkstra(cover, indices=2 * source).reshape(-1, 2).sum(axis=1)
-        )
-        distances = np.minimum(distances, lengths)
-    distances[BOUNDARY] = 0
-    return distances
-
-
-def _iterate_observable_edges(model: FaultModel) -> Iterator[tuple[_Edges, float]]:
-    """Yield each observable's graph, and its share of the work limits."""
-    nodes = model.list_bits(0, model.node_count)
-    observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
-    bits, rows = np.unique(observables.elements), observables.list_rows()
-    components = label_components(nodes.select(np.flatnonzero(nodes.sizes == 2)), model.node_count)
-    for bit in bits:
-        flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
-        if edges := _list_edges(nodes, components, flips, model.intensities):
-            yield edges, 1 / len(bits)
 
 
 def _list_edges(
@@ -149,30 +111,22 @@ def _list_edges(
 
 def _list_acyclic_parts(edges: _Edges, budget_share: float) -> Iterator[Array]:
     """Yield results of `_orient_arcs`: for the boundary, then for the shortest other cycles."""
-    arcs, sources = _list_arcs(edges), edges.graph.cut_nodes
+    _, states, _, sources = edges.graph
+    ends = np.hstack((states, states ^ 1, states[::-1], states[::-1] ^ 1))
+    arcs = np.vstack((ends, np.tile(np.arange(len(edges.lengths)), 4)))  # source, target and edge
     yield _orient_arcs(edges, arcs, BOUNDARY, np.inf)
-    arcs = arcs[:, (arcs[:2] >> 1 != BOUNDARY).all(axis=0)]
+    arcs = arcs[:, (ends >> 1 != BOUNDARY).all(axis=0)]
     sources = sources[
         :: int(len(sources) * len(edges.lengths) / (budget_share * _MAX_SEARCHED_EDGE_COUNT)) + 1
     ]
     cover = _build_cover(edges, arcs)
-    lengths = [
-        scipy.sparse.csgraph.dijkstra(cover, indices=2 * source)[2 * source + 1]
-        for source in sources
-    ]
+    lengths = [dijkstra(cover, indices=2 * source)[2 * source + 1] for source in sources]
     budget = len(edges.lengths) + budget_share * _MIN_ARC_BUDGET
     for length, source in sorted(zip(lengths, sources, strict=True)):
         part = _orient_arcs(edges, arcs, source, 1.5 * length)
         if (budget := budget - part.shape[1]) < 0:
             return
         yield part
-
-
-def _list_arcs(edges: _Edges) -> Array:
-    """Return the source state, the target state and the edge of each arc, as three rows."""
-    states = edges.graph.states
-    ends = np.hstack((states, states ^ 1, states[::-1], states[::-1] ^ 1))
-    return np.vstack((ends, np.tile(np.arange(len(edges.lengths)), 4)))
 
 
 def _build_cover(edges: _Edges, arcs: Array) -> Any:
@@ -183,18 +137,14 @@ def _build_cover(edges: _Edges, arcs: Array) -> Any:
 
 def _orient_arcs(edges: _Edges, arcs: Array, source: int, max_length: float) -> Array:
     """Return the arcs of cycles through node `source`, as paths from vertex 0 to vertex -1."""
-    distances = scipy.sparse.csgraph.dijkstra(
-        _build_cover(edges, arcs), indices=2 * source
-    ).reshape(-1, 2)
+    distances = dijkstra(_build_cover(edges, arcs), indices=2 * source).reshape(-1, 2)
     cycle_lengths = np.repeat(distances.sum(axis=1), 2)
     inner_arcs = arcs[:, (arcs[:2] >> 1 != source).all(axis=0)]
     # Keep one copy of each node: that nearer to the middle of its component's shortest cycle.
     components = label_nodes(inner_arcs[:2] >> 1, edges.graph.node_count)
     order = np.lexsort((distances.max(axis=1), distances.sum(axis=1)))
     middles = order[np.unique(components[order], return_index=True)[1]]
-    offsets = scipy.sparse.csgraph.dijkstra(
-        _build_cover(edges, inner_arcs), indices=2 * middles, min_only=True
-    )
+    offsets = dijkstra(_build_cover(edges, inner_arcs), indices=2 * middles, min_only=True)
     copies = 2 * np.arange(edges.graph.node_count) + offsets.reshape(-1, 2).argmin(axis=1)
     copies = copies[(cycle_lengths[copies] < max_length) & (copies >> 1 != source)]
     progress = distances.ravel()[copies] - distances.ravel()[copies ^ 1]

@@ -1,14 +1,14 @@
 """Predicts a circuit's logical error rate from its error model, without sampling."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.circuit.model import HERALD, NOISE1, NOISE2, Circuit
 from qpunet.error_model.decomposition import split_hyperedges
-from qpunet.error_model.detector_model import ErrorModel, build_error_model, merge_fault_sites
+from qpunet.error_model.detector_model import ErrorModel, merge_fault_sites, propagate_deterministic
 from qpunet.error_model.fault_sites import list_fault_sites
 from qpunet.error_model.graphs import BOUNDARY, find_logical_graphs, list_edge_ends
 from qpunet.error_model.sensitivities import Sensitivities, propagate_sensitivities
@@ -98,7 +98,7 @@ def measure_distances(circuit: Circuit) -> dict[int, int]:
     )
     model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
     model.probabilities[sensitivities.record_sets] = 1
-    model = model.select(np.flatnonzero(model.probabilities * (model.count_detectors() <= 2)))
+    model = model.select(np.flatnonzero(model.probabilities * (model.list_detectors().sizes <= 2)))
     graph = DetectorGraph(list_edge_ends(model.list_detectors()), model.pack_observables(), {})
     return {index: item.distance for index, item in graph.classes.items()}
 
@@ -125,27 +125,19 @@ def count_logical_errors(
     return graph.count_errors(weights) + math.fsum(model.probabilities[graph.is_undetectable])
 
 
-def predict_error_rate(
-    distributed: Circuit,
-    uncut: Circuit,
-    get_parts: Callable[[], ErrorModel | None] = lambda: None,
-    get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
-) -> float | None:
+def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
     """Return the probability that matching mispredicts an observable of a cut of `uncut`.
 
     Returns None without a reliable prediction: the circuit has no observable or no error model, has
     erasure heralds, or is far from a graph.
-
-    Args:
-        get_parts: returns the decomposed error model of `distributed`, if the caller shares it.
     """
     if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
         return None
     try:
-        model = get_parts() or build_error_model(distributed, should_decompose=True)
-        if not is_graphlike(model.count_detectors()):
+        model = build_prediction_model(distributed, propagate_deterministic(distributed))
+        if not is_graphlike(model.list_detectors().sizes):
             return None
-        error_count = count_logical_errors(model, get_distances(uncut))
+        error_count = count_logical_errors(model, measure_distances(uncut))
     except RefusalError:
         return None
     max_rate = 1 - 0.5**model.observable_count

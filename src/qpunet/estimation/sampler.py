@@ -1,6 +1,5 @@
 """Draws a configuration's shots at any noise scale, and tests them with its own decoder."""
 
-import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +20,6 @@ from qpunet.estimation.shots import (
     draw_shots,
 )
 from qpunet.estimation.timelines import Timelines, TimelineSampler
-from qpunet.kernels.set_table import SetTable
 
 _TIMELINE_WORK = 1 << 23
 _MIN_TIMELINE_COUNT, _MAX_TIMELINE_COUNT = 32, 4096
@@ -56,15 +54,6 @@ class Sampler:
         self._node_words = -(-self.model.node_count // 64)
         self.has_postselection = 64 * self._node_words < self.model.observable_start
         self.planter = PathPlanter(self.model, graph, has_postselection=self.has_postselection)
-        self.decode_count, self.has_discards = 0, False
-
-    def restrict_faults(self, is_active: Array) -> "Sampler":
-        """Return a sampler of the same shots, in which only the faults `is_active` flip bits."""
-        restricted, bits = copy.copy(self), SetTable(self.model.bit_offsets, self.model.bits)
-        bits = bits.keep_elements(is_active[bits.list_rows()])
-        restricted.model = self.model._replace(bit_offsets=bits.offsets, bits=bits.elements)
-        restricted._hops = build_hop_table(restricted.model)
-        return restricted
 
     def restart(self, key: int) -> None:
         """Make everything that follows a function of `key`."""

@@ -10,7 +10,6 @@ from qpunet.engine.frame_format import BLOCK_SHOTS
 from qpunet.gangs.batch import Batch
 from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
-from qpunet.gangs.node_blocking import choose_nodes
 from qpunet.gangs.node_handle import NodeHandle
 from qpunet.gangs.placement import Gang
 from qpunet.gangs.slices import assign_shots, count_units
@@ -32,9 +31,6 @@ _logger = logging.getLogger(__name__)
 class Attempt:
     """Starts the tasks of one attempt, and collects their reports.
 
-    An attempt may *follow* another with the same records. It then has only decoder tasks, shares
-    the other's link and QPU results and costs, and fails if the other ends before it has them all.
-
     Attributes:
         outcome: True once every task has finished, or False if another attempt is needed.
         has_timed_out: whether the attempt ended because its nodes waited for each other.
@@ -48,13 +44,10 @@ class Attempt:
         self._batch = batch
         self._gang = gang
         self.cost_model = cost_model
-        self._header = batch.create_header(cost_model.has_short_batches)
+        self._header = batch.create_header()
         self.link_attempt = messages.LinkAttempt(self._header, gang.qpu_nodes)
-        self._has_priority = self._header.has_priority
         self._link_group_size = 1
         self._is_collecting = False
-        self._source: Attempt | None = None
-        self._followers: list[Attempt] = []
         self._assigned_ns: dict[NodeHandle, float] = {}  # By node with an unfinished task.
         self._decoder_shot_ns = cost_model.shot_ns["decoder"]
         self._costs: Counter[str] = Counter()
@@ -71,18 +64,19 @@ class Attempt:
         self._send_qpu_tasks(None)
         self._is_collecting = True
 
-    def follow(self, source: "Attempt") -> None:
-        """Take the records of `source`, whose later `start` also starts this attempt."""
-        self._source, self._gang = source, source._gang
-        source._followers.append(self)
-
     def start(self, decoder_nodes: Sequence[NodeHandle]) -> None:
         """Start the decoder and QPU tasks. They wait for the link tasks of a `LinkDispatcher`."""
-        attempts = (self, *self._followers)
-        slices = [part for attempt in attempts for part in attempt._start_decoders(decoder_nodes)]
+        header, gang = self._header, self._gang
+        slices = []
+        for node, ranges in self._assign_decoders(decoder_nodes):
+            self._add_task(node, self._decoder_shot_ns * sum(part.shot_count for part in ranges))
+            node.send(
+                messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
+            )
+            slices += [(node.address, shots) for shots in ranges]
         if self._is_collecting:
             self._is_collecting = False
-            self._gang.broadcast(messages.StartQpus(self._header.attempt_id, slices))
+            gang.broadcast(messages.StartQpus(header.attempt_id, slices))
         else:
             self._send_qpu_tasks(slices)
 
@@ -94,28 +88,14 @@ class Attempt:
 
     def close(self) -> None:
         """Cancel the unfinished tasks. Later reports are ignored."""
-        if self._assigned_ns and not self._link_nodes:  # Another's gang may hold frames for it.
-            self._gang.broadcast(messages.CancelAttempt(self._header.attempt_id))
         for node in list(self._assigned_ns):
             node.send(messages.CancelAttempt(self._header.attempt_id))
             node.has_cancelled_task = True
             self._remove_task(node)
-        if self._source:
-            self._source._followers.remove(self)
-            self._source = None
-        for follower in list(self._followers):
-            follower.fail("the batch that computes its records has ended")
-
-    def check_priority(self) -> None:
-        """End the tasks' priority once the batch has used the CPU time for it."""
-        if self._has_priority and not self._batch.has_priority:
-            self._has_priority = False
-            for node in self._assigned_ns:
-                node.send(messages.EndPriority(self._header.attempt_id))
 
     def check_progress(self) -> None:
         """Run one tick of the timeout that catches lost frames and cut connections."""
-        if self._is_collecting or self._source:
+        if self._is_collecting:
             return
         link_nodes = (node for node in self._link_nodes if node in self._assigned_ns)
         is_waiting_for_qpus = not any(link_nodes) or self._idle_ticks > 1
@@ -140,12 +120,8 @@ class Attempt:
         self._idle_ticks = 0
 
     def add_costs(self, costs: dict[str, int]) -> None:
-        attempts = (self,) if "decoder_cpu_ns" in costs else (self, *self._followers)
-        for index, attempt in enumerate(attempts):
-            for name, value in costs.items():
-                share = (value + index) // len(attempts)
-                attempt._costs[name] += share
-                attempt._batch.costs[name] += share
+        self._costs.update(costs)
+        self._batch.costs.update(costs)
 
     def handle_node_failure(self, node: NodeHandle, cause: str) -> None:
         self.fail(f"node {node.address.id} {cause}")
@@ -159,36 +135,15 @@ class Attempt:
     def handle_report(self, node: NodeHandle, report: Report) -> None:
         self._idle_ticks = 0
         self.add_costs(report.costs)
-        is_shared = isinstance(report.result, messages.LinkResult | messages.QpuResult)
-        for attempt in (*self._followers, self) if is_shared else (self,):
-            try:
-                attempt._apply_result(node, report.result)
-            except (BatchFailedError, ProgramUnavailableError) as error:
-                attempt._finish_attempt(error)
+        try:
+            self._apply_result(node, report.result)
+        except (BatchFailedError, ProgramUnavailableError) as error:
+            self._finish_attempt(error)
         if report.is_final and node in self._assigned_ns:
             self._remove_task(node)
-            if self._followers and all(n.address.role == "decoder" for n in self._assigned_ns):
-                while self._followers:
-                    follower = self._followers.pop()
-                    follower._source = None
-                    follower._finish_if_complete()
-            self._finish_if_complete()
-
-    def _finish_if_complete(self) -> None:
-        if not (self._assigned_ns or self._source):
-            self._record_costs()
-            self._finish_attempt(True)
-
-    def _start_decoders(self, nodes: Sequence[NodeHandle]) -> list[messages.RecordReceiver]:
-        header, shot_ns, receivers = self._header, self._decoder_shot_ns, []
-        is_reserving = self.cost_model.may_have_long_steps
-        nodes = choose_nodes(nodes, self.program_key, is_reserving=is_reserving)
-        for node, ranges in self._assign_decoders(nodes):
-            self._add_task(node, shot_ns * sum(part.shot_count for part in ranges))
-            node.send(messages.RunDecoder(header, ranges, shot_ns, len(self._gang.qpu_nodes)))
-            for shots in ranges:
-                receivers.append(messages.RecordReceiver(header.attempt_id, node.address, shots))
-        return receivers
+            if not self._assigned_ns:
+                self._record_costs()
+                self._finish_attempt(True)
 
     def _assign_decoders(
         self, nodes: Sequence[NodeHandle]
@@ -204,14 +159,13 @@ class Attempt:
             nodes, ranges, unit_shots=unit_shots, shot_ns=shot_ns, min_share_ns=min_share_ns
         )
 
-    def _send_qpu_tasks(self, slices: list[messages.RecordReceiver] | None) -> None:
+    def _send_qpu_tasks(self, slices: list[tuple[messages.NodeAddress, ShotRange]] | None) -> None:
         for node in self._gang.nodes:
             self._add_task(node, 0.0)
         self._gang.broadcast(messages.RunQpus(self._header, self._gang.id, slices))
 
     def _add_task(self, node: NodeHandle, cpu_ns: float) -> None:
         node.add_attempt(self._header.attempt_id, self)
-        self._has_priority = self._header.has_priority
         self._assigned_ns[node] = cpu_ns
         node.assigned_ns += cpu_ns
 

@@ -35,12 +35,9 @@ class Batch:
         timeout_count: attempts that have timed out since the last progress.
         move_count: attempts that were given up because another program blocked a node.
         has_memory: done once its QPUs may run. Its links may run before that.
-        record_key: the program's, if its first attempt may share records with another batch.
     """
 
-    def __init__(
-        self, program: BatchProgram, index: int, shot_count: int, user: str, priority_ns: float
-    ) -> None:
+    def __init__(self, program: BatchProgram, index: int, shot_count: int, user: str) -> None:
         self.program = program
         self.shot_count = shot_count
         self.token = secrets.randbits(64 - _ATTEMPT_BITS) or 1
@@ -48,11 +45,9 @@ class Batch:
         self.costs = Counter(dict.fromkeys(COST_NAMES, 0))
         self.timeout_count = 0
         self.move_count = 0
-        self.record_key: Hashable = None
         self.has_memory: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._index = index
         self._user = user
-        self._priority_ns = priority_ns
         self._start_ns = time.time_ns()
         self._attempt_count = 0
         self._observed_cpu_ns = 0
@@ -71,10 +66,6 @@ class Batch:
         return max(self._sum_reported_cpu_ns(), self._observed_cpu_ns)
 
     @property
-    def has_priority(self) -> bool:
-        return self.cpu_ns < self._priority_ns
-
-    @property
     def sharing_key(self) -> Hashable:
         """Equal for the batches whose current attempts can share a timeline.
 
@@ -85,12 +76,8 @@ class Batch:
             return self.token
         return digest, self._index, self.shot_count, self._user
 
-    def create_header(self, is_short: bool) -> TaskHeader:
-        """Return the header of a new attempt.
-
-        Short batches of one timeline run in order. Sharing the nodes instead, they would all end
-        together and leave the cores idle, and their decoders' tables would compete for the caches.
-        """
+    def create_header(self) -> TaskHeader:
+        """Return the header of a new attempt."""
         self._attempt_count += 1
         self._fruitless_attempt_count += 1
         attempt_id = self.token << _ATTEMPT_BITS | self._attempt_count % (1 << _ATTEMPT_BITS)
@@ -104,8 +91,6 @@ class Batch:
             self._index,
             self.shot_count,
             self._start_ns,
-            self.has_priority,
-            (is_short and program.timeline_digest) or program.key,
         )
 
     def record_long_steps(self, cpu_ns: int) -> None:

@@ -10,11 +10,10 @@ from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
 TILE_SHOTS = 4096
 """Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
 
-_INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.5, "qpu": 0.5, "decoder": 3.0}
+_INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
 """CPU time per shot and measurement record, until a measurement replaces it."""
 
 _LONG_STEP_NS = 0.5e9
-_MAX_SHORT_BATCH_NS = 20e9
 _MAX_BLOCK_NS = 2e9
 """Slower decoders share a block of records, at the cost of receiving and scanning all of it."""
 _MIN_SLICE_NS, _MAX_REQUIRED_SLICE_NS = 20e6, 1e9
@@ -27,7 +26,7 @@ _TIMELINE_FRACTION = 0.9
 
 _CONTROL_LATENCY_NS = 5e6
 _QPU_WAIT_FACTOR = 3
-_OVERSUBSCRIPTION = 4
+_OVERSUBSCRIPTION = 3
 _MAX_UNMEASURED_BATCHES = 8
 
 
@@ -46,21 +45,12 @@ class BatchCostModel:
         required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
         self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
-        self._has_external_decoder = program.has_external_decoder
         self._link_group_size = 1
 
     @property
     def may_have_long_steps(self) -> bool:
-        """Whether the decoder is external and unmeasured, or takes long for even one shot."""
-        if "decoder" not in self.measured_roles:
-            return self._has_external_decoder
-        return self.shot_ns["decoder"] > _LONG_STEP_NS
-
-    @property
-    def has_short_batches(self) -> bool:
-        """Whether a batch is known to take so little time that others may wait for all of it."""
-        batch_ns = self.shot_ns["decoder"] * self._batch_size
-        return "decoder" in self.measured_roles and batch_ns < _MAX_SHORT_BATCH_NS
+        """Whether the decoder is unmeasured, or takes long for even one shot."""
+        return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
 
     def get_unit_shots(self, role: Role) -> int:
         """Return the size of the units in which link or decoder nodes divide a batch."""

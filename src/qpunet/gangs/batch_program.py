@@ -25,8 +25,6 @@ class BatchProgram:
         qpu_shot_bytes: the memory per shot of all QPUs' link events, frames and ports.
         link_shot_bytes: the part of that for the link events.
         timeline_digest: programs with one non-empty value can share their link nodes' timeline.
-        program_digest: programs with one non-empty value and `stream_key` have equal records.
-        has_external_decoder: whether another package decodes, whose calls may take any time.
     """
 
     key: str
@@ -38,17 +36,10 @@ class BatchProgram:
     qpu_shot_bytes: float
     link_shot_bytes: float
     timeline_digest: str = ""
-    program_digest: str = ""
-    has_external_decoder: bool = True
 
     @property
     def qpu_count(self) -> int:
         return len(self.qpu_record_counts)
-
-    @property
-    def record_key(self) -> tuple[str, int] | None:
-        """Equal for programs that differ only in their decoder. None is equal to none."""
-        return (self.program_digest, self.stream_key) if self.program_digest else None
 
     def count_record_bytes(self, shot_count: int) -> int:
         return sum(self.qpu_record_counts) * shot_count // 8

@@ -19,23 +19,16 @@ class LinkDispatcher:
 
     def __init__(self, list_link_nodes: Callable[[], list[NodeHandle]]) -> None:
         self._list_link_nodes = list_link_nodes
-        self._groups: dict[Hashable, dict[Hashable, Attempt]] = {}
+        self._groups: dict[Hashable, list[Attempt]] = {}
 
-    def add_attempt(self, attempt: Attempt, sharing_key: Hashable, record_key: Hashable) -> Attempt:
-        """Start the link tasks of `attempt` soon, together with those of equal `sharing_key`.
-
-        Returns the group's first running attempt with `record_key`. Only that one gets link tasks.
-        """
+    def add_attempt(self, attempt: Attempt, sharing_key: Hashable) -> None:
+        """Start the link tasks of `attempt` soon, together with those of equal `sharing_key`."""
         if sharing_key not in self._groups:
             asyncio.get_running_loop().call_soon(self._start_group, sharing_key)
-        group, key = self._groups.setdefault(sharing_key, {}), record_key or attempt
-        if key not in group or group[key].outcome.done():
-            group[key] = attempt
-        return group[key]
+        self._groups.setdefault(sharing_key, []).append(attempt)
 
     def _start_group(self, sharing_key: Hashable) -> None:
-        group = self._groups.pop(sharing_key).values()
-        attempts = [item for item in group if not item.outcome.done()]
+        attempts = [item for item in self._groups.pop(sharing_key) if not item.outcome.done()]
         nodes = self._list_link_nodes()
         if not (attempts and nodes):
             for attempt in attempts:

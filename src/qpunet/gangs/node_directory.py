@@ -181,16 +181,8 @@ class NodeDirectory:
         """Return this machine's hosts with an unresponsive node, and monitor all of their nodes.
 
         If a whole host is paused, each retry would otherwise wait for another of its idle nodes.
-        One recently used node of each host is also checked while no batch waits for it, so that the
-        nodes of a paused leader are found during the election, and not after it.
         """
-        recent_nodes = [node for node in self._monitored_nodes if node.is_local]
-        suspects = [node for node in recent_nodes if node.health.may_be_stalled]
-        for node in {
-            n.address.host: n for n in recent_nodes if n.health.state == "running"
-        }.values():
-            if (process := sample_process(node.address.pid)) and process.is_stopped:
-                suspects.append(node)
+        suspects = (n for n in self._monitored_nodes if n.is_local and n.health.may_be_stalled)
         if hosts := {node.address.host for node in suspects} - {self._host}:
             nodes = (node for node in self.list_local_nodes() if node.address.host in hosts)
             self._monitored_nodes.update(dict.fromkeys(nodes, now_ns))

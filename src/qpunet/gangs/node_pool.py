@@ -20,7 +20,7 @@ from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_memory import MemoryDemand, divide_memory, reserve_memory, spread_gang
 from qpunet.gangs.batch_program import BatchProgram
 from qpunet.gangs.link_groups import LinkDispatcher
-from qpunet.gangs.node_blocking import resolve_long_steps
+from qpunet.gangs.node_blocking import choose_nodes, resolve_long_steps
 from qpunet.gangs.node_directory import HostNameLister, NodeDirectory, RemoteNodeLister
 from qpunet.gangs.node_handle import NodeHandle
 from qpunet.gangs.node_options import NodeOptions
@@ -38,7 +38,7 @@ _COST_MODEL_CAPACITY = 1024
 _ABANDONED_TOKEN_CAPACITY = 4096
 _IN_FLIGHT_MEMORY_FRACTION = 0.25
 _EARLY_LINK_FRACTION = 0.5
-"""What the link events and records of a group's waiting members may add to the memory in flight."""
+"""What the link events of a group's waiting members may add to the memory in flight."""
 _MIN_TARGET_BATCH_COUNT = 2
 _LOCAL_ONLY_INTERVAL_S = 30.0
 """How long gangs stay on this machine after frames were lost between machines."""
@@ -64,9 +64,6 @@ class NodePool:
             `options.qpus_per_node` asks for more QPU nodes than this machine has, or when a batch
             exceeds its memory limit.
         list_host_names: returns the names of the cluster's hosts, whether or not they answer.
-
-    Attributes:
-        arbiter: of this host's cores. Its `subprocess_slots` are free for other processes.
     """
 
     def __init__(
@@ -77,8 +74,6 @@ class NodePool:
     ) -> None:
         self._options = options
         self._supervisor = NodeSupervisor(options)
-        self.arbiter = self._supervisor.arbiter
-        self.subprocess_slots = self._supervisor.settings.subprocess_slots
         self._directory = NodeDirectory(
             options, list_remote_nodes, list_host_names, self._handle_crash
         )
@@ -163,25 +158,15 @@ class NodePool:
         return math.ceil(machine_count / self._directory.count_local_hosts())
 
     def start_batches(
-        self,
-        batch_index: int,
-        members: Sequence[tuple[BatchProgram, int]],
-        *,
-        user: str = "",
-        priority_seconds: float = 0.0,
+        self, batch_index: int, members: Sequence[tuple[BatchProgram, int]], *, user: str = ""
     ) -> list[BatchRun]:
         """Start batch `batch_index` of each (program, shot count) of `members`.
 
         Members with one `timeline_digest` and shot count share their timeline. Each run still ends,
         raises and is cancelled by itself, like a call of `run_batch`. Members beyond the memory for
         batches in flight still share the timeline, but their QPUs wait until earlier members end.
-        Members with one `record_key` also share one run of the QPUs.
-        Each preempts other work for an equal part of the CPU time `priority_seconds`.
         """
-        batches = [
-            Batch(program, batch_index, count, user, 1e9 * priority_seconds / len(members))
-            for program, count in members
-        ]
+        batches = [Batch(program, batch_index, count, user) for program, count in members]
         sizes = [program.estimate_memory_bytes(count) for program, count in members]
         waiting = deque(batches)
 
@@ -198,14 +183,9 @@ class NodePool:
         for _ in range(min(self._count_fitting_batches(max(sizes, default=0)), len(batches))):
             grant_memory()
         runs, free_bytes = [], _EARLY_LINK_FRACTION * self._in_flight_bytes
-        key_counts = Counter(program.record_key for program, _ in members)
         for batch in batches:
-            if key_counts[batch.program.record_key] > 1:
-                batch.record_key = batch.program.record_key
             if not batch.has_memory.done():
                 free_bytes -= batch.program.link_shot_bytes * batch.shot_count
-                if batch.record_key:
-                    free_bytes -= batch.program.count_record_bytes(batch.shot_count)
             task = asyncio.create_task(self._run_attempts(batch, may_start_early=free_bytes >= 0))
             task.add_done_callback(partial(end_member, batch))
             runs.append(BatchRun(batch, task))
@@ -243,7 +223,6 @@ class NodePool:
                 async with self._reserve_memory(batch, demand) as machines:
                     if result := await self._run_attempt(batch, model, machines):
                         return result
-                batch.record_key = None  # A retry could follow a batch that waits for its memory.
                 await asyncio.sleep(batch.get_retry_delay())
                 batch.check_failures()
         except BaseException:
@@ -280,17 +259,17 @@ class NodePool:
         attempt = Attempt(batch, gang, model)
         self._attempts.add(attempt)
         try:
-            source = self._links.add_attempt(attempt, batch.sharing_key, batch.record_key)
-            if source is not attempt:
-                attempt.follow(source)
-            elif batch.record_key or not batch.has_memory.done():
+            self._links.add_attempt(attempt, batch.sharing_key)
+            if not batch.has_memory.done():
                 attempt.collect_link_events()
                 events: list[asyncio.Future[Any]] = [batch.has_memory, attempt.outcome]
-                await asyncio.sleep(0)  # The duplicates' attempts follow this one meanwhile.
                 await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
                 _, decoder_nodes = await self._wait_for_nodes(batch.program, model)
-            if source is attempt and not attempt.outcome.done():
-                attempt.start(decoder_nodes)
+            if not attempt.outcome.done():
+                is_reserving = model.may_have_long_steps
+                attempt.start(
+                    choose_nodes(decoder_nodes, batch.program.key, is_reserving=is_reserving)
+                )
             if await attempt.outcome:
                 return batch.build_result(attempt.link_statistics)
             if attempt.has_timed_out and gang.spans_machines:
@@ -372,7 +351,6 @@ class NodePool:
             self._directory.check_health()
             self._check_long_steps()
             for attempt in list(self._attempts):
-                attempt.check_priority()
                 attempt.check_progress()
             self._gangs.close_idle_gangs()
             await asyncio.sleep(TICK_S)

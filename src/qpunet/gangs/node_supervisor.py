@@ -2,14 +2,12 @@
 
 import logging
 import os
-import weakref
 
 import msgspec
 
 from qpunet.gangs.node_options import NodeOptions
 from qpunet.nodes.process import NODE_ENVIRONMENT, ForkServerSettings
 from qpunet.processes import supervisor
-from qpunet.processes.linux import create_memory_file
 
 _logger = logging.getLogger(__name__)
 
@@ -23,9 +21,7 @@ class NodeSupervisor:
 
     def __init__(self, options: NodeOptions) -> None:
         self.exit_codes: list[int] = []
-        self._arbiter_descriptor = create_memory_file("core-arbiter")
-        weakref.finalize(self, os.close, self._arbiter_descriptor)
-        self.settings = ForkServerSettings(
+        self._settings = ForkServerSettings(
             options.host,
             os.path.abspath(options.socket_directory),
             options.counts.to_dict(),
@@ -33,7 +29,6 @@ class NodeSupervisor:
             options.listen_host,
             options.tls,
         )
-        self.arbiter = self.settings.open_arbiter(self._arbiter_descriptor)
 
     async def run(self) -> None:
         """Run the fork server until cancelled, and return once it and its nodes have ended."""
@@ -42,11 +37,9 @@ class NodeSupervisor:
         )
 
     async def _run_server(self) -> None:
-        settings = msgspec.json.encode(self.settings).decode()
+        settings = msgspec.json.encode(self._settings).decode()
         command = supervisor.build_fork_server_command("qpunet.nodes.fork_server", settings)
         environment = os.environ | NODE_ENVIRONMENT
-        async with supervisor.run_subprocess(
-            command, self._arbiter_descriptor, environment
-        ) as server:
+        async with supervisor.run_subprocess(command, environment=environment) as server:
             self.exit_codes.append(await server.wait())
         _logger.warning("the fork server ended with exit code %d", self.exit_codes[-1])

@@ -7,45 +7,45 @@ of every module of this package that it imports, directly or not.
 `fastmath` stays off: it would let results differ between processors.
 """
 
+import contextlib
 import functools
 import hashlib
-import os
+import pickle
 import re
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+import xxhash
 
-from qpunet.kernels.cache import MachineCodeCache
+from qpunet.paths import get_cache_directory
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SOURCE_ROOT = Path(__file__).parents[2]
+_CONFIG_LOCK = threading.Lock()
 _IMPORT = re.compile(r"^from (qpunet[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 
 
 @functools.cache
-def _describe_file(file_name: str) -> tuple[bytes, list[str]]:
-    """Return the digest of a source file, and the files of this package that it imports."""
-    content = Path(file_name).read_bytes()
-    module_names = [
-        name
-        for package, members in _IMPORT.findall(content.decode())
-        for name in (package, *(f"{package}.{member}" for member in re.findall(r"\w+", members)))
-    ]
-    paths = (f"{_SOURCE_ROOT}/{name.replace('.', '/')}.py" for name in module_names)
-    return hashlib.sha256(content).digest(), list(filter(os.path.isfile, paths))
+def _read_module(module_name: str) -> str:
+    path = _SOURCE_ROOT.joinpath(*module_name.split(".")).with_suffix(".py")
+    return path.read_text(encoding="utf-8") if path.is_file() else ""
 
 
 @functools.cache
-def _hash_dependencies(file_name: str) -> str:
-    digests: dict[str, bytes] = {}
-    pending = [file_name]
+def _hash_dependencies(module_name: str) -> str:
+    sources: dict[str, str] = {}
+    pending = [module_name]
     while pending:
-        if (name := pending.pop()) not in digests:
-            digests[name], imported = _describe_file(name)
-            pending += imported
-    return hashlib.sha256(b"".join(sorted(digests.values()))).hexdigest()[:16]
+        name = pending.pop()
+        if name not in sources:
+            sources[name] = _read_module(name)
+            for package, members in _IMPORT.findall(sources[name]):
+                pending += [package, *(f"{package}.{m}" for m in re.findall(r"\w+", members))]
+    text = "".join(sources[name] for name in sorted(sources))
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
 def _widen_integers(kind: Any) -> Any:
@@ -53,6 +53,40 @@ def _widen_integers(kind: Any) -> Any:
         return numba.types.Tuple([*map(_widen_integers, kind)])
     is_integer = isinstance(kind, numba.types.Integer)
     return numba.types.int64 if is_integer else numba.types.unliteral(kind)
+
+
+def get_kernel_directory() -> Path:
+    """Return the root of the cache. Machines of any processor types may share it."""
+    return Path(numba.config.CACHE_DIR or get_cache_directory() / "kernels")
+
+
+class _CacheFiles:
+    """Stores a function's machine code in one file for each signature and processor type.
+
+    Numba's `IndexDataCacheFile` numbers its files through an index that it does not lock. Two
+    writers can thus leave an index that names the code for another processor or signature.
+    """
+
+    def __init__(self, indexed_files: Any) -> None:
+        self._files = indexed_files
+
+    def _get_path(self, key: object) -> Path:
+        identity = repr((key, self._files._version, self._files._source_stamp))
+        digest = xxhash.xxh3_64_hexdigest(identity.encode())
+        return Path(self._files._index_path).with_suffix(f".{digest}.nbc")
+
+    def save(self, key: object, data: object) -> None:
+        content = self._files._dump(data)
+        with contextlib.suppress(OSError), self._files._open_for_write(self._get_path(key)) as file:
+            file.write(xxhash.xxh3_64_digest(content) + content)
+
+    def load(self, key: object) -> object:
+        """Return None if the file is missing, or damaged as by a power loss."""
+        with contextlib.suppress(OSError), self._get_path(key).open("rb") as file:
+            checksum, content = file.read(8), file.read()
+            if checksum == xxhash.xxh3_64_digest(content):
+                return pickle.loads(content)
+        return None
 
 
 class _Kernel:
@@ -71,19 +105,19 @@ class _Kernel:
         defaults = {"error_model": "numpy", "no_cfunc_wrapper": True, "forceinline": False}
         self._options = defaults | options
         # Read at import: the files may be upgraded before the first call.
-        self._source_digest = _hash_dependencies(function.__code__.co_filename)
-        _kernels.append(self)
-
-    @functools.cached_property
-    def cache(self) -> MachineCodeCache:
-        name = f"{self._function.__module__}.{self._function.__qualname__}"
-        return MachineCodeCache(name, self._source_digest)
+        self._source_digest = _hash_dependencies(function.__module__)
 
     @functools.cached_property
     def dispatcher(self) -> Any:
         """The cached dispatcher that Python calls."""
-        dispatcher = numba.njit(nogil=True, **self._options)(self._function)
-        dispatcher._cache = self.cache
+        with _CONFIG_LOCK:
+            original_directory = numba.config.CACHE_DIR
+            numba.config.CACHE_DIR = str(get_kernel_directory() / self._source_digest)
+            try:
+                dispatcher = numba.njit(cache=True, nogil=True, **self._options)(self._function)
+            finally:
+                numba.config.CACHE_DIR = original_directory
+        dispatcher._cache._cache_file = _CacheFiles(dispatcher._cache._cache_file)
         return dispatcher
 
     @functools.cached_property
@@ -97,16 +131,6 @@ class _Kernel:
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         return self.dispatcher(*args, **kwargs)
-
-
-_kernels: list[_Kernel] = []
-
-
-def load_cached_kernels() -> None:
-    """Load all cached code of the imported modules, which forked children then share."""
-    for item in _kernels:
-        for signature in item.cache.list_signatures():
-            item.dispatcher.compile(signature)
 
 
 def kernel(function: _Function) -> _Function:

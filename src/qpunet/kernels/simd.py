@@ -243,9 +243,8 @@ def _define_convert(_context: Any, value: Any, element: Any) -> Any:
     if vector == value:
         return vector(value, element), lambda _context, _builder, _signature, values: values[0]
     is_wider = element.dtype.bitwidth > value.element.bitwidth
-    extension = "sext" if getattr(value.element, "signed", True) else "zext"
     instruction = {
-        (False, False): extension if is_wider else "trunc",
+        (False, False): "sext" if is_wider else "trunc",
         (False, True): "sitofp",
         (True, False): "fptosi",
         (True, True): "fpext" if is_wider else "fptrunc",
@@ -290,12 +289,6 @@ def _define_reinterpret(_context: Any, value: Any, element: Any) -> Any:
     )
 
 
-def _define_to_unsigned(_context: Any, value: Any) -> Any:
-    """View integer lanes as unsigned ones of the same width."""
-    element = types.Integer.from_bitwidth(value.element.bitwidth, signed=False)
-    return VectorType(element, value.lane_count)(value), lambda *arguments: arguments[-1][0]
-
-
 def _define_select(_context: Any, mask: Any, if_true: Any, if_false: Any) -> Any:
     """Choose each lane by a comparison's result. One alternative may be a scalar."""
     vector = _find_vector(if_true, if_false)
@@ -336,19 +329,6 @@ def _define_reduction(combine: Callable[[Any, Any, Any, Any], Any]) -> Any:
     return define
 
 
-def _define_accumulate_lanes(_context: Any, value: Any) -> Any:
-    """Return the inclusive prefix sums of integer lanes."""
-
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        vector, count = values[0], value.lane_count
-        for shift in (1 << power for power in range(count.bit_length() - 1)):
-            lanes = ir.VectorType(_INDEX, count)([*range(count - shift, 2 * count - shift)])
-            vector = builder.add(vector, builder.shuffle_vector(vector.type(None), vector, lanes))
-        return vector
-
-    return value(value), emit
-
-
 def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
     """Return the index of the lowest set bit of a uint64, or 64."""
     return types.int64(types.uint64), lambda _context, builder, _signature, values: builder.cttz(
@@ -358,7 +338,7 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
 
 load, broadcast, get_lane_indices = create_constructors(VECTOR_LANES)
 load_short, broadcast_short, get_short_lane_indices = create_constructors(SHORT_LANES)
-load_line, broadcast_line, get_line_lane_indices = create_constructors(LINE_LANES)
+load_line, broadcast_line, _ = create_constructors(LINE_LANES)
 _, _, get_half_lane_indices = create_constructors(VECTOR_LANES // 2)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
@@ -368,10 +348,8 @@ get_lane = intrinsic(_define_get_lane)
 convert = intrinsic(_define_convert)
 floor = intrinsic(_define_floor)
 reinterpret = intrinsic(_define_reinterpret)
-to_unsigned = intrinsic(_define_to_unsigned)
 select = intrinsic(_define_select)
 pack_mask = intrinsic(_define_pack_mask)
 sum_lanes = intrinsic(_define_reduction(_emit_arithmetic("add")))
 max_lanes = intrinsic(_define_reduction(_emit_extremum(">")))
-accumulate_lanes = intrinsic(_define_accumulate_lanes)
 count_trailing_zeros = intrinsic(_define_count_trailing_zeros)

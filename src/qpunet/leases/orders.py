@@ -37,17 +37,8 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
     has_decoder_file: bool
 
 
-class _Resumable(_Order, frozen=True, kw_only=True):
-    """A worker's lease has a `ticket`, with which `ResumeLease` takes it to another session."""
-
-    ticket: bytes = b""
-
-
-class _Lease(_Resumable, frozen=True):
-    """`lease_id` is unique within a session. Nodes share their time equally by `user`.
-
-    A lease preempts the other work of its machine for the CPU time `priority_seconds`.
-    """
+class _Lease(_Order, frozen=True):
+    """`lease_id` is unique within a session. Nodes share their time equally by `user`."""
 
     lease_id: int
     user: str
@@ -58,7 +49,7 @@ class PlanLease(_Lease, frozen=True):
 
     Attributes:
         is_urgent: the sweep has no result yet.
-        thread_count: the cores that the compilation may use.
+        thread_count: the cores that the search may use.
         search_result: the `SearchFinished.content` of a configuration with the same search.
         serialized_plan: the decisions of a configuration with the same plan. It replaces a search.
     """
@@ -68,7 +59,6 @@ class PlanLease(_Lease, frozen=True):
     thread_count: int = 1
     search_result: bytes | None = None
     serialized_plan: bytes | None = None
-    priority_seconds: float = 0.0
 
 
 class PrepareLease(_Lease, frozen=True):
@@ -77,8 +67,6 @@ class PrepareLease(_Lease, frozen=True):
     programs: Programs
     phase: Phase
     is_urgent: bool = False
-    priority_seconds: float = 0.0
-    thread_count: int = 1
 
 
 class RunLease(_Lease, frozen=True):
@@ -95,7 +83,6 @@ class RunLease(_Lease, frozen=True):
     phase: Phase
     indices: tuple[int, ...]
     shot_count: int
-    priority_seconds: float = 0.0
 
 
 class CancelLease(_Order, frozen=True):

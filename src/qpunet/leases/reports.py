@@ -18,8 +18,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
 
     Attributes:
         name: for display. Two sessions may have the same one.
-        machine: executors with equal values share cores, nodes and cached programs. A worker
-            draws its own at its start.
+        machine: executors with equal values share cores, nodes and cached programs.
         core_count: of the whole machine, as far as its executors may use it.
         compile_slot_count: how many compilations this executor runs at once.
         memory_bytes: the most that one compilation or batch may use.
@@ -65,13 +64,6 @@ class Released(_Report, frozen=True):
     """The executor has closed the programs of `key` by its own decision."""
 
     key: ConfigurationKey
-
-
-class ResumeLease(_Report, frozen=True):
-    """Continues a lease of an earlier session. If that is not possible, the host cancels it."""
-
-    lease_id: int
-    ticket: bytes
 
 
 class Progress(_Report, frozen=True):
@@ -149,7 +141,6 @@ Report = (
     Availability
     | Prepared
     | Released
-    | ResumeLease
     | Progress
     | SearchFinished
     | PlanFound

@@ -101,11 +101,7 @@ class CommitPlan(_Entry, frozen=True):
 
 
 class DiscardPlan(RequestEntry, frozen=True):
-    """Plans an unfinished configuration again, because a worker's plan or results may be wrong.
-
-    If it has shots, they run again too: see `qpunet.ledger.replacements`. A finished
-    configuration keeps its results, but no other one reuses them.
-    """
+    """Stops offering a plan to other configurations, and deletes it if it has no shot."""
 
     key: ConfigurationKey
 
@@ -200,7 +196,7 @@ class CommitResults(_Entry, frozen=True):
     """Commits the packed batches and the runs that one host has collected, each by itself.
 
     Attributes:
-        worker_results: one that differs from the recorded result only opens a `Dispute`.
+        worker_results: a batch that differs from the recorded one is dropped, and fails nothing.
         is_shared: whether other configurations may reuse its full-size batches one by one.
     """
 
@@ -208,25 +204,6 @@ class CommitResults(_Entry, frozen=True):
     host_results: list[CommitBatch | CommitEstimateRun]
     worker_results: list[CommitBatch | CommitEstimateRun]
     is_shared: bool = True
-
-
-class Dispute(msgspec.Struct, frozen=True):
-    """A result that was dropped because it differs from the recorded one. A replay decides.
-
-    Attributes:
-        recorded: the shot digest or the run that the ledger had. A host's result deletes it.
-    """
-
-    result: CommitBatch | CommitEstimateRun
-    is_from_worker: bool
-    recorded: str | RunResult | None = None
-
-
-class SettleDispute(_Entry, frozen=True):
-    """Closes a dispute. With `is_upheld`, its worker's result is applied as if it were a host's."""
-
-    dispute_id: str
-    is_upheld: bool
 
 
 class PublishEstimate(_Entry, frozen=True):
@@ -320,7 +297,6 @@ Entry = (
     | RequestEstimates
     | CommitEstimateRun
     | CommitResults
-    | SettleDispute
     | PublishEstimate
     | EndEstimate
     | AddUser

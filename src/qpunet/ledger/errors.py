@@ -1,7 +1,6 @@
 """Failures of the ledger."""
 
 from qpunet.errors import UnavailableError
-from qpunet.spec.estimates import RunResult
 
 
 class RejectionError(Exception):
@@ -13,8 +12,4 @@ class CorruptReplicaError(UnavailableError):
 
 
 class MismatchError(RejectionError):
-    """A repeated batch or run has another result than `recorded`, a shot digest or a run."""
-
-    def __init__(self, reason: str, recorded: str | RunResult | None) -> None:
-        super().__init__(reason)
-        self.recorded = recorded
+    """A repeated batch or run has another result than the recorded one."""

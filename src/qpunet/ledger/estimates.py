@@ -11,14 +11,9 @@ from qpunet.ledger.entries import (
     RequestEstimates,
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
-from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.statuses import (
-    add_blob_references,
-    record_worker_result,
-    require_status,
-    update_status,
-)
+from qpunet.ledger.statuses import add_blob_references, require_status, update_status
 
 
 def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: EstimateStatus) -> None:
@@ -97,9 +92,7 @@ def _build_request(
     """Return the estimate that replaces the configuration's, or None if that one suffices."""
     estimate = state.get_estimate(status.key)
     new_estimate = EstimateStatus(entry.precision, is_conditional=True)
-    if estimate is None or not (
-        estimate.is_active or _has_runs(state, estimate.runs_key, estimate.run_count)
-    ):
+    if estimate is None or not _has_runs(state, estimate.runs_key, estimate.run_count):
         return new_estimate
     if estimate.state in ("cancelled", "failed"):
         if status.revision > entry.revision:
@@ -113,31 +106,8 @@ def _build_request(
     return replace(estimate, precision=entry.precision, state=active_state, reason=None)
 
 
-def restart_runs(state: LedgerState, key: ConfigurationKey) -> None:
-    """Delete the runs and figures of the estimate of `key`, and of the active ones that share them.
-
-    Each keeps its `run_count`, and gets new figures once as many runs are committed again.
-    """
-    if (estimate := state.get_estimate(key)) is None:
-        return
-    keys = {key}
-    if estimate.runs_key:
-        del state.estimate_runs[estimate.runs_key]
-        keys.update(state.estimate_groups.get(estimate.runs_key, ()))
-    for sharing_key in sorted(keys):
-        estimate = state.estimates[format_row_key(sharing_key)]
-        document_json = f'{{"run_count":{estimate.run_count}}}'
-        estimate = replace(estimate, runs_key="", target_run_count=0, document_json=document_json)
-        if estimate.state not in ("cancelled", "failed", "refused"):
-            active_state = "queued" if estimate.state in ("queued", SKIPPED) else "running"
-            estimate = replace(estimate, state=active_state, reason=None)
-        store_estimate(state, sharing_key, estimate)
-
-
-def commit_run(
-    state: LedgerState, entry: CommitEstimateRun, is_from_worker: bool = False
-) -> Outcome:
-    """Apply `entry`. A host's run that differs restarts or fails even a finished estimate."""
+def commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
+    """Apply `entry`. A repeated run with a different result fails even a finished estimate."""
     estimate, runs = state.get_estimate(entry.key), state.get_estimate_runs(entry.runs_key)
     if estimate is None or not estimate.runs_key:  # A new request has superseded the run's.
         return DUPLICATE
@@ -150,18 +120,11 @@ def commit_run(
         if recorded == entry.result:
             return DUPLICATE
         reason = f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"
-        if is_from_worker:
-            raise MismatchError(reason, recorded)
-        if state.worker_results.get(entry.runs_key):
-            restart_runs(state, entry.key)
-        else:
-            del state.estimate_runs[entry.runs_key]
-            for key in sharing_keys:
-                precision = state.estimates[format_row_key(key)].precision
-                store_estimate(state, key, EstimateStatus(precision, "failed", reason))
-        raise MismatchError(reason, recorded)
-    if is_from_worker:
-        record_worker_result(state, entry.runs_key)
+        del state.estimate_runs[entry.runs_key]
+        for key in sharing_keys:
+            precision = state.estimates[format_row_key(key)].precision
+            store_estimate(state, key, EstimateStatus(precision, "failed", reason))
+        raise MismatchError(reason)
     state.estimate_runs[entry.runs_key] = runs | {entry.run_index: entry.result}
     state.changed_keys.update(sharing_keys)
     return APPLIED
@@ -178,8 +141,7 @@ def publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
         return DUPLICATE
     if estimate.runs_key not in ("", entry.runs_key):
         return DUPLICATE
-    is_restart = not estimate.runs_key and entry.document_json == estimate.document_json
-    if not (is_restart or _has_runs(state, entry.runs_key, entry.run_count)):
+    if not _has_runs(state, entry.runs_key, entry.run_count):
         raise RejectionError(f"run_count = {entry.run_count} exceeds the committed prefix")
     published = replace(
         estimate,

@@ -216,19 +216,6 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         return self.state in ACTIVE_STATES
 
 
-class Replacement(msgspec.Struct, frozen=True):
-    """A running recomputation of a configuration. See `qpunet.ledger.replacements`.
-
-    Attributes:
-        key: of the hidden configuration. Its index is negative, and equal to the original's
-            modulo the sweep's `configuration_count`.
-        refutation: why the original's counts are known to be wrong, or None if they only may be.
-    """
-
-    key: ConfigurationKey
-    refutation: str | None
-
-
 class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
     """A batch that other configurations may reuse, in the form of a packed `CommitBatch`."""
 
@@ -243,13 +230,11 @@ class ReuseSources(msgspec.Struct, frozen=True):
         prefixes: by n, a configuration whose full-size batches are exactly the first n.
         is_disputed: two runs of a batch have differed, so nothing is reused.
         sole_key: the only configuration that has had the reuse key, which has nothing to reuse.
-        ended_keys: the latest to end with any shot. A refuted batch may be in each of them.
     """
 
     prefixes: dict[int, ConfigurationKey] = {}
     is_disputed: bool = False
     sole_key: ConfigurationKey | None = None
-    ended_keys: tuple[ConfigurationKey, ...] = ()
 
 
 class Totals(msgspec.Struct, frozen=True):

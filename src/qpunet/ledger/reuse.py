@@ -32,7 +32,6 @@ _PAGE_LENGTH = 64
 _ROW_OVERHEAD_BYTES = 1 << 10
 _OUTCOME_BYTES = 16
 _MAX_PREFIX_COUNT = 32
-_MAX_ENDED_KEY_COUNT = 256
 _MAX_BATCHES_PER_PLAN = 64
 """Bounds the time to apply a plan. `ReuseBatches` entries bring any further batches."""
 
@@ -62,50 +61,22 @@ def register_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None
         )
 
 
-def withdraw_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None:
-    """Stop offering the plan of the configuration `key`."""
-    if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
-        del state.plan_sources[plan.input_digest]
-
-
 def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
     """Disable all reuse under `reuse_key`."""
     if reuse_key:
-        sources = state.reuse_sources.get(reuse_key) or ReuseSources()
-        state.reuse_sources[reuse_key] = replace(sources, is_disputed=True)
-
-
-def withdraw_results(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None:
-    """Stop offering the plan of the configuration `key`, and its batches."""
-    withdraw_plan(state, key, plan)
-    mark_disputed(state, plan.reuse_key)
-
-
-def list_sharing_keys(state: LedgerState, reuse_key: str | None) -> list[ConfigurationKey]:
-    """Return the configurations with `reuse_key` that run, are sources or have ended recently."""
-    if (sources := state.reuse_sources.get(reuse_key or "")) is None:
-        return []
-    keys = [*sources.prefixes.values(), *sources.ended_keys]
-    for key in () if sources.sole_key else state.active_statuses:
-        if (batch_format := state.get_batch_format(key)) and batch_format.reuse_key == reuse_key:
-            keys.append(key)
-    return keys
+        state.reuse_sources[reuse_key] = ReuseSources(is_disputed=True)
 
 
 def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:
-    """Record a configuration that ends, and offer its sums unless its batches have a gap."""
-    if not (reuse_key and status.committed_shots):
-        return
-    sources = state.reuse_sources.get(reuse_key) or ReuseSources()
-    prefixes, length = sources.prefixes, status.committed_shots // status.batch_size
-    # A replacement may have continued after `max_errors`, where a new run would stop.
-    if length and not (sources.is_disputed or status.later_batches or status.key.is_replacement):
+    """Offer the sums of a configuration that ends, unless its batches have a gap."""
+    length = status.committed_shots // status.batch_size
+    sources = _get_sources(state, reuse_key)
+    if reuse_key and sources and length and not status.later_batches:
         # Only a source that stopped at `max_errors` can serve an equal `max_errors`.
         own = {length: status.key}
-        prefixes = prefixes | own if status.max_errors else own | prefixes
-        prefixes = dict(sorted(prefixes.items())[-_MAX_PREFIX_COUNT:])
-    ended_keys = (*sources.ended_keys, status.key)[-_MAX_ENDED_KEY_COUNT:]
-    state.reuse_sources[reuse_key] = ReuseSources(prefixes, sources.is_disputed, None, ended_keys)
+        prefixes = sources.prefixes | own if status.max_errors else own | sources.prefixes
+        longest = sorted(prefixes.items())[-_MAX_PREFIX_COUNT:]
+        state.reuse_sources[reuse_key] = ReuseSources(dict(longest))
 
 
 def share_batch(
@@ -145,15 +116,6 @@ def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> S
     if status and reuse_key and sources and sources.sole_key != key:
         return state.shared_batches.get(_format_batch_key(reuse_key, status, batch_index))
     return None
-
-
-def find_shared_digest(state: LedgerState, key: ConfigurationKey, batch_index: int) -> str | None:
-    """Return the shot digest of a stored batch with the reuse key of `key`, even if disputed."""
-    status, batch_format = state.get_status(key), state.get_batch_format(key)
-    if not (status and batch_format and batch_format.reuse_key):
-        return None
-    batch = state.shared_batches.get(_format_batch_key(batch_format.reuse_key, status, batch_index))
-    return batch.result.shot_digest if batch else None
 
 
 def iterate_next_batches(

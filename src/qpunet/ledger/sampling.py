@@ -25,7 +25,6 @@ from qpunet.ledger.model import (
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import (
     add_blob_references,
-    record_worker_result,
     require_active,
     require_status,
     update_status,
@@ -90,8 +89,9 @@ def discard_plan(
     status = require_status(state, key)
     if (plan := state.get_plan(key)) is None:
         return DUPLICATE
-    reuse.withdraw_plan(state, key, plan)
-    if state.get_phase(key) == "sample" and not status.committed_shots:
+    if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
+        del state.plan_sources[plan.input_digest]
+    if status.is_active and not status.committed_shots:
         del state.plans[format_row_key(key)]
         state.batch_formats.pop(key, None)
         add_blob_references(state, plan.decoder_digest, -1)
@@ -128,9 +128,9 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
 
 
 def commit_batch(
-    state: LedgerState, entry: CommitBatch, *, is_from_worker: bool = False, is_shared: bool = True
+    state: LedgerState, entry: CommitBatch, is_trusted: bool = True, is_shared: bool = True
 ) -> Outcome:
-    """Apply `entry`. A repetition with other shots ends their reuse, and raises `MismatchError`."""
+    """Apply `entry`. A trusted repetition with other shots fails even a completed configuration."""
     key, batch_index = entry.key, entry.batch_index
     status = require_status(state, key)
     batch_format = state.get_batch_format(key)
@@ -138,15 +138,15 @@ def commit_batch(
         raise RejectionError(f"configuration {format_row_key(key)} has no plan")
     require_complete_batch(entry, status, batch_format)
     if status.has_batch(batch_index):
-        _require_digest(state, entry, state.get_recorded_digest(key, batch_index), batch_format)
+        digest = (
+            state.get_batch_digest(key, batch_index)
+            or state.held_results[format_row_key(key, batch_index)].shot_digest
+        )
+        _require_digest(state, entry, digest, batch_format, is_trusted)
         return DUPLICATE
     require_active(status)
-    if state.get_phase(key) is None:
-        raise RejectionError(f"configuration {format_row_key(key)} is being computed again")
-    if is_from_worker:
-        record_worker_result(state, batch_format.reuse_key or format_row_key(key))
     if shared := reuse.find_batch(state, key, batch_index):
-        _require_digest(state, entry, shared.result.shot_digest, batch_format)
+        _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
     elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
         reuse.share_batch(state, status, batch_format.reuse_key, entry)
     _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
@@ -176,7 +176,11 @@ def require_complete_batch(
 
 
 def _require_digest(
-    state: LedgerState, entry: CommitBatch, recorded_digest: str | None, batch_format: BatchFormat
+    state: LedgerState,
+    entry: CommitBatch,
+    recorded_digest: str,
+    batch_format: BatchFormat,
+    is_trusted: bool,
 ) -> None:
     if recorded_digest == entry.result.shot_digest:
         return
@@ -184,8 +188,10 @@ def _require_digest(
         f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
         f"{recorded_digest} and {entry.result.shot_digest}"
     )
+    if is_trusted and require_status(state, entry.key).state != "failed":
+        finish_configuration(state, entry.key, "failed", reason)
     reuse.mark_disputed(state, batch_format.reuse_key)
-    raise MismatchError(reason, recorded_digest)
+    raise MismatchError(reason)
 
 
 def _add_batch(
@@ -248,10 +254,6 @@ def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> Configura
 
 def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
     is_limited = status.max_errors is not None
-    if is_limited and status.key.is_replacement:
-        original = require_status(state, state.get_original_key(status.key))
-        if status.committed_shots < original.committed_shots:
-            return False
     return status.is_complete(state.get_packed_totals(status.key).tally.errors if is_limited else 0)
 
 

@@ -3,7 +3,7 @@
 from typing import Any
 
 from qpunet.ledger.caches import BoundedCache
-from qpunet.ledger.entries import Dispute, Outcome
+from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import (
     BatchFormat,
     Certificate,
@@ -14,7 +14,6 @@ from qpunet.ledger.model import (
     Phase,
     Plan,
     Position,
-    Replacement,
     ReuseSources,
     SharedBatch,
     StoredSweep,
@@ -49,9 +48,6 @@ class LedgerState:
         active_estimates: the queued and running estimates.
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
-        disputes: the open ones, by ID.
-        replacements: by the row key of the configuration that is being computed again.
-        worker_results: the reuse keys, row keys and runs keys under which a worker has committed.
         epoch_ends: the last index of each earlier epoch that has a record.
         versions: under `engine`, that of the last `SetEngineVersion`.
         request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
@@ -85,9 +81,6 @@ class LedgerState:
         self.shared_batches = Table("shared_batches", SharedBatch, source, cache)
         self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
         self.shared_counts = ResidentTable("shared_counts", int, source)
-        self.disputes = ResidentTable("disputes", Dispute, source)
-        self.replacements = ResidentTable("replacements", Replacement, source)
-        self.worker_results = Table("worker_results", bool, source, cache)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()
@@ -101,8 +94,6 @@ class LedgerState:
                 if (estimate := self.get_estimate(status.key)) and estimate.is_active:
                     self.active_estimates[status.key] = estimate
                     self.estimate_groups.setdefault(estimate.runs_key, set()).add(status.key)
-        for row in self.replacements.rows.values():
-            self.active_statuses[row.key] = self.statuses[format_row_key(row.key)]
 
     @property
     def members(self) -> dict[str, Member]:
@@ -173,13 +164,6 @@ class LedgerState:
         page = self.digest_pages.get(format_row_key(key, batch_index // DIGEST_PAGE_SIZE))
         return page.get(batch_index) if page else None
 
-    def get_recorded_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
-        """Return the shot digest of a batch that is committed or held, or None."""
-        if digest := self.get_batch_digest(key, batch_index):
-            return digest
-        held = self.held_results.get(format_row_key(key, batch_index))
-        return held.shot_digest if held else None
-
     def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
         """Return the shot digests of an existing configuration's committed batches, in order."""
         status = self._get_existing_status(key)
@@ -206,16 +190,9 @@ class LedgerState:
 
     def get_phase(self, key: ConfigurationKey) -> Phase | None:
         """Return the kind of work that a configuration needs now, or None if it needs none."""
-        if self.replacements.rows and format_row_key(key) in self.replacements.rows:
-            return None
         if key in self.active_statuses:
             return "sample"
         return "estimate" if key in self.active_estimates else None
-
-    def get_original_key(self, key: ConfigurationKey) -> ConfigurationKey:
-        """Return the configuration that `key` replaces, or `key` if it is no replacement."""
-        count = self.sweeps[key.sweep_id].configuration_count
-        return ConfigurationKey(key.sweep_id, key.configuration_index % count)
 
     def authenticate(self, token: str) -> User | None:
         """Return the user who holds `token`, or None if it is unknown or revoked."""

@@ -32,16 +32,9 @@ def store_status(state: LedgerState, status: ConfigurationStatus) -> None:
         state.batch_formats.pop(status.key, None)
 
 
-def _count_skipped_shots(status: ConfigurationStatus) -> int:
-    return 0 if status.is_active else status.requested_shots - status.committed_shots
-
-
 def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Replace a configuration's status, and keep its sweep's sums equal to the statuses."""
     previous = require_status(state, status.key)
-    store_status(state, replace(status, revision=state.position.index))
-    if status.key.is_replacement:
-        return
     sweep = state.sweeps[status.key.sweep_id]
     state_counts = sweep.state_counts
     if status.state != previous.state:
@@ -50,7 +43,8 @@ def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
         state_counts[previous.state] -= 1
         if not state_counts[previous.state]:
             del state_counts[previous.state]
-    skipped_shots = _count_skipped_shots(status) - _count_skipped_shots(previous)
+    has_just_ended = previous.is_active and not status.is_active
+    skipped_shots = status.requested_shots - status.committed_shots if has_just_ended else 0
     state.sweeps[sweep.sweep_id] = replace(
         sweep,
         revision=state.position.index,
@@ -59,12 +53,7 @@ def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
         reused_shots=sweep.reused_shots + status.reused_shots - previous.reused_shots,
         skipped_shots=sweep.skipped_shots + skipped_shots,
     )
-
-
-def record_worker_result(state: LedgerState, results_key: str) -> None:
-    """Add `results_key` to `LedgerState.worker_results`."""
-    if not state.worker_results.get(results_key):
-        state.worker_results[results_key] = True
+    store_status(state, replace(status, revision=state.position.index))
 
 
 def add_blob_references(state: LedgerState, digest: str | None, change: int) -> None:

@@ -5,7 +5,7 @@ from typing import assert_never
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, replacements, sampling, upgrades
+from qpunet.ledger import estimates, sampling, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -18,7 +18,6 @@ from qpunet.ledger.entries import (
     CommitPlan,
     CommitResults,
     DiscardPlan,
-    Dispute,
     EndConfiguration,
     EndEstimate,
     Entry,
@@ -33,7 +32,6 @@ from qpunet.ledger.entries import (
     RevokeWorkerCredential,
     SetEngineVersion,
     SetMembers,
-    SettleDispute,
     SubmitSweep,
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
@@ -56,11 +54,7 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
     if record.position.epoch != state.position.epoch:
         state.epoch_ends[str(state.position.epoch)] = state.position.index
     state.position = record.position
-    outcomes = []
-    for entry in record.entries:
-        outcomes.append(_apply_once(state, entry))
-        replacements.settle_replacements(state)
-    return outcomes
+    return [_apply_once(state, entry) for entry in record.entries]
 
 
 def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
@@ -78,13 +72,11 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
             case CommitResults():
                 return _commit_results(state, entry)
             case CommitBatch():
-                return replacements.commit_host_batch(state, entry)
-            case SettleDispute():
-                return _settle_dispute(state, entry)
+                return sampling.commit_batch(state, entry)
             case CommitPlan():
                 return sampling.commit_plan(state, entry)
             case DiscardPlan():
-                return replacements.discard_worker_results(state, entry.key)
+                return sampling.discard_plan(state, entry.key)
             case ReuseConfiguration():
                 return sampling.reuse_configuration(state, entry)
             case ReuseBatches():
@@ -126,34 +118,18 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
 def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
     """The outcome has the reason of the last result that was not reproducible, if any."""
     reason = None
-    for results, is_from_worker in ((entry.host_results, False), (entry.worker_results, True)):
+    for results, is_trusted in ((entry.host_results, True), (entry.worker_results, False)):
         for result in results:
             try:
-                if isinstance(result, CommitEstimateRun):
-                    estimates.commit_run(state, result, is_from_worker)
-                elif is_from_worker:
-                    sampling.commit_batch(
-                        state, result, is_from_worker=True, is_shared=entry.is_shared
-                    )
+                if isinstance(result, CommitBatch):
+                    sampling.commit_batch(state, result, is_trusted, entry.is_shared)
                 else:
-                    replacements.commit_host_batch(state, result, entry.is_shared)
+                    estimates.commit_run(state, result)
             except MismatchError as error:
                 reason = f"configuration {format_row_key(result.key)}: {error}"
-                index = result.batch_index if isinstance(result, CommitBatch) else result.run_index
-                dispute_id = f"{state.position.index}/{format_row_key(result.key, index)}"
-                state.disputes[dispute_id] = Dispute(result, is_from_worker, error.recorded)
             except RejectionError:  # The configuration has ended since its host checked it.
                 continue
     return Outcome("applied", reason)
-
-
-def _settle_dispute(state: LedgerState, entry: SettleDispute) -> Outcome:
-    if (dispute := state.disputes.get(entry.dispute_id)) is None:
-        return DUPLICATE
-    del state.disputes[entry.dispute_id]
-    if entry.is_upheld and dispute.is_from_worker:
-        _apply_entry(state, dispute.result)
-    return APPLIED
 
 
 def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:

@@ -8,18 +8,13 @@ _ID_LENGTH = 12
 
 
 class WorkerCredential(msgspec.Struct, frozen=True):
-    """Lets any number of workers open sessions. Times are Unix times, which hosts compare.
-
-    Attributes:
-        ticket_key: hosts sign these workers' leases with it. No worker or user gets it.
-    """
+    """Lets any number of workers open sessions. Times are Unix times, which hosts compare."""
 
     token_hash: str
     created_by: str
     created_at: float
     expires_at: float
     is_revoked: bool = False
-    ticket_key: str = ""
 
     @property
     def id(self) -> str:

@@ -19,10 +19,6 @@ _ANONYMOUS_TIMEOUT_S = 60.0
 _ACCEPT_BATCH_SIZE = 16
 _ACCEPT_RETRY_DELAY_S = 0.1
 _HANDSHAKE_BATCH_SIZE = 4
-_CLIENT_HELLO_BYTES = 4096
-
-BULK_ALPN_PROTOCOL = "qpunet-bulk"
-"""Peers that connect by the hundred offer it, so that other handshakes need not wait for theirs."""
 
 _logger = logging.getLogger(__name__)
 
@@ -92,8 +88,8 @@ class AcceptedConnection:
         else:
             with suppress(OSError):
                 self.socket.shutdown(socket.SHUT_RDWR)
-            for queue in self._listener.handshake_queues:
-                queue.end_wait(self)
+            if self._listener.handshakes:
+                self._listener.handshakes.end_wait(self)
 
 
 class _HandshakeQueue:
@@ -127,19 +123,6 @@ class _HandshakeQueue:
                 asyncio.get_running_loop().call_later(self._interval_s, self._start_turns, 1)
 
 
-async def _peek_first_bytes(stream: socket.socket) -> bytes:
-    """Wait until `stream` has data or is shut down, and return the data without consuming it."""
-    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor := stream.fileno(), is_readable.set)
-    try:
-        await is_readable.wait()
-        return stream.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError:
-        return b""
-    finally:
-        loop.remove_reader(descriptor)
-
-
 def _is_shut_down(stream: socket.socket) -> bool:
     if stream.fileno() < 0:
         return True
@@ -154,8 +137,7 @@ class Listener:
     Args:
         create_protocol: its protocol must `release` the connection, at the latest when that closes.
         file_fraction: the capacity, as a part of this process's limit on open files.
-        handshake_rate: the most TLS handshakes a second, or None for no limit. Peers that offer
-            `BULK_ALPN_PROTOCOL` have a separate queue with the same rate.
+        handshake_rate: the most TLS handshakes a second, or None for no limit.
     """
 
     def __init__(
@@ -168,10 +150,8 @@ class Listener:
     ) -> None:
         self.anonymous = _ConnectionTable()
         self.authenticated = _ConnectionTable()
-        self.handshake_queues = (
-            [_HandshakeQueue(handshake_rate) for _ in range(2)]
-            if tls_context and handshake_rate
-            else []
+        self.handshakes = (
+            _HandshakeQueue(handshake_rate) if tls_context and handshake_rate else None
         )
         self._create_protocol = create_protocol
         self._tls_context = tls_context
@@ -216,9 +196,8 @@ class Listener:
         self._loop.add_reader(self._socket, self._accept_connections)
 
     async def _open_transport(self, connection: AcceptedConnection) -> None:
-        if self.handshake_queues:
-            is_bulk = BULK_ALPN_PROTOCOL.encode() in await _peek_first_bytes(connection.socket)
-            await self.handshake_queues[is_bulk].wait_for_turn(connection)
+        if self.handshakes:
+            await self.handshakes.wait_for_turn(connection)
             if _is_shut_down(connection.socket):
                 connection.release()
                 connection.socket.close()

@@ -1,7 +1,7 @@
 """Limits how many large batches a QPU node holds in memory at once.
 
 A node that waits for a peer starts the next batch, so batches whose links finish together would
-all be in memory together. While every core has work, that gains nothing, so all but a few wait with
+all be in memory together. While every core has work, that gains nothing, so all but two wait with
 only their link events.
 """
 
@@ -10,8 +10,7 @@ from collections.abc import Callable
 from qpunet.nodes.task import Task
 
 POLL_INTERVAL_S = 0.05
-SLOT_COUNT = 5
-"""Batches that run together share the wake-ups of a node, whose caches are cold at each."""
+_SLOT_COUNT = 2
 _SLOT_TIMEOUT_S = 1.0
 """A task that runs for longer gives up its slot, so a stalled batch cannot block the others."""
 
@@ -57,7 +56,7 @@ class AdmissionQueue:
         holders = [task for task, end_s in self._slot_deadlines_s.items() if end_s > now_s]
         admitted = []
         for task in sorted(self._waiting, key=_get_order):
-            is_full = len(holders) >= SLOT_COUNT
+            is_full = len(holders) >= _SLOT_COUNT
             must_wait = is_full and _get_order(task) > min(map(_get_order, holders))
             if must_wait and not self._poll_idle_core(now_s):
                 break

@@ -20,7 +20,6 @@ from qpunet.nodes.node import Node, NodeIdentity
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
-from qpunet.nodes.task_queue import ArbitratedQueue
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.processes.fork_server import fork_child, run_fork_server
 from qpunet.processes.supervisor import ChildReaper, supervise_process
@@ -60,9 +59,6 @@ class _NodeGroup:
     def __init__(self, settings: process.ForkServerSettings) -> None:
         self._settings = settings
         self._directory = SocketDirectory(settings.socket_directory)
-        self._arbiter = settings.open_arbiter(sys.stdin.fileno())
-        with open(os.devnull, "rb") as null_file:
-            os.dup2(null_file.fileno(), sys.stdin.fileno())
         self._tls = None
         if settings.listen_host is not None and settings.tls is not None:
             self._tls = TlsEndpoint(settings.listen_host, settings.tls)
@@ -88,10 +84,7 @@ class _NodeGroup:
         os.nice(_NICENESS)
         process.limit_memory(self._settings.memory_limit_bytes)
         reservations = ReservationTable(self._directory, self._settings.memory_limit_bytes)
-        queue = ArbitratedQueue(self._arbiter, self._slots.index(slot))
-        Node(
-            slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations, queue
-        ).run()
+        Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations).run()
 
     async def _fork_node(self, slot: _Slot, reaper: ChildReaper) -> None:
         slot.marker.clear()

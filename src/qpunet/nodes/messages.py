@@ -5,7 +5,7 @@ Every frame carries its attempt's ID, so data from a cancelled attempt cannot re
 """
 
 import struct
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
@@ -97,8 +97,6 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         shot_count: the size of the whole batch.
         start_ns: the coordinator's wall clock when the batch began. It only orders batches.
-        has_priority: whether its steps preempt other work, until an `EndPriority`.
-        queue_key: a user's batches with equal keys run in order, and others share a node's time.
     """
 
     attempt_id: int
@@ -109,8 +107,6 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     batch_index: int
     shot_count: int
     start_ns: int
-    has_priority: bool = False
-    queue_key: str = ""
 
 
 class LinkAttempt(msgspec.Struct, frozen=True, array_like=True):
@@ -131,14 +127,6 @@ class RunLinks(_Message, frozen=True):
     shot_ns: float
 
 
-class RecordReceiver(NamedTuple):
-    """The decoder task of `attempt_id` on `node`, which needs the records of `shots`."""
-
-    attempt_id: int
-    node: NodeAddress
-    shots: ShotRange
-
-
 class RunQpus(_Message, frozen=True):
     """Run the receiver's QPUs of a gang, and send each slice of their records to its decoder.
 
@@ -147,12 +135,12 @@ class RunQpus(_Message, frozen=True):
 
     header: TaskHeader
     gang_id: int
-    slices: list[RecordReceiver] | None
+    slices: list[tuple[NodeAddress, ShotRange]] | None
 
 
 class StartQpus(_Message, frozen=True):
     attempt_id: int
-    slices: list[RecordReceiver]
+    slices: list[tuple[NodeAddress, ShotRange]]
 
 
 class RunDecoder(_Message, frozen=True):
@@ -162,10 +150,6 @@ class RunDecoder(_Message, frozen=True):
     slices: list[ShotRange]
     shot_ns: float
     qpu_count: int
-
-
-class EndPriority(_Message, frozen=True):
-    attempt_id: int
 
 
 class CancelAttempt(_Message, frozen=True):
@@ -276,8 +260,7 @@ class Report(_Message, frozen=True):
 
 
 TaskRequest = RunLinks | RunQpus | RunDecoder
-TaskUpdate = StartQpus | EndPriority | CancelAttempt
-Request = Connect | OpenGang | CloseGang | TaskRequest | TaskUpdate | Probe | Reserve
+Request = Connect | OpenGang | CloseGang | TaskRequest | StartQpus | CancelAttempt | Probe | Reserve
 Reply = Hello | Status | Report | Reservation
 
 encode_message = msgspec.msgpack.Encoder().encode

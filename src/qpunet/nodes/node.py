@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import cachetools
 
 from qpunet.arrays import Array
-from qpunet.nodes import core_arbiter, messages
+from qpunet.nodes import messages
 from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
@@ -19,9 +19,8 @@ from qpunet.nodes.process import measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
-from qpunet.nodes.task import LoadedPrograms, Task
+from qpunet.nodes.task import FairQueue, LoadedPrograms, Task
 from qpunet.nodes.task_marker import TaskMarker
-from qpunet.nodes.task_queue import ArbitratedQueue
 from qpunet.nodes.transport import TlsEndpoint, Transport
 from qpunet.processes.linux import release_free_memory
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -80,7 +79,6 @@ class Node:
         crash: Crash | None,
         marker: TaskMarker,
         reservations: ReservationTable,
-        queue: ArbitratedQueue,
     ) -> None:
         transport = Transport(directory, tls, self._handle_frame, self._handle_close)
         self._transport = transport
@@ -101,7 +99,7 @@ class Node:
         self._programs = LoadedPrograms(
             min(reservations.limit_bytes // 4, _MAX_PROGRAM_CACHE_BYTES)
         )
-        self._queue = queue
+        self._queue = FairQueue()
         self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}
         self._probes: list[tuple[_Coordinator, messages.Probe]] = []
@@ -122,7 +120,7 @@ class Node:
             self._transport.flush()
             task = self._run_steps()
             self._transport.flush()
-            if task and task.role == "link" and self._queue:
+            if isinstance(task, LinkTask) and self._queue:
                 self._drain_output(
                     [member.header.attempt_id for member in task.list_step_members()]
                 )
@@ -139,10 +137,8 @@ class Node:
             self._update_task(task)
 
     def _wait_for_input(self) -> None:
-        if self._probes or (self._queue and not self._queue.is_deferred):
+        if self._queue or self._probes:
             self._transport.poll(0)
-        elif self._queue:
-            self._sleep(core_arbiter.POLL_INTERVAL_S)
         elif self._admission:
             self._sleep(POLL_INTERVAL_S)
         else:
@@ -165,8 +161,7 @@ class Node:
         task = None
         deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
         while self._queue and time.monotonic_ns() < deadline_ns:
-            if (task := self._queue.acquire_task()) is None:
-                break
+            task = self._queue.get_next()
             members = task.list_step_members()
             self._marker.mark(task.header)
             try:
@@ -191,7 +186,7 @@ class Node:
             self._admission.discard(task)
         elif not task.is_runnable():
             self._queue.discard(task)
-        elif task.needs_admission and not task.has_priority:
+        elif task.needs_admission:
             self._admission.add(task)
         else:
             self._queue.add(task)
@@ -275,9 +270,6 @@ class Node:
                 if isinstance(task := self._tasks.get(request.attempt_id), QpuTask):
                     task.slices = request.slices
                     self._update_task(task)
-            case messages.EndPriority():
-                if task := self._tasks.get(request.attempt_id):
-                    task.has_priority = task.needs_admission = False
             case messages.CancelAttempt():
                 self._end_attempt(request.attempt_id)
             case _:
@@ -329,7 +321,7 @@ class Node:
             self._queue.discard(task)
             self._admission.discard(task)
             self._reporting_tasks.pop(task, None)
-        self._transport.discard_output(attempt_id)
+            self._transport.discard_output(attempt_id)
 
     def _handle_close(self, connection: Connection) -> None:
         if coordinator := self._coordinators.pop(connection, None):

@@ -1,5 +1,6 @@
-"""A node's part of one attempt, the size of its steps, and the programs that it loads."""
+"""A node's part of one attempt, and the order in which a node runs its tasks."""
 
+import itertools
 import logging
 import time
 from abc import ABC, abstractmethod
@@ -18,6 +19,7 @@ STEP_NS = 50_000_000
 """The target duration of a step. It bounds how long one task delays another."""
 
 _Value = TypeVar("_Value")
+_arrival_counter = itertools.count()
 _logger = logging.getLogger(__name__)
 
 
@@ -39,7 +41,7 @@ class Task(ABC):
         self.is_finished = False
         self.has_progressed = True
         self.needs_admission = False
-        self.has_priority = header.has_priority
+        self.arrival_index = next(_arrival_counter)
         self.user_cpu_ns = 0
         self.program_cpu_ns = 0
         self._transport = transport
@@ -86,14 +88,64 @@ class Task(ABC):
         costs, self.costs = dict(self.costs), Counter()
         return costs
 
-    def _send(
-        self, node: NodeAddress, label: Label, payload: Array, plane: str, attempt_id: int = 0
-    ) -> None:
-        """Send a frame to the task of `attempt_id`, by default of this task's own attempt."""
-        data = payload.data.cast("B") if payload.size else memoryview(b"")
-        self._transport.send(node, attempt_id or self.header.attempt_id, label, data)
+    def _send(self, node: NodeAddress, label: Label, payload: Array, plane: str) -> None:
+        data = payload.reshape(-1).view("u1").data
+        self._transport.send(node, self.header.attempt_id, label, data)
         self.costs[f"{plane}_bytes"] += len(data)
         self.costs[f"{plane}_messages"] += 1
+
+
+class FairQueue:
+    """Runnable tasks. Users get equal CPU time, and so do the configurations of one user.
+
+    Within a configuration the oldest task runs first. A newcomer starts level with the least
+    served of its competitors, so idle time earns no credit.
+    """
+
+    def __init__(self) -> None:
+        self._tasks: dict[Task, None] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._tasks)
+
+    def __contains__(self, task: Task) -> bool:
+        return task in self._tasks
+
+    def add(self, task: Task) -> None:
+        if task in self._tasks:
+            return
+        task.user_cpu_ns = task.program_cpu_ns = 0
+        if self._tasks:
+            same_user, same_program = self._find_related(task)
+            task.user_cpu_ns = min(other.user_cpu_ns for other in same_user or self._tasks)
+            task.program_cpu_ns = min(
+                (other.program_cpu_ns for other in same_program or same_user), default=0
+            )
+        self._tasks[task] = None
+
+    def discard(self, task: Task) -> None:
+        self._tasks.pop(task, None)
+
+    def get_next(self) -> Task:
+        return min(self._tasks, key=_get_priority)
+
+    def charge(self, task: Task, cpu_ns: int) -> None:
+        """Count `cpu_ns` against the user and the configuration of `task`."""
+        if len(self._tasks) > 1:
+            same_user, same_program = self._find_related(task)
+            for other in same_user:
+                other.user_cpu_ns += cpu_ns
+            for other in same_program:
+                other.program_cpu_ns += cpu_ns
+
+    def _find_related(self, task: Task) -> tuple[list[Task], list[Task]]:
+        user, key = task.header.user, task.header.program_key
+        same_user = [other for other in self._tasks if other.header.user == user]
+        return same_user, [other for other in same_user if other.header.program_key == key]
+
+
+def _get_priority(task: Task) -> tuple[int, int, int]:
+    return task.user_cpu_ns, task.program_cpu_ns, task.arrival_index
 
 
 class StepSizer:

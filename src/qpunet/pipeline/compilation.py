@@ -1,9 +1,7 @@
 """The compiler's entry points: from a configuration to its plan and its node programs."""
 
-import operator
-from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +17,7 @@ from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
 from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
-from qpunet.compiler.cache import StageCache, call_cached
+from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.export import export_circuit, format_circuit
 from qpunet.compiler.hardware import Hardware
@@ -42,15 +40,13 @@ from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
 from qpunet.decoding.decoders import check_installed
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
 from qpunet.decoding.readout import build_readout
-from qpunet.error_model.detector_model import ErrorModel, build_error_model
 from qpunet.errors import RefusalError
-from qpunet.estimation.prediction import measure_distances, predict_error_rate
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
 from qpunet.planner.selection import Planner, SelectedPlan
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.threads import ThreadPool, locked_property
 
 
 @dataclass(frozen=True)
@@ -58,7 +54,7 @@ class CompiledConfiguration:
     """A configuration with its plan. Everything else is derived on first use.
 
     Attributes:
-        search_result: as `share_search` gets it; None for a serialized plan or a plan file.
+        search_result: as from `run_search`; None if a serialized plan or a plan file was given.
         thread_count: the most threads that `build_outputs` uses.
         call_cache_directory: the `directory` of `call_cached`.
     """
@@ -84,26 +80,28 @@ class CompiledConfiguration:
     def qpu_record_counts(self) -> tuple[int, ...]:
         return tuple(np.bincount(self._record_qpus, minlength=self.qpu_count).tolist())
 
-    @locked_property
+    @cached_property
     def summary(self) -> dict[str, Any]:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
         return self._plan_summary | {
-            "predicted_error_rate": self._predicted_error_rate,
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
             "batch_size": self.batch_size,
             "timeline_digest": self.timeline_digest,
             "alternatives": self.plan.alternatives,
+            "qubit_coordinates": find_qubit_coordinates(
+                self.circuit_text, self.circuit.qubit_labels
+            ),
         }
 
-    @locked_property
+    @cached_property
     def serialized_plan(self) -> bytes:
         """The decisions that `compile_configuration` needs to rebuild the same programs."""
         return serialize_plan(self.plan.routing, self.plan.options)
 
-    @locked_property
+    @cached_property
     def program_digest(self) -> str:
         """The digest of every program file."""
         return compute_program_digest(self._sampling_digest, self._readout_file)
@@ -113,21 +111,16 @@ class CompiledConfiguration:
         """The key of all random streams. Decoder, postselection and shot count do not affect it."""
         return self._sampling_files.key ^ hash_to_key(self._seed_parameters)
 
-    @locked_property
+    @cached_property
     def timeline_digest(self) -> str:
         """Equal for configurations whose shots have the same waits."""
         digest = hash_timeline(self.plan.evaluation.pilot)
         return xxhash.xxh3_128_hexdigest(digest + self._seed_parameters)
 
-    def build_outputs(self, *consumers: Callable[[], object]) -> None:
-        """Build the programs, the decoder model and the summary, concurrently with `consumers`."""
-        names = ["program_digest", "_decoder_cost", "_plan_summary", "_predicted_error_rate"]
-        names += ["serialized_plan", "timeline_digest"]
-        steps: list[Callable[[], object]] = [
-            *consumers,
-            *(partial(getattr, self, name) for name in names),
-        ]
-        ThreadPool(self.thread_count).map_items(operator.call, steps)
+    def build_outputs(self) -> None:
+        """Build the programs, the decoder model and the summary concurrently, for later use."""
+        names = ("program_digest", "_decoder_cost", "_plan_summary", "serialized_plan")
+        ThreadPool(self.thread_count).map_items(lambda name: getattr(self, name), names)
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
@@ -136,7 +129,7 @@ class CompiledConfiguration:
         for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)
 
-    @locked_property
+    @cached_property
     def decoder_model(self) -> dict[str, Array]:
         """The decoder's arrays, which may not rebuild bit for bit on another machine.
 
@@ -151,7 +144,6 @@ class CompiledConfiguration:
             self.circuit,
             input_text=self.circuit_text,
             options=self.configuration.decoder_options,
-            get_parts=lambda: self._parts,
         )
 
     def build_decoder_model(self) -> bytes:
@@ -177,27 +169,11 @@ class CompiledConfiguration:
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
         return sample
 
-    @locked_property
+    @cached_property
     def _plan_summary(self) -> dict[str, Any]:
-        coordinates = find_qubit_coordinates(self.circuit_text, self.circuit.qubit_labels)
-        return summarize_plan(self.circuit, self.plan.evaluation) | {
-            "qubit_coordinates": coordinates
-        }
+        return summarize_plan(self.circuit, self.plan.evaluation)
 
-    @locked_property
-    def _parts(self) -> ErrorModel:
-        return build_error_model(self.plan.evaluation.distributed.circuit, should_decompose=True)
-
-    @locked_property
-    def _predicted_error_rate(self) -> float | None:
-        def get_distances(circuit: Circuit) -> dict[int, int]:
-            arrays = call_cached(self.call_cache_directory, _tabulate_distances, circuit)
-            return dict(arrays["rows"].tolist())
-
-        distributed = self.plan.evaluation.distributed.circuit
-        return predict_error_rate(distributed, self.circuit, lambda: self._parts, get_distances)
-
-    @locked_property
+    @cached_property
     def _decoder_cost(self) -> DecoderCost | None:
         """None if the decoder refuses the circuit, which can still be exported and sampled."""
         try:
@@ -215,17 +191,15 @@ class CompiledConfiguration:
     def _record_qpus(self) -> Array:
         return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
 
-    @locked_property
+    @cached_property
     def _sampling_files(self) -> SamplingFiles:
-        return lower_sampling_files(
-            self.plan.evaluation, self.call_cache_directory, self.thread_count
-        )
+        return lower_sampling_files(self.plan.evaluation, self.call_cache_directory)
 
-    @locked_property
+    @cached_property
     def _sampling_digest(self) -> bytes:
         return hash_sampling_files(self._sampling_files.contents)
 
-    @locked_property
+    @cached_property
     def _readout_file(self) -> bytes:
         readout = build_readout(
             self.circuit,
@@ -238,13 +212,9 @@ class CompiledConfiguration:
         return pack_arrays(readout)
 
 
-def _tabulate_distances(circuit: Circuit) -> dict[str, Array]:
-    return {"rows": np.array(list(measure_distances(circuit).items()), np.int64)}
-
-
-def write_decoder_file(model: bytes, directory: Path, thread_count: int = 1) -> None:
+def write_decoder_file(model: bytes, directory: Path) -> None:
     """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
-    arrays = add_lookup_tables(unpack_arrays(bytearray(model)), thread_count)
+    arrays = add_lookup_tables(unpack_arrays(bytearray(model)))
     with (directory / "decoder.bin").open("wb") as file:
         write_arrays(file, arrays)
 
@@ -258,18 +228,24 @@ def _get_circuit_text(configuration: Configuration, stored_text: str | bytes | N
     return stored_text
 
 
-def fill_plan_cache(
+def run_search(
     configuration: Configuration,
     circuit_text: str | bytes | None,
-    cache_directory: Path,
-    thread_count: int,
-) -> None:
-    """Run the cached stages of `compile_configuration`, which has the same arguments and errors."""
-    text = _get_circuit_text(configuration, circuit_text)
-    cache, pool = StageCache(cache_directory, hash_circuit_text(text)), ThreadPool(thread_count)
-    Planner(parse_circuit(text), text, cache, pool, None).run_search(
-        configuration, should_rank=True
+    cache_directory: Path | None = None,
+    *,
+    thread_count: int = 1,
+) -> bytes:
+    """Return the `search_result` for every configuration with the same search key.
+
+    The arguments and errors are those of `compile_configuration`.
+    """
+    circuit_text = _get_circuit_text(configuration, circuit_text)
+    cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
+    planner = Planner(
+        parse_circuit(circuit_text), circuit_text, cache, ThreadPool(thread_count), None
     )
+    planner.run_search(configuration)
+    return planner.search_results.serialize()
 
 
 def compile_configuration(
@@ -281,8 +257,7 @@ def compile_configuration(
     *,
     search_result: bytes | None = None,
     thread_count: int = 1,
-    share_search: Callable[[bytes], object] | None = None,
-    should_verify: bool = True,
+    is_verified: bool = False,
     call_cache_directory: Path | None = None,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
@@ -293,12 +268,10 @@ def compile_configuration(
         serialized_plan: an earlier result's `serialized_plan`, which replaces the search for a
             plan.
         plan_file_text: the text of `configuration.plan.file`.
-        search_result: from `share_search`. It is ignored unless it is that of the same search.
+        search_result: from `run_search`. It is ignored unless it is that of the same search.
         thread_count: the most threads to use.
-        share_search: gets the `search_result` for every configuration with the same search key,
-            as soon as the search ends.
-        should_verify: if false, the caller runs `verify_plan`, or compares `program_digest` with
-            that of a verified plan.
+        is_verified: skips `verify_plan`, because the caller compares `program_digest` with that
+            of a verified plan.
         call_cache_directory: where schedules and program templates are shared; see `call_cached`.
 
     Raises:
@@ -316,9 +289,6 @@ def compile_configuration(
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
         pool = ThreadPool(thread_count)
         planner = Planner(circuit, circuit_text, cache, pool, search_result, call_cache_directory)
-        if share_search:
-            planner.run_search(configuration)
-            share_search(planner.search_results.serialize())
         plan = planner.choose_plan(configuration)
         used_search_result = planner.search_results.serialize()
     else:
@@ -328,7 +298,7 @@ def compile_configuration(
             sorted_circuit, routing, hardware, options, call_cache_directory
         )
         plan = SelectedPlan(routing, options, evaluation, [])
-    if should_verify:
+    if not is_verified:
         verify_plan(plan.evaluation)
     return CompiledConfiguration(
         configuration,

@@ -18,21 +18,21 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.planner.generators import MODES, PHASES, Generator, Placer, create_solution, list_modes
-from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions, extract_interactions
+from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
 from qpunet.planner.layers import describe_gates, mix_bits
 from qpunet.planner.network import PlanningNetwork, build_network
 from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
-from qpunet.planner.placement.partitions import enforce_load_limits, initialize_partitioner
+from qpunet.planner.placement.partitions import enforce_load_limits
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
 from qpunet.planner.refinement.levels import Solution
 from qpunet.planner.refinement.nets import SHARED, NetUsage
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
-from qpunet.planner.routing.assignment import GateAssignment
+from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
-from qpunet.threads import ThreadPool
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,8 +87,6 @@ class Refinement(NamedTuple):
         is_final: whether it mixes gate and state teleportation. Where gates repeat, only a final
             one moves qubits within a phase, because the coarser levels cannot start from that.
         mixes_modes: whether choices may differ from the generator's mode.
-        keeps_placement: whether the initial placement is fixed. Qubits can then move to a QPU
-            that has reached its `max_imbalance`, as they can from an explicit partition.
     """
 
     temperature: float
@@ -96,7 +94,6 @@ class Refinement(NamedTuple):
     seed: int
     is_final: bool
     mixes_modes: bool
-    keeps_placement: bool = False
 
 
 class _Links(NamedTuple):
@@ -143,8 +140,6 @@ class CandidateBuilder:
     def prepare_generators(self, generators: list[Generator], pool: ThreadPool) -> None:
         """Build the fault model and the placements of `generators` concurrently."""
         names = dict.fromkeys(item.partition for item in generators if item.partition != PHASES)
-        if names.keys() & {"graph", "hypergraph"}:
-            initialize_partitioner(pool.thread_count)  # It holds the GIL, so cuts cannot overlap.
         tasks: list[Callable[[], object]] = (
             [] if self.problem.has_products else [lambda: self.problem.pin_nets]
         )
@@ -154,7 +149,7 @@ class CandidateBuilder:
         """Return the unrefined candidate of `generator`."""
         phases = self.placer.get_phases(generator.partition)
         placement = phases.placements[0]
-        if self._options.partition != "auto" and generator.partition == PHASES:
+        if self._options.partition != "auto":
             placement = self.placer.get_placement(self.placer.first_partition)
         interactions = self.problem.sort_products(placement).interactions
         rounds = generator.purification_rounds or 0
@@ -172,15 +167,7 @@ class CandidateBuilder:
         Another initial placement sorts Pauli products anew, which annealing cannot foresee. With
         products, it is therefore kept only if it pays after that, and then annealed as a fixed one.
         """
-        problem, is_fixed = (
-            self.problem,
-            self._options.partition != "auto" or refinement.keeps_placement,
-        )
-        if not is_fixed and not refinement.is_final and self._is_connectivity(candidate.generator):
-            candidate = min(
-                candidate, self._anneal_cut(candidate, refinement), key=self.estimate_objective
-            )
-            refinement = refinement._replace(work=refinement.work // 8)
+        problem, is_fixed = self.problem, self._options.partition != "auto"
         if (
             problem.has_products
             and problem.has_repetitions
@@ -192,28 +179,10 @@ class CandidateBuilder:
         candidate = self._anneal_levels(candidate, refinement, is_fixed or problem.has_products)
         return dataclasses.replace(candidate, refinement_count=candidate.refinement_count + 1)
 
-    def _is_connectivity(self, generator: Generator) -> bool:
-        """Return whether the objective of a static placement is the connectivity of its cut."""
-        is_static = self.problem.has_repetitions and generator.partition != PHASES
-        is_pair_count = self._options.objective == "ebits" and self.hardware.hop_count.max() == 1
-        return bool(is_static and is_pair_count and generator.mode == SHARED)
-
-    def _anneal_cut(self, candidate: Candidate, refinement: Refinement) -> Candidate:
-        """Refine with the faster annealer for connectivity, which visits three pins per entry."""
-        placement = self.placer.anneal_cut(
-            candidate.solution.placement, 3 * refinement.work, refinement.seed
-        )
-        phases = self.placer.get_phases(candidate.generator.partition)
-        interactions = self.problem.sort_products(placement).interactions
-        solution = create_solution(
-            interactions, phases._replace(placements=placement[None]), placement, SHARED
-        )
-        return dataclasses.replace(candidate, solution=solution)
-
     def _anneal_levels(
         self, candidate: Candidate, refinement: Refinement, is_fixed: bool
     ) -> Candidate:
-        temperature, work, seed, is_final, mixes_modes, _ = refinement
+        temperature, work, seed, is_final, mixes_modes = refinement
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
         problem = self.problem.sort_products(solution.placement)
@@ -223,7 +192,7 @@ class CandidateBuilder:
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self._build_costs(problem, candidate, candidate.timing)
+        costs = self._build_costs(problem, candidate, candidate.timing.round_values())
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
@@ -253,7 +222,7 @@ class CandidateBuilder:
         costs, usage = self.charge_candidate(candidate)
         return costs.linearize(usage.resources)
 
-    def build_assignment(self, candidate: Candidate) -> GateAssignment:
+    def build_assignment(self, candidate: Candidate) -> Assignment:
         """Return the router's input."""
         placement = candidate.solution.placement
         entries = self.charge_candidate(candidate)[1].entries
@@ -263,10 +232,10 @@ class CandidateBuilder:
         qpus, sites, keeps = (
             entries[name][indices[:-1]] for name in ("state_qpu", "gate_qpu", "keeps")
         )
-        return GateAssignment(placement, qpus, sites[::2].copy(), keeps > 0)
+        return Assignment(placement, qpus, sites[::2].copy(), keeps > 0)
 
     def route_candidate(
-        self, candidate: Candidate, interactions: Interactions, assignment: GateAssignment
+        self, candidate: Candidate, interactions: Interactions, assignment: Assignment
     ) -> Routing:
         """Route the candidate's assignment for the planning circuit or for the input.
 
@@ -281,45 +250,26 @@ class CandidateBuilder:
         routing = route_assignment(interactions, assignment, network, policy)
         return dataclasses.replace(routing, purification=candidate.purification)
 
-    def evaluate_candidate(
-        self, candidate: Candidate, options: ScheduleOptions, *, in_input_order: bool = False
-    ) -> Evaluation:
-        """Route, schedule and pilot the candidate on the planning circuit.
-
-        Args:
-            in_input_order: whether each layer's gates take their slots in the order of the input,
-                as in the final plan.
-        """
+    def evaluate_candidate(self, candidate: Candidate, options: ScheduleOptions) -> Evaluation:
+        """Route, schedule and pilot the candidate on the planning circuit."""
         problem = self.problem.sort_products(candidate.solution.placement)
-        circuit, interactions = problem.planning.circuit, problem.interactions
         assignment = self.build_assignment(candidate)
-        if in_input_order:
-            circuit, assignment = problem.planning.restore_order(assignment)
-            interactions = extract_interactions(circuit)
-        routing = self.route_candidate(candidate, interactions, assignment)
-        return evaluate_routing(circuit, routing, self.hardware, options)
+        routing = self.route_candidate(candidate, problem.interactions, assignment)
+        return evaluate_routing(problem.planning.circuit, routing, self.hardware, options)
 
-    def run_trial(
-        self,
-        candidate: Candidate,
-        prefetch_values: list[bool],
-        pool: ThreadPool,
-        *,
-        in_input_order: bool = False,
-    ) -> Trial:
+    def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:
         """Pilot the candidate with each of `prefetch_values`, and return the best trial.
 
         Raises:
             RefusalError: the network cannot run the candidate.
         """
-        options = [ScheduleOptions(prefetch=value, early_copies=True) for value in prefetch_values]
-        evaluation = self.evaluate_candidate(candidate, options[0], in_input_order=in_input_order)
-
-        def create_trial(item: ScheduleOptions) -> Trial:
-            changed = evaluation if item is options[0] else change_options(evaluation, item)
-            return self._create_trial(candidate, item, changed)
-
-        return min(pool.map_items(create_trial, options), key=lambda trial: trial.rank)
+        options = [ScheduleOptions(prefetch=value) for value in prefetch_values]
+        evaluation = self.evaluate_candidate(candidate, options[0])
+        trials = [self._create_trial(candidate, options[0], evaluation)]
+        trials += [
+            self._create_trial(candidate, x, change_options(evaluation, x)) for x in options[1:]
+        ]
+        return min(trials, key=lambda trial: trial.rank)
 
     def _create_trial(
         self, candidate: Candidate, options: ScheduleOptions, evaluation: Evaluation
@@ -357,13 +307,13 @@ class CandidateBuilder:
 
     def _build_costs(self, problem: Problem, candidate: Candidate, timing: Timing) -> CostModel:
         hardware, _, routes = self._get_links(candidate.purification)
-        placement, faults = candidate.solution.placement, problem.faults
+        qubit_count, faults = problem.planning.circuit.qubit_count, problem.faults
         # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
         # harm, so the generator of shared copies ignores it, and the others avoid them.
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            faults, hardware, routes, self._options.objective, timing, placement, weight
+            faults, hardware, routes, self._options.objective, timing, qubit_count, weight
         )
 
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:

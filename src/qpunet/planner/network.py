@@ -20,7 +20,7 @@ class PlanningNetwork(NamedTuple):
     """Slot limits and pair costs. Every array is int32.
 
     Attributes:
-        data_slots, comm_slots: per QPU.
+        data_slots: per QPU.
         spare_slots: shape (qpu_count, qpu_count): the communication slots of the first QPU that a
             pair between the two leaves free. Negative if no pair can be delivered.
         hold_limits: per QPU: how many communication slots can stay occupied without blocking any
@@ -31,7 +31,6 @@ class PlanningNetwork(NamedTuple):
     """
 
     data_slots: Array
-    comm_slots: Array
     spare_slots: Array
     hold_limits: Array
     pair_costs: Array
@@ -95,7 +94,6 @@ def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Plann
     is_repeater = (hardware.comm_qubits >= 2 * demand) & (hardware.hop_count.max() > 1)
     return PlanningNetwork(
         data_slots=hardware.data_qubits.astype(np.int32),
-        comm_slots=hardware.comm_qubits.astype(np.int32),
         spare_slots=np.where(is_reachable, spare_slots, -1).astype(np.int32),
         hold_limits=(hardware.comm_qubits - demand * (1 + is_repeater)).clip(0).astype(np.int32),
         pair_costs=_compute_pair_costs(hardware, objective, qubit_count),

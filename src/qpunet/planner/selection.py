@@ -25,10 +25,10 @@ from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
 from qpunet.planner.search_results import Ranking, SearchResults, decode_ranking, encode_ranking
+from qpunet.planner.threads import ThreadPool
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
-from qpunet.threads import ThreadPool
 
 _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
@@ -82,8 +82,8 @@ def _sample_trials(
     decoder_name = "matching" if builder.problem.faults.has_graph else "bp-ensemble"
 
     def sample_trial(trial: Trial) -> tuple[int, int]:
-        evaluation = builder.evaluate_candidate(trial.candidate, trial.options, in_input_order=True)
-        return sample_errors(evaluation.distributed.circuit, effort, decoder_name)
+        circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
+        return sample_errors(circuit, effort, decoder_name)
 
     if not (competing_trials := [trial for trial in trials[1:] if not trial.violation]):
         return trials
@@ -130,17 +130,12 @@ class Planner:
         coordinates = find_qubit_coordinates(circuit_text, self._circuit.qubit_labels)
         self._coordinates = None if coordinates is None else np.array(coordinates, np.float64).T
         self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
-        self._problems: dict[str, tuple[Problem, StageCache]] = {}
         self.search_results = SearchResults(search_result)
 
-    def run_search(self, configuration: Configuration, *, should_rank: bool = False) -> None:
-        """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does.
-
-        With `should_rank`, the cache also gets the finalists' order on the real links.
-        """
+    def run_search(self, configuration: Configuration) -> None:
+        """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
         if self._has_gates:
-            find_ranking = self._rank_finalists if should_rank else self._find_finalists
-            find_ranking(self._create_builder(configuration))
+            self._find_finalists(self._create_builder(configuration))
 
     def choose_plan(self, configuration: Configuration) -> SelectedPlan:
         """Return the best plan found for `plan.objective` within the budget.
@@ -170,35 +165,16 @@ class Planner:
         operation_count = len(builder.problem.planning.circuit.operations)
         return self._pool if operation_count >= _MIN_THREADED_OPERATION_COUNT else ThreadPool()
 
-    def _create_problem(self, objective: str) -> tuple[Problem, StageCache]:
-        planning = PlanningCircuit(self._circuit, 0, 0, np.arange(len(self._circuit.operations)))
+    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
+        planning = PlanningCircuit(self._circuit, 0, 0)
         if self._has_gates:
+            objective = configuration.plan.objective
             planning = build_planning_circuit(self._circuit, objective, self._cache)
         planning = replace(planning, coordinates=self._coordinates)
-        return Problem(planning), self._cache.select_circuit(planning.compute_digest())
-
-    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
-        if (objective := configuration.plan.objective) not in self._problems:
-            self._problems = {objective: self._create_problem(objective)}
-        problem, cache = self._problems[objective]
-        return CandidateBuilder(problem, configuration, cache)
+        cache = self._cache.select_circuit(planning.compute_digest())
+        return CandidateBuilder(Problem(planning), configuration, cache)
 
     def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
-        """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
-        if builder.configuration.link.purification_rounds != "auto":
-            return self._search_finalists(builder)
-        unpurified = update_section(builder.configuration, "link", purification_rounds=0)
-        builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
-        (finalists, rows), purified = self._select_pool(builder).map_items(
-            self._search_finalists, builders
-        )
-        finalists = [
-            replace(x, generator=x.generator._replace(purification_rounds=0)) for x in finalists
-        ]
-        rows = [row | {"purification_rounds": 0} for row in rows]
-        return finalists + purified[0], rows + purified[1]
-
-    def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
         inputs = describe_search_inputs(configuration.model_dump())
         variants = [configuration]
@@ -219,10 +195,8 @@ class Planner:
         finalists, refusal_rows = self._find_finalists(builder)
 
         def build_arrays() -> dict[str, Array]:
-            search = Search(builder, self._select_pool(builder), builder.configuration.plan.effort)
-            search.run_trials(finalists, in_input_order=True)
-            if builder.configuration.link.purification_rounds == "auto":
-                search.run_trials(search.vary_purification(), in_input_order=True)
+            search = Search(builder, self._select_pool(builder))
+            search.run_trials(finalists)
             trials = _race_trials(builder, search.list_trials(), self._pool)
             rows = [
                 _describe_outcome(x.candidate.generator, x.violation or "piloted", x)
@@ -258,7 +232,7 @@ class Planner:
             routing = builder.route_candidate(
                 candidate, extract_interactions(sorted_circuit), assignment
             )
-            options = ScheduleOptions(prefetch=row["prefetch"], early_copies=True)
+            options = ScheduleOptions(prefetch=row["prefetch"])
             selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
             yield self._create_plan(routing, builder, options, selected)
 

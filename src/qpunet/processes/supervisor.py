@@ -4,13 +4,20 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
 import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 FORK_SERVER_RESTART_DELAY_S = 0.5
 _STOP_TIMEOUT_S = 5.0
+
+_TaskServer = tuple[asyncio.subprocess.Process, socket.socket]
+_early_servers: dict[
+    tuple[str, Path], tuple[contextlib.AbstractAsyncContextManager[_TaskServer], _TaskServer]
+] = {}
 
 
 class ChildExit(NamedTuple):
@@ -67,6 +74,29 @@ async def run_subprocess(
             except TimeoutError:
                 process.kill()
         await process.wait()
+
+
+@contextlib.asynccontextmanager
+async def open_task_server(module_name: str, cache_directory: Path) -> AsyncIterator[_TaskServer]:
+    """Run a fork server, or adopt the early one. Its standard input is the socket's other end."""
+    async with contextlib.AsyncExitStack() as stack:
+        if early := _early_servers.pop((module_name, cache_directory), None):
+            stack.push_async_exit(early[0])
+            yield early[1]
+            return
+        control, server_end = map(
+            stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET)
+        )
+        command = build_fork_server_command(module_name, cache_directory)
+        process = await stack.enter_async_context(run_subprocess(command, server_end.fileno()))
+        server_end.close()
+        yield process, control
+
+
+async def start_task_server_early(module_name: str, cache_directory: Path) -> None:
+    """Let the next `open_task_server` load its kernels while this process is still importing."""
+    context = open_task_server(module_name, cache_directory)
+    _early_servers[module_name, cache_directory] = context, await context.__aenter__()
 
 
 class ChildReaper:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from itertools import takewhile
 
-from qpunet.scheduler.machines import Machine, Proposal
+from qpunet.scheduler.machines import Machine, Task
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
 
@@ -79,13 +79,12 @@ def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) ->
     )
     by_duration = int(lease_seconds / max(seconds, 1e-6))
     by_remainder = works[0].count_pending_batches() // (4 * works[0].family.core_count)
-    max_count = _MAX_LEASE_BATCH_COUNT * (machine.core_count if machine.is_worker else 1)
-    return max(1, min(by_duration, by_remainder, max_count // len(works)))
+    return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT // len(works)))
 
 
 def build_batch_task(
     machine: Machine, lead: Work, core_count: int, is_reusable: IsReusable
-) -> Proposal:
+) -> Task:
     """Return the next batches of the timeline of `lead`, which is held and has a pending batch.
 
     A sweep's first batch runs alone if it is not tiny, so that its result comes sooner.
@@ -101,7 +100,7 @@ def build_batch_task(
     for work in works:
         if can_reuse(work, index):
             indices = filter(work.is_pending, range(index, index + _MAX_LEASE_BATCH_COUNT))
-            return Proposal("reuse", (work,), tuple(i for i in indices if can_reuse(work, i)))
+            return Task("reuse", (work,), tuple(i for i in indices if can_reuse(work, i)))
     is_first = not (lead.sweep.has_result or lead.sweep.run_count)
     if is_first and lead.batch_seconds * len(works) > _MIN_LEASE_SECONDS:
         del works[1:]
@@ -115,4 +114,4 @@ def build_batch_task(
         )
 
     following = range(index + 1, index + _choose_batch_count(machine, works, core_count))
-    return Proposal("run", tuple(works), (index, *takewhile(can_follow, following)))
+    return Task("run", tuple(works), (index, *takewhile(can_follow, following)))

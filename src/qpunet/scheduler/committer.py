@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from qpunet.errors import StorageFullError, UnavailableError
@@ -17,6 +17,7 @@ from qpunet.ledger.entries import (
     Entry,
     Outcome,
 )
+from qpunet.ledger.state import format_row_key
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.spec.plans import ConfigurationKey
@@ -40,10 +41,13 @@ _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each QPU record or outcome count."""
 
 
+VerifyBatch = Callable[[ConfigurationKey, int, str], Awaitable[bool]]
+"""Returns whether a replay of a configuration's batch on this host gives a shot digest."""
+
 _HandleCommit = Callable[[ConfigurationKey, str | None], None]
 
 
-class _QueuedResult(NamedTuple):
+class _Result(NamedTuple):
     entry: CommitBatch | CommitEstimateRun
     is_from_worker: bool
     handle_commit: _HandleCommit
@@ -60,9 +64,10 @@ def _estimate_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
 class Committer:
     """The results that arrive while an entry is in flight form the next one."""
 
-    def __init__(self, host: LedgerHost) -> None:
+    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
+        self._verify = verify_batch
         self._host = host
-        self._results: deque[_QueuedResult] = deque()
+        self._results: deque[_Result] = deque()
         self._changed = Notifier()
         self._tasks = TaskSet()
         self._entry_count = 0
@@ -78,7 +83,7 @@ class Committer:
         handle_commit: _HandleCommit,
     ) -> None:
         """Queue a checked result. `handle_commit` later gets its key and any rejection."""
-        self._results.append(_QueuedResult(entry, is_from_worker, handle_commit))
+        self._results.append(_Result(entry, is_from_worker, handle_commit))
         if self._is_entry_due():
             self._changed.notify()
 
@@ -87,7 +92,7 @@ class Committer:
         try:
             while True:
                 await self._changed.wait_until(self._is_entry_due)
-                results, size = list[_QueuedResult](), 0
+                results, size = list[_Result](), 0
                 while self._results and len(results) < _MAX_RESULT_COUNT:
                     size += _estimate_bytes(self._results[0].entry)
                     if results and size > _MAX_ENTRY_BYTES:
@@ -102,7 +107,7 @@ class Committer:
         min_count = _MAX_RESULT_COUNT // 2 if self._entry_count else 1
         return len(self._results) >= min_count and self._entry_count < _MAX_ENTRY_COUNT
 
-    async def _commit_results(self, results: list[_QueuedResult], is_shared: bool) -> None:
+    async def _commit_results(self, results: list[_Result], is_shared: bool) -> None:
         host_results = [result.entry for result in results if not result.is_from_worker]
         worker_results = [result.entry for result in results if result.is_from_worker]
         rejection = None
@@ -118,6 +123,23 @@ class Committer:
                 result.handle_commit(result.entry.key, rejection)
         if outcome.reason and not rejection:
             _logger.error("the ledger dropped a result: %s", outcome.reason)
+            for entry in worker_results:
+                if isinstance(entry, CommitBatch):
+                    await self._settle_mismatch(entry)
+
+    async def _settle_mismatch(self, entry: CommitBatch) -> None:
+        """Let a worker's differing batch count as a host's, unless a replay disproves it."""
+        state, key, index = self._host.state, entry.key, entry.batch_index
+        status, digest = state.get_status(key), state.get_batch_digest(key, index)
+        if status and status.has_batch(index):
+            digest = digest or state.held_results[format_row_key(key, index)].shot_digest
+            if digest == entry.result.shot_digest:
+                return
+            if await self._verify(key, index, digest):
+                fields = {"configuration": key}
+                _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
+            else:
+                await self.append_entry(CommitResults([entry], []))
 
     def _take_shared_bytes(self, size: int) -> bool:
         """Return whether results of `size` bytes are within the rate at which they are shared."""

@@ -45,9 +45,7 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
     tally, precision = state.get_packed_totals(key).tally, estimate.precision
     kept_shots = tally.shot_count - tally.discards
     if estimate.is_conditional and not (
-        estimate.runs_key
-        or estimate.run_count
-        or needs_estimate(tally.errors, kept_shots, precision)
+        estimate.runs_key or needs_estimate(tally.errors, kept_shots, precision)
     ):
         return PublishEstimate(key, precision, "", SKIPPED, None, 0, 0, "{}")
     prediction = _get_prediction(plan, state.get_spec(key))
@@ -56,14 +54,10 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
         errors=tally.errors,
         kept_shots=kept_shots,
         predicted_error_rate=prediction,
-        min_run_count=estimate.run_count,
     )
     runs_key = estimate.runs_key or format_runs_key(key, plan)
     runs = state.get_estimate_runs(runs_key)
     prefix = [runs[index] for index in itertools.takewhile(runs.__contains__, itertools.count())]
-    if len(prefix) < (run_count := estimate.run_count):  # See `restart_runs`.
-        restart = estimate.state, estimate.reason, run_count, run_count, estimate.document_json
-        return None if estimate.runs_key else PublishEstimate(key, precision, runs_key, *restart)
     _, target_run_count, document = decide_estimate(prefix, inputs)
     judgement = document["state"], document["reason"], document["run_count"], target_run_count
     if judgement == (

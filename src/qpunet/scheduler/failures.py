@@ -4,13 +4,12 @@ A host's verdict is final. A worker's only moves the work, to a host after a sec
 """
 
 import math
-from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from qpunet.leases.reports import MemberFailed
-from qpunet.scheduler.machines import Machine, MachineTable
+from qpunet.scheduler.machines import Machine
 
 WORKER_ATTEMPT_COUNT = 2
 _UNDELAYED_ATTEMPT_COUNT = 8
@@ -41,7 +40,7 @@ class Restriction:
         failures: the last one of each machine that is excluded for good.
         provisional_names: the `failures` that another machine's search result or plan may have
             caused. They last until a host succeeds.
-        repetition_counts: of the leases that were too slow, by first batch; -1 for a compilation.
+        repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
         unchecked_count: the failures of workers since a host last succeeded.
         host_reason: that of the last failure of a host that was not transient.
         retry_time: no worker gets the work before it.
@@ -55,7 +54,7 @@ class Restriction:
     exclusions: dict[str, float] = field(default_factory=dict)
     failures: dict[str, MemberFailed] = field(default_factory=dict)
     provisional_names: set[str] = field(default_factory=set)
-    repetition_counts: Counter[int] = field(default_factory=Counter)
+    repeated_indices: set[int] = field(default_factory=set)
     transient_count: int = 0
     unchecked_count: int = 0
     host_reason: str | None = None
@@ -98,14 +97,13 @@ class Restriction:
         if failure.cause != "unsupported":
             self.verdict = self.verdict or Verdict(failure.cause, failure.reason)
 
-    def update_needs_host(self, machines: MachineTable) -> None:
-        """Decide whether a host is to check the failures of workers."""
+    def update_needs_host(self, machines: Collection[Machine], hosts: Collection[Machine]) -> None:
+        """Decide whether one of `hosts` is to check the failures of workers among `machines`."""
         count = self.unchecked_count
         self.needs_host = False
-        if count and self.has_machine([*machines.hosts, *machines.standby_hosts]):
-            count += bool(self.repetition_counts)  # A worker that hangs reports no failure.
-            candidates = machines.iterate_capable(self.decoder, self.memory_bytes)
-            available = (machine for machine in candidates if machine.slot_count)
+        if count and self.has_machine(hosts):
+            count += bool(self.repeated_indices)  # A worker that hangs reports no failure.
+            available = (machine for machine in machines if machine.slot_count)
             self.needs_host = count >= WORKER_ATTEMPT_COUNT or not self.has_machine(available)
 
     def record_host_success(self) -> None:

@@ -15,8 +15,7 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.committer import Committer
-from qpunet.scheduler.disputes import DisputeResolver, VerifyResult
+from qpunet.scheduler.committer import Committer, VerifyBatch
 from qpunet.scheduler.lease_builder import build_programs
 from qpunet.scheduler.protocol import UPDATE, WAKE, Empty, Event, Grant, HostUpdate, SessionClosed
 from qpunet.scheduler.result_checks import list_expected_lengths
@@ -60,10 +59,10 @@ class Gateway:
         is_in_service: whether the host is a member and is not draining.
     """
 
-    def __init__(self, host: LedgerHost, verify_result: VerifyResult) -> None:
+    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
         self.host = host
-        self.disputes = DisputeResolver(host, verify_result)
-        self.tasks, self.committer = TaskSet(), Committer(host)
+        self._verify_batch = verify_batch
+        self.tasks, self.committer = TaskSet(), Committer(host, verify_batch)
         self.search_results = create_search_cache()
         self.changed_leases: set[SessionLease] = set()
         self.is_in_service = False
@@ -83,9 +82,9 @@ class Gateway:
         """The least time between two events on the progress of one lease."""
         return _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
 
-    def open_session(self, info: ExecutorInfo, *, is_worker: bool, ticket_key: str = "") -> Session:
+    def open_session(self, info: ExecutorInfo, *, is_worker: bool) -> Session:
         """Return a new session. The caller has authenticated its executor."""
-        session = Session(self, next(self._session_ids), info, is_worker, ticket_key)
+        session = Session(self, next(self._session_ids), info, is_worker)
         self._sessions[session.session_id] = session
         session.queue_state()
         return session
@@ -100,7 +99,6 @@ class Gateway:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._expire_sessions())
-                tasks.create_task(self.disputes.serve())
                 self._handle_ledger_change(None)
                 while True:
                     with contextlib.suppress(UnavailableError):
@@ -233,6 +231,10 @@ class Gateway:
             for session in list(self._sessions.values()):
                 session.close()
         self._tracked.clear()
-        previous_tasks, self.tasks, self.committer = (self.tasks, TaskSet(), Committer(self.host))
+        previous_tasks, self.tasks, self.committer = (
+            self.tasks,
+            TaskSet(),
+            Committer(self.host, self._verify_batch),
+        )
         self.tasks.start(previous_tasks.cancel())
         self.tasks.start(self.committer.serve())

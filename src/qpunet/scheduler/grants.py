@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 
 from qpunet.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
-from qpunet.scheduler.machines import ActiveLease, ExecutorState, Machine, MachineTable, Proposal
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
 from qpunet.scheduler.protocol import Assignment, Grant
 from qpunet.scheduler.searches import SearchTable
@@ -12,12 +12,10 @@ from qpunet.scheduler.user_queue import MAX_PRIORITY_SWEEPS, SweepQueue, UserQue
 from qpunet.scheduler.work_queue import WorkQueue
 
 _PRIORITY_INTERVAL_S = 0.5
-"""Between two urgent compilations of an executor that has no free slot, and one for each core."""
+"""The shortest time between two compilations that an executor starts beyond its slots."""
 
-_PRIORITY_SAMPLE_SIZE = 16
-
-_PRIORITY_MEMORY_FRACTION = 0.25
-"""First batches may add this to a machine's memory limit, by default half of its memory."""
+_PRIORITY_MEMORY_FACTOR = 1.25
+"""A machine's memory limit is half of its memory by default, so a first batch may exceed it."""
 
 _SAMPLE_SIZE = 4
 """How many machines or families a choice compares, and how many refusals end a round of offers."""
@@ -32,19 +30,7 @@ _OVERLOAD_INTERVAL_S, _OVERLOAD_PERIOD_S = 0.5, 2.0
 """A full machine is checked at this interval, or on every change for a period after a success."""
 
 _OVERLOAD_CHECKS_PER_SECOND = 100
-_URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 16
-
-
-def _rank_for_priority(machine: Machine) -> tuple[float, float, float]:
-    """An urgent lease competes mainly with other urgent ones, so the load only breaks ties."""
-    excess_load = (machine.load - 1) * machine.core_count
-    return machine.urgent_count / machine.core_count, excess_load, machine.compile_count
-
-
-def _rank_for_compilation(executor: ExecutorState, is_urgent: bool) -> tuple[bool, int, float]:
-    leases = executor.leases.values() if is_urgent else ()
-    urgent_count = sum(lease.assignment.is_urgent and lease.is_compilation for lease in leases)
-    return not executor.accepts_compilations, urgent_count, executor.compile_count
+_URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 8
 
 
 class Granter:
@@ -92,30 +78,17 @@ class Granter:
                     break
                 refusal_count += not self._fill_machine(next(iter(waiting)))
 
-    def offer_work(self, machine: Machine, now: float) -> None:
-        """Let `machine` choose before all others."""
-        self._placement.now = now
-        self._fill_machine(machine)
-
-    def add_lease(
-        self, executor: ExecutorState, task: Proposal, is_urgent: bool = False
-    ) -> ActiveLease:
+    def add_lease(self, executor: Executor, task: Task, is_urgent: bool = False) -> ActiveLease:
         """Lease `task` to `executor`, whatever its load."""
         work, grant = task.works[0], self.grants[executor.host]
         thread_count, search_key, plan_source = 1, None, None
-        has_search = task.kind == "plan" and self._searches.needs_search(work)
-        if not task.indices:
-            thread_count = self._count_threads(executor.machine, work.sweep, is_urgent, has_search)
         if task.kind == "plan":
             search_key = work.traits.search_key
             plan_source = self._searches.plan_sources.get(work.traits.plan_key or "")
-            if search_key and plan_source is None and not has_search:
+            if self._searches.needs_search(work):
+                thread_count = self._count_threads(executor.machine, work.sweep, is_urgent)
+            elif search_key and plan_source is None:
                 grant.search_results[search_key] = self._searches.results[search_key]
-        priority_seconds = 0.0
-        if is_urgent:
-            priority_seconds = work.sweep.user.priority_budget.compute_allowance(
-                self._placement.now, self._machines.core_count, len(self._queue.users)
-            )
         assignment = Assignment(
             next(self._lease_ids),
             task.kind,
@@ -127,27 +100,25 @@ class Granter:
             search_key,
             plan_source,
             work.traits.is_fresh,
-            priority_seconds,
         )
         grant.assignments.append((executor.session_id, assignment))
         return self._leases.add_lease(executor, assignment, task.works, self._placement.now)
 
-    def _count_threads(
-        self, machine: Machine, sweep: SweepQueue, is_urgent: bool, has_search: bool
-    ) -> int:
-        """A compilation gets the cores of its user's share that no other compilation can use."""
-        lease_count = len(sweep.waiting) + len(sweep.active) if has_search else sweep.work_count
-        lease_count = max(lease_count, 1) + sweep.user.sweep_count - 1
-        count = round(self._placement.cores_per_user / lease_count)
+    def _count_threads(self, machine: Machine, sweep: SweepQueue, is_urgent: bool) -> int:
+        """A search gets the cores of its user's share that no other family can use."""
+        family_count = max(len(sweep.waiting) + len(sweep.active), 1) + sweep.user.sweep_count - 1
+        count = round(self._placement.cores_per_user / family_count)
         count = max(count, _URGENT_THREAD_COUNT if is_urgent else 1)
         return min(count, _MAX_THREAD_COUNT, machine.core_count)
 
-    def _assign_task(self, machine: Machine, task: Proposal, is_urgent: bool = False) -> None:
+    def _assign_task(self, machine: Machine, task: Task, is_urgent: bool = False) -> None:
         executor = machine.executors[0]
         if len(machine.executors) > 1 and task.indices:
             executor = min(machine.executors, key=lambda x: (not x.accepts_runs, len(x.leases)))
         elif len(machine.executors) > 1:
-            executor = min(machine.executors, key=lambda x: _rank_for_compilation(x, is_urgent))
+            executor = min(
+                machine.executors, key=lambda x: (not x.accepts_compilations, x.compile_count)
+            )
         self.add_lease(executor, task, is_urgent)
 
     def _fill_machine(self, machine: Machine) -> bool:
@@ -180,7 +151,7 @@ class Granter:
         self._machines.requeue_machine(machine)
         return has_lease
 
-    def _free_memory(self, machine: Machine, task: Proposal, limit_factor: float = 1.0) -> bool:
+    def _free_memory(self, machine: Machine, task: Task, limit_factor: float = 1.0) -> bool:
         """Return whether `task` fits on a full machine, if need be by revoking long leases.
 
         Each user's oldest lease stays, so that no batch is interrupted for ever.
@@ -188,9 +159,7 @@ class Granter:
         if task.kind != "run":
             return True
         user, now = task.works[0].sweep.user, self._placement.now
-        prepared = machine.held[task.works[0]]
-        resident_count = min(len(task.works), prepared.target_count * machine.runner_count)
-        max_bytes = limit_factor * machine.memory_bytes - resident_count * prepared.memory_bytes
+        max_bytes = limit_factor * machine.memory_bytes - machine.held[task.works[0]].memory_bytes
         while machine.used_bytes > max(max_bytes, 0):
             leases = defaultdict[UserQueue, list[ActiveLease]](list)
             for lease in machine.list_leases():
@@ -205,23 +174,15 @@ class Granter:
             self._leases.remove_lease(victim)
         return True
 
-    def _admit_priority(self, machine: Machine, task: Proposal) -> bool:
+    def _admit_priority(self, machine: Machine, task: Task) -> bool:
         """A full machine takes a cheap batch, and a costly one of a user who does not fill it."""
-        user = task.works[0].sweep.user
-        leases = [lease for lease in machine.list_leases() if lease.sweep.user is user]
-        own_load = sum(lease.load for lease in leases)
+        user, leases = task.works[0].sweep.user, machine.list_leases()
+        own_load = sum(lease.load for lease in leases if lease.sweep.user is user)
         is_cheap = task.works[0].batch_seconds < PRIORITY_SECONDS
-        has_other = sum(lease.assignment.is_urgent for lease in leases) > 1
-        if has_other and own_load >= 1 and not is_cheap:
-            return False
-        urgent_bytes = len(task.works) * machine.held[task.works[0]].memory_bytes + sum(
-            lease.member_bytes * lease.running_count
-            for lease in machine.list_leases()
-            if lease.assignment.is_urgent
+        has_other = sum(lease.sweep in user.priority_sweeps for lease in leases) > 1
+        return (is_cheap or own_load < 1 or not has_other) and self._free_memory(
+            machine, task, _PRIORITY_MEMORY_FACTOR
         )
-        if urgent_bytes <= _PRIORITY_MEMORY_FRACTION * machine.memory_bytes:
-            return True
-        return self._free_memory(machine, task, 1 + _PRIORITY_MEMORY_FRACTION)
 
     def _run_priority(self, sweep: SweepQueue) -> bool:
         for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
@@ -240,14 +201,13 @@ class Granter:
         placement, now = self._placement, self._placement.now
         if sweep.user.urgent_count >= placement.cores_per_user + MAX_PRIORITY_SWEEPS:
             return
-        machines = self._machines.sample_machines(_PRIORITY_SAMPLE_SIZE) if sweep.waiting else []
-        machines.sort(key=_rank_for_priority)
+        machines = self._machines.sample_machines(_SAMPLE_SIZE) if sweep.waiting else []
+        machines.sort(key=lambda x: ((x.load - 1) * x.core_count, x.compile_count))
         for machine in machines:
-            has_capacity = machine.has_free_slot or machine.urgent_count < machine.slot_count
-            is_allowed = has_capacity or now >= machine.next_priority_time
+            is_allowed = machine.has_free_slot or now >= machine.next_priority_time
             is_usable = machine.slot_count and machine.accepts_leases(now)
             if is_allowed and is_usable and (task := placement.start_family(machine, sweep)):
-                if not has_capacity:
+                if not machine.has_free_slot:
                     machine.next_priority_time = now + _PRIORITY_INTERVAL_S / len(machine.executors)
                 self._assign_task(machine, task, is_urgent=True)
                 self._machines.requeue_machine(machine)

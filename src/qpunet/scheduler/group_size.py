@@ -20,9 +20,8 @@ class LifetimeEstimate:
             self._advance_time(now)
             self._arrival_times[machine] = now
 
-    def record_departure(self, machine: Machine, has_lost_host: bool) -> None:
-        """A worker that has only lost its host comes back with its programs and leases."""
-        if self._arrival_times.pop(machine, None) is not None and not has_lost_host:
+    def record_departure(self, machine: Machine) -> None:
+        if self._arrival_times.pop(machine, None) is not None:
             self._connected_seconds *= 1 - _DEPARTURE_WEIGHT
             self._departure_count = (self._departure_count + 1) * (1 - _DEPARTURE_WEIGHT)
 

@@ -3,8 +3,8 @@
 import math
 
 from qpunet.leases.cpu_costs import update_cost_estimate
-from qpunet.scheduler.machines import ActiveLease, ExecutorState, Machine, MachineTable
-from qpunet.scheduler.protocol import Assignment, LeaseUsage, ShotCost
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.scheduler.protocol import Assignment, LeaseUsage
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.work import LONG_BATCH_SECONDS, Work
 from qpunet.scheduler.work_queue import WorkQueue
@@ -32,16 +32,6 @@ def _get_member_load(machine: Machine, works: tuple[Work, ...], seconds: float) 
     return sum(loads) / len(loads)
 
 
-def _normalize_cost(machine: Machine, work: Work, cost: ShotCost) -> ShotCost:
-    """Refine `machine.cost_factor`, and return what `cost` would be on an average machine."""
-    if work.cost_sum and len(work.machines) > 1:
-        machine.record_cost_ratio(cost.seconds * work.cost_count / work.cost_sum)
-    work.cost_sum += cost.seconds
-    work.cost_count += 1
-    factor = machine.cost_factor
-    return ShotCost(cost.key, cost.seconds / factor, cost.link_seconds / factor)
-
-
 class LeaseTable:
     """Keeps the queue, the machines and the searches consistent with the leases.
 
@@ -62,7 +52,7 @@ class LeaseTable:
         self._searches = searches
 
     def add_lease(
-        self, executor: ExecutorState, assignment: Assignment, works: tuple[Work, ...], now: float
+        self, executor: Executor, assignment: Assignment, works: tuple[Work, ...], now: float
     ) -> ActiveLease:
         """Record a new lease, and charge its expected CPU time."""
         machine, sweep = executor.machine, works[0].sweep
@@ -79,8 +69,7 @@ class LeaseTable:
             seconds = sweep.estimate_compile_seconds(has_search)
             if machine.is_worker:
                 fraction = min(math.ceil(4 * seconds / _SHORT_COMPILE_SECONDS) / 4, 1.0)
-            core_count = (1 + assignment.thread_count) / 2 if has_search else 1
-            load = fraction * _COMPILE_LOAD * core_count / machine.core_count
+            load = fraction * _COMPILE_LOAD * (1 + assignment.thread_count) / 2 / machine.core_count
         user_count = len(self._queue.users)
         lease = ActiveLease(
             assignment, executor, sweep, works, load, memory_bytes, seconds, user_count, now, now
@@ -108,21 +97,17 @@ class LeaseTable:
     def record_usage(self, lease: ActiveLease, usage: LeaseUsage, now: float) -> None:
         """Charge the CPU time that `lease` has used so far, and refine the estimates."""
         sweep, works = lease.sweep, self._queue.works
-        priority_seconds = lease.remaining_priority_seconds
         if lease.is_adopted:
             lease.is_adopted, lease.cpu_seconds = False, usage.cpu_seconds
             lease.charged_seconds += usage.cpu_seconds
         if (seconds := usage.cpu_seconds - lease.cpu_seconds) > 0:
             lease.cpu_seconds, lease.progressed_at = usage.cpu_seconds, now
             sweep.cpu_seconds += seconds
-            sweep.user.priority_budget.used_seconds += seconds * lease.assignment.is_urgent
             for totals in (self.cpu_seconds, self.recent_cpu_seconds):
                 totals[sweep.user.name] = totals.get(sweep.user.name, 0) + seconds
-        priority_seconds -= lease.remaining_priority_seconds
-        sweep.user.priority_budget.reserved_seconds -= priority_seconds
         for cost in usage.costs:
             if (work := works.get(cost.key)) and work in lease.works:
-                self._queue.record_cost(work, _normalize_cost(lease.executor.machine, work, cost))
+                self._queue.record_cost(work, cost)
         if usage.running_count and lease.assignment.indices:
             seconds = lease.cpu_seconds / len(lease.works) / len(lease.assignment.indices)
             if lease.cpu_seconds > _OVERRUN_FACTOR * lease.expected_seconds:
@@ -183,14 +168,10 @@ class LeaseTable:
                 self._machines.changed.update(dict.fromkeys(family.machines))
 
     def _count_lease(self, lease: ActiveLease, change: int) -> None:
-        if lease.is_compilation:
-            lease.sweep.user.urgent_count += change * lease.assignment.is_urgent
-        else:
+        if not lease.is_compilation:
             lease.executor.machine.uncommitted_count += change
         lease.sweep.lease_count += change
-        lease.executor.machine.urgent_count += change * lease.assignment.is_urgent
-        budget = lease.sweep.user.priority_budget
-        budget.reserved_seconds += change * lease.remaining_priority_seconds
+        lease.sweep.user.urgent_count += change * lease.assignment.is_urgent
         name, batch_count = lease.sweep.user.name, len(lease.assignment.indices) * len(lease.works)
         self.batch_counts[name] = self.batch_counts.get(name, 0) + change * batch_count
 

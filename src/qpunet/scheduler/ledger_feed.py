@@ -14,8 +14,7 @@ from qpunet.spec.estimates import MIN_RUN_COUNT
 
 _MIN_RUN_SECONDS = 0.3
 _MAX_PREFIX_GROWTH = 8
-_MAX_IMMEDIATE_KEY_COUNT, _MAX_IMMEDIATE_NEW_COUNT = 1000, 32
-"""Adding a configuration takes about 0.3 ms, for which every request waits."""
+_MAX_IMMEDIATE_KEY_COUNT = 1000
 
 
 def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
@@ -25,7 +24,7 @@ def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
     limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
     if error_count:
         limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
-    return min(max(limit, status.prefix_length + 1), status.batch_count)
+    return min(limit, status.batch_count)
 
 
 class LedgerFeed:
@@ -35,21 +34,15 @@ class LedgerFeed:
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
-        self._first_index = state.position.index
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
-        self._backlogs.append(iter([row.key for row in state.replacements.rows.values()]))
 
     def handle_change(self, keys: set[ConfigurationKey]) -> None:
-        """Update the configurations `keys`. Of many, those without a plan are mostly deferred."""
+        """Update the configurations `keys`. Of many, only those with a plan are updated now."""
         ordered_keys = sorted(keys)
         if len(keys) > _MAX_IMMEDIATE_KEY_COUNT:
             self._backlogs.append(iter(ordered_keys))
             works = filter(None, map(self._queue.works.get, ordered_keys))
             ordered_keys = [work.key for work in works if work.batch_size]
-        new_keys = [key for key in ordered_keys if key not in self._queue.works]
-        if deferred_keys := new_keys[_MAX_IMMEDIATE_NEW_COUNT:]:
-            self._backlogs.append(iter(deferred_keys))
-            ordered_keys = sorted(keys.difference(deferred_keys))
         for key in ordered_keys:
             self.update_key(key)
 
@@ -74,8 +67,7 @@ class LedgerFeed:
             return
         if work is None or work.phase != phase:
             work = self._add_work(key, phase)
-        needs_host = work.batch_size or (key.is_replacement and not work.traits.is_fresh)
-        if needs_host and phase == "sample" and not self._state.active_statuses[key].batch_size:
+        elif work.has_worker_plan and not self._state.active_statuses[key].batch_size:
             work = self._scheduler.restart_work(work)
         previous_limit = work.batch_limit
         if phase == "estimate":
@@ -94,10 +86,7 @@ class LedgerFeed:
         if key.sweep_id not in self._queue.sweeps:
             sweep = self._state.sweeps[key.sweep_id]
             request_index = max(sweep.submission_index, sweep.estimate_request_index)
-            has_priority = sweep.committed_shots == sweep.reused_shots
-            if phase == "estimate":  # An earlier leader may have given the request its first runs.
-                has_runs = self._state.active_estimates[key].run_count > 0
-                has_priority = request_index > self._first_index or not has_runs
+            has_priority = phase == "estimate" or sweep.committed_shots == sweep.reused_shots
             self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
@@ -110,8 +99,8 @@ class LedgerFeed:
         plan = self._state.get_plan(work.key)
         assert plan is not None
         seconds = predict_shot_seconds(plan)
-        work.has_worker_plan = plan.is_from_worker
         if work.phase == "sample":
+            work.has_worker_plan = plan.is_from_worker
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
             self._scheduler.set_plan(work, plan.batch_size, seconds, timeline, plan.reuse_key)
         else:
@@ -124,12 +113,13 @@ class LedgerFeed:
             self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         work.batch_limit = get_batch_limit(status, totals.tally.errors if totals else 0)
+        work.has_worker_plan &= not status.committed_shots
         work.set_committed(status.prefix_length, status.later_batches)
 
     def _update_estimate(self, work: Work) -> None:
         estimate = self._state.active_estimates[work.key]
         if not work.batch_size:
             self._set_plan(work)
-        work.batch_limit = estimate.target_run_count
+        work.batch_limit, run_count = estimate.target_run_count, estimate.run_count
         runs = self._state.get_estimate_runs(estimate.runs_key)
-        work.set_committed(0, runs)
+        work.set_committed(run_count, (index for index in runs if index >= run_count))

@@ -4,15 +4,10 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice
-from operator import attrgetter
 from typing import NamedTuple
 
-from sortedcontainers import SortedKeyList
-
-from qpunet.leases.cpu_costs import update_cost_estimate
 from qpunet.leases.reports import ExecutorInfo, Prepared
 from qpunet.scheduler.protocol import Assignment, LeaseKind, SessionOpened
 from qpunet.scheduler.user_queue import SweepQueue, UserQueue
@@ -22,7 +17,6 @@ from qpunet.spec.plans import ConfigurationKey
 FULL_LOAD = 0.999
 """A load of 1, less any rounding error."""
 
-_MAX_COST_RATIO = 8.0
 _LEASES_PER_SLOT = 2
 """Bounds the plans that await their commits. Beyond it, a machine runs batches."""
 
@@ -30,7 +24,7 @@ _UNCOMMITTED_LEASES_PER_CORE = 2
 """Bounds the results that a host holds for a machine while the ledger is slow."""
 
 
-class Proposal(NamedTuple):
+class Task(NamedTuple):
     """What a policy proposes to lease."""
 
     kind: LeaseKind
@@ -39,7 +33,7 @@ class Proposal(NamedTuple):
 
 
 @dataclass(eq=False, slots=True)
-class ExecutorState:
+class Executor:
     """An open session.
 
     Attributes:
@@ -75,7 +69,7 @@ class ActiveLease:
     """
 
     assignment: Assignment
-    executor: ExecutorState
+    executor: Executor
     sweep: SweepQueue
     works: tuple[Work, ...]
     member_load: float
@@ -101,10 +95,6 @@ class ActiveLease:
         return self.member_load * self.running_count
 
     @property
-    def remaining_priority_seconds(self) -> float:
-        return max(self.assignment.priority_seconds - self.cpu_seconds, 0.0)
-
-    @property
     def is_compilation(self) -> bool:
         return not self.assignment.indices
 
@@ -127,9 +117,7 @@ class Machine:
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
-        urgent_count: its leases for sweeps that await a first result.
         has_run: whether it has ever had a lease of batches.
-        cost_factor: the CPU time of its batches, relative to the same work on other machines.
         failure_count: the leases that have failed on it since the last result.
         suspended_until: it gets no lease before this time.
     """
@@ -139,7 +127,7 @@ class Machine:
     core_count: int
     memory_bytes: int
     decoders: frozenset[str]
-    executors: list[ExecutorState] = field(default_factory=list)
+    executors: list[Executor] = field(default_factory=list)
     slot_count: int = 0
     runner_count: int = 0
     load: float = 0.0
@@ -150,10 +138,7 @@ class Machine:
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
-    urgent_count: int = 0
     has_run: bool = False
-    cost_factor: float = 1.0
-    has_cost_ratio: bool = False
     failure_count: int = 0
     suspended_until: float = -math.inf
     next_priority_time: float = -math.inf
@@ -184,12 +169,6 @@ class Machine:
     def get_batch_load(self, work: Work) -> float:
         """Return what one batch of the held `work` adds to `load`."""
         return 1 / (self.held[work].target_count * self.runner_count)
-
-    def record_cost_ratio(self, ratio: float) -> None:
-        """Refine `cost_factor` with a batch's CPU time, divided by the mean of all machines."""
-        ratio = min(max(ratio, 1 / _MAX_COST_RATIO), _MAX_COST_RATIO)
-        previous = self.cost_factor if self.has_cost_ratio else None
-        self.cost_factor, self.has_cost_ratio = update_cost_estimate(previous, ratio), True
 
     def list_leases(self) -> list[ActiveLease]:
         """Return the leases of all of its executors."""
@@ -252,15 +231,12 @@ class MachineTable:
         self.by_name: OrderedDict[str, Machine] = OrderedDict()
         self.hosts: dict[Machine, None] = {}
         self.standby_hosts: dict[Machine, None] = {}
-        self._workers_by_decoders: dict[
-            frozenset[str], SortedKeyList[Machine, tuple[int, str]]
-        ] = {}
         self.core_count = 0
         self.changed: dict[Machine, None] = {}
         self.idle: OrderedDict[Machine, None] = OrderedDict()
         self.underloaded: OrderedDict[Machine, None] = OrderedDict()
 
-    def add_executor(self, host: str, session_id: int, event: SessionOpened) -> ExecutorState:
+    def add_executor(self, host: str, session_id: int, event: SessionOpened) -> Executor:
         """Add a session. A worker's is a machine of its own, whatever it claims."""
         info = event.info
         name = f"{host}/{session_id}" if event.is_worker or not info.is_computing else info.machine
@@ -271,15 +247,12 @@ class MachineTable:
             if info.is_computing or machine.is_worker:
                 self.by_name[name] = machine
                 self.core_count += machine.core_count
-            if machine.is_worker:
-                workers = SortedKeyList(key=attrgetter("memory_bytes", "name"))
-                self._workers_by_decoders.setdefault(machine.decoders, workers).add(machine)
-            else:
+            if not machine.is_worker:
                 (self.hosts if info.is_computing else self.standby_hosts)[machine] = None
-        machine.executors.append(ExecutorState(host, session_id, info, machine))
+        machine.executors.append(Executor(host, session_id, info, machine))
         return machine.executors[-1]
 
-    def remove_executor(self, executor: ExecutorState) -> None:
+    def remove_executor(self, executor: Executor) -> None:
         """Remove a session that has no lease, and its machine if that has no other."""
         machine = executor.machine
         machine.executors.remove(executor)
@@ -287,10 +260,6 @@ class MachineTable:
         if not machine.executors:
             if self.by_name.pop(machine.name, None):
                 self.core_count -= machine.core_count
-            if machine.is_worker:
-                self._workers_by_decoders[machine.decoders].remove(machine)
-                if not self._workers_by_decoders[machine.decoders]:
-                    del self._workers_by_decoders[machine.decoders]
             for index in (
                 self.hosts,
                 self.standby_hosts,
@@ -299,13 +268,6 @@ class MachineTable:
                 self.underloaded,
             ):
                 index.pop(machine, None)
-
-    def iterate_capable(self, decoder: str | None, memory_bytes: int) -> Iterator[Machine]:
-        """Yield the computing hosts, and the workers with `decoder` and at least `memory_bytes`."""
-        yield from self.hosts
-        for decoders, workers in self._workers_by_decoders.items():
-            if decoder is None or decoder in decoders:
-                yield from workers.irange_key((memory_bytes, ""))
 
     def wake_holders(self, work: Work) -> None:
         """Offer work to the machines of `work`, which has new pending batches."""

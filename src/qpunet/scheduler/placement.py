@@ -11,9 +11,8 @@ from itertools import islice
 from operator import attrgetter
 
 from qpunet.scheduler.batch_policy import IsReusable, build_batch_task
-from qpunet.scheduler.fair_share import MAX_BURST_S
 from qpunet.scheduler.group_size import LifetimeEstimate, needs_another_member
-from qpunet.scheduler.machines import FULL_LOAD, Machine, Proposal
+from qpunet.scheduler.machines import FULL_LOAD, Machine, Task
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.scheduler.work import Family, Work
@@ -21,6 +20,9 @@ from qpunet.scheduler.work_queue import WorkQueue
 
 MIN_CREDIT_SECONDS = 30.0
 """The CPU time by which a user may fall behind in any case. It covers the wait for a long batch."""
+
+_MAX_CREDIT_WALL_SECONDS = 10.0
+"""For how long all users who have fallen behind may exclude one who has used idle cores."""
 
 _MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS = 60.0, 5.0
 """A machine turns to new programs for a user who lags by this CPU time, and this long a share."""
@@ -77,7 +79,7 @@ class Placement:
     @property
     def max_credit(self) -> float:
         """The CPU time by which a user may fall behind."""
-        credit = MAX_BURST_S * self.core_count / max(len(self._queue.users) - 1, 1)
+        credit = _MAX_CREDIT_WALL_SECONDS * self.core_count / max(len(self._queue.users) - 1, 1)
         seconds = max(
             map(attrgetter("family_compile_seconds"), self._queue.users.values()), default=0
         )
@@ -102,7 +104,7 @@ class Placement:
         lag = self._get_switch_lag(user.family_compile_seconds) if has_share else 0.0
         return self._queue.get_virtual_time(user) + lag
 
-    def choose_task(self, machine: Machine) -> Proposal | None:
+    def choose_task(self, machine: Machine) -> Task | None:
         """Return the next task of a machine whose load is below 1."""
         users = sorted(machine.families, key=self._queue.get_virtual_time)
         for user in users:
@@ -122,7 +124,7 @@ class Placement:
                         return task
         return None
 
-    def choose_overload_task(self, machine: Machine) -> Proposal | None:
+    def choose_overload_task(self, machine: Machine) -> Task | None:
         """Return a task for a user whom the old leases of a full machine keep from a share.
 
         Such a user may fill the machine a second time, since its processes share the cores. That
@@ -155,8 +157,6 @@ class Placement:
             short_time = long_time if short_load < FULL_LOAD else -math.inf
             allows_long = get_time(user) < any_time - 1e-6
             if not (allows_long or get_time(user) <= short_time):
-                if not own_load and self._continue_user(machine, user):
-                    return None  # The users who are further ahead would keep the machine full.
                 continue
             task = self._continue_user(machine, user, allows_long)
             is_due = self._get_start_time(user) <= max(any_time, short_time)
@@ -169,7 +169,7 @@ class Placement:
 
     def choose_batches(
         self, machine: Machine, works: Iterable[Work], allows_long: bool = True
-    ) -> Proposal | None:
+    ) -> Task | None:
         """Return batches of the first of `works` that `machine` can run, short ones if possible."""
         lead = None
         for work in works:
@@ -183,7 +183,7 @@ class Placement:
             return None
         return build_batch_task(machine, lead, self.core_count, self._is_reusable)
 
-    def start_family(self, machine: Machine, sweep: SweepQueue) -> Proposal | None:
+    def start_family(self, machine: Machine, sweep: SweepQueue) -> Task | None:
         """Return the first compilation of the next family of `sweep` that has no machine."""
         skipped_count = 0
         while family := next(islice(sweep.waiting, skipped_count, None), None):
@@ -198,14 +198,14 @@ class Placement:
                 break
         return None
 
-    def choose_compilation(self, machine: Machine, family: Family) -> Proposal | None:
+    def choose_compilation(self, machine: Machine, family: Family) -> Task | None:
         """Return the compilation of a work of `family` that has no machine."""
         for work in family.works:
             if not work.machines and machine.can_run(work, self.now):
                 if work.batch_size:
-                    return Proposal("prepare", (work,))
+                    return Task("prepare", (work,))
                 if not self._searches.defer_work(work):
-                    return Proposal("plan", (work,))
+                    return Task("plan", (work,))
         return None
 
     def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
@@ -224,7 +224,7 @@ class Placement:
             self._starters = sorted(users, key=self._get_start_time, reverse=True)
         return self._starters
 
-    def _start_due_user(self, machine: Machine, max_time: float) -> Proposal | None:
+    def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
         can_start = machine.has_free_slot and not self._is_short_lived(machine)
         starters = self._list_starters() if can_start else []
         while starters and self._get_start_time(user := starters[-1]) < max_time:
@@ -235,7 +235,7 @@ class Placement:
             starters.pop().next_start_time = self.now + _START_RETRY_S
         return None
 
-    def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Proposal | None:
+    def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
         sweeps = user.list_foreground()
         for sweep in sweeps:
             # Until the first plan, nothing says what further compilations will cost.
@@ -257,7 +257,7 @@ class Placement:
 
     def _continue_user(
         self, machine: Machine, user: UserQueue, allows_long: bool = True
-    ) -> Proposal | None:
+    ) -> Task | None:
         """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
         families: Iterable[Family] = machine.families.get(user, ())
         if user.sweep_count > 1:
@@ -270,7 +270,7 @@ class Placement:
                 return task
         return None
 
-    def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Proposal | None:
+    def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Task | None:
         user = held_sweep.user
         max_rank = user.get_rank(held_sweep)
         for sweep in user.list_foreground():
@@ -284,7 +284,7 @@ class Placement:
 
     def _continue_family(
         self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
-    ) -> Proposal | None:
+    ) -> Task | None:
         """Batches wait for the family's compilations, or their timelines would be run twice.
 
         Only a worker's first batch does not, so that the worker soon shows a result.
@@ -308,7 +308,7 @@ class Placement:
             return None
         return self.choose_batches(machine, family.works, allows_long)
 
-    def _copy_member(self, machine: Machine, family: Family) -> Proposal | None:
+    def _copy_member(self, machine: Machine, family: Family) -> Task | None:
         timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
         min_seconds = _MIN_SHARING_GAIN * family.sweep.estimate_compile_seconds()
         fraction = machine.core_count / family.core_count
@@ -319,12 +319,10 @@ class Placement:
                 and work.count_pending_batches() * work.link_seconds * fraction > min_seconds
                 and machine.can_run(work, self.now)
             ):
-                return Proposal("prepare", (work,))
+                return Task("prepare", (work,))
         return None
 
-    def _join_family(
-        self, machine: Machine, sweep: SweepQueue, copy_ratio: float
-    ) -> Proposal | None:
+    def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
         """Return a compilation for the family of `sweep` that would finish last."""
         families = sweep.list_joinable(self.now) if self.machine_count > 1 else []
         if not families or any(lease.sweep is sweep for lease in machine.compilations):
@@ -345,7 +343,7 @@ class Placement:
                 return task
         return None
 
-    def _copy_work(self, machine: Machine, family: Family) -> Proposal | None:
+    def _copy_work(self, machine: Machine, family: Family) -> Task | None:
         works = [
             work
             for work in family.works
@@ -356,4 +354,4 @@ class Placement:
         work = max(
             works, key=lambda w: w.estimate_pending_seconds() / len(w.machines), default=None
         )
-        return Proposal("prepare", (work,)) if work else None
+        return Task("prepare", (work,)) if work else None

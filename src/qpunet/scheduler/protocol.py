@@ -47,7 +47,6 @@ class Assignment(_Event, frozen=True):
         search_key: names the search of a plan lease.
         plan_source: a configuration whose serialized plan replaces that search.
         is_fresh: no earlier plan may be used, because one has caused a failure.
-        priority_seconds: the CPU time for which it preempts the other work of its machine.
     """
 
     lease_id: int
@@ -60,7 +59,6 @@ class Assignment(_Event, frozen=True):
     search_key: str | None = None
     plan_source: ConfigurationKey | None = None
     is_fresh: bool = False
-    priority_seconds: float = 0.0
 
 
 class SessionOpened(_Event, frozen=True):

@@ -13,7 +13,8 @@ from qpunet.ledger.sampling import require_complete_batch
 from qpunet.ledger.state import LedgerState
 from qpunet.network.compression import MAX_BLOB_BYTES
 from qpunet.scheduler.traits import predict_shot_seconds
-from qpunet.spec.batches import COST_NAMES, MAX_BATCH_SIZE
+from qpunet.spec.batches import COST_NAMES
+from qpunet.spec.configuration import MAX_BATCH_SIZE
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
@@ -26,7 +27,7 @@ def _require_range(name: str, value: float, minimum: float, maximum: float) -> N
         raise RejectionError(f"{name} = {value} is not in [{minimum}, {maximum}]")
 
 
-class _PlanSizes(msgspec.Struct):
+class _Summary(msgspec.Struct):
     links: list[msgspec.Raw]
     observable_count: int
     measurement_count: int
@@ -34,7 +35,7 @@ class _PlanSizes(msgspec.Struct):
 
 def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
     """Return the `PackedCounters.lengths` of a batch of `plan`. The last list may also be empty."""
-    summary, qpu_count = msgspec.json.decode(plan.summary_json, type=_PlanSizes), plan.qpu_count
+    summary, qpu_count = msgspec.json.decode(plan.summary_json, type=_Summary), plan.qpu_count
     tally_lengths = summary.observable_count, qpu_count, summary.measurement_count
     return qpu_count, qpu_count, *[len(summary.links)] * 3, *tally_lengths
 

@@ -11,8 +11,8 @@ import msgspec
 from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.ledger.state import format_row_key
 from qpunet.spec.code_digest import hash_installation
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.estimates import ESTIMATOR_VERSION
-from qpunet.spec.optional_decoders import PLUGIN_PREFIX
 
 _INSTALLATION_DIGEST = hash_installation()
 _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")

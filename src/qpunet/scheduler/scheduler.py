@@ -10,17 +10,12 @@ from qpunet.scheduler.batch_policy import IsReusable
 from qpunet.scheduler.failures import WORKER_ATTEMPT_COUNT, Restriction, Verdict, get_retry_delay
 from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.lease_table import LeaseTable
-from qpunet.scheduler.machines import ActiveLease, ExecutorState, Machine, MachineTable, Proposal
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
 from qpunet.scheduler.protocol import Assignment, Event, LeaseUsage, SessionOpened
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
-from qpunet.scheduler.stragglers import (
-    find_fastest_idle_holder,
-    get_first_index,
-    has_stalled,
-    is_straggler,
-)
+from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
 from qpunet.scheduler.work import Work, WorkTraits
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -61,7 +56,7 @@ class Scheduler:
         self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
-        self._sessions: dict[str, dict[int, ExecutorState]] = defaultdict(dict)
+        self._sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
         self._restrictions: dict[Work, Restriction] = {}
         self._wait_reasons: dict[ConfigurationKey, str] = {}
         self._decayed_at = self._queue_summed_at = -math.inf
@@ -118,7 +113,7 @@ class Scheduler:
             self.searches.plan_sources[work.traits.plan_key] = work.key
         for lease in [x for machine in work.machines for x in machine.compilations]:
             if lease.works[0] is work:
-                task, is_urgent = Proposal("prepare", (work,)), lease.assignment.is_urgent
+                task, is_urgent = Task("prepare", (work,)), lease.assignment.is_urgent
                 self._granter.add_lease(lease.executor, task, is_urgent).is_cached = True
 
     def add_search_result(self, search_key: str, content: bytes) -> None:
@@ -129,7 +124,7 @@ class Scheduler:
     def remove_host(self, host: str) -> None:
         """Close the sessions of `host`."""
         for executor in self._sessions.pop(host, {}).values():
-            self._close_session(executor, has_lost_host=True)
+            self._close_session(executor)
         self.grants.pop(host, None)
 
     def handle_event(self, host: str, session_id: int, event: Event, now: float) -> None:
@@ -163,7 +158,7 @@ class Scheduler:
 
     def review_restrictions(self, may_gain_machines: bool) -> None:
         """Find the works that no machine can run. Without `may_gain_machines`, they end."""
-        hosts = self._machines.hosts
+        machines, hosts = self._machines.by_name.values(), self._machines.hosts
         self._wait_reasons = {}
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
@@ -174,10 +169,9 @@ class Scheduler:
                 continue
             needs = restriction.decoder, restriction.memory_bytes, *restriction.failures
             if needs not in runnable:
-                machines = self._machines.iterate_capable(
-                    restriction.decoder, restriction.memory_bytes
+                runnable[needs] = restriction.has_machine(hosts) or restriction.has_machine(
+                    machines
                 )
-                runnable[needs] = restriction.has_machine(machines)
             if runnable[needs]:
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
@@ -215,13 +209,13 @@ class Scheduler:
             bool(self._machines.by_name),
         )
 
-    def _close_session(self, executor: ExecutorState, has_lost_host: bool = False) -> None:
+    def _close_session(self, executor: Executor) -> None:
         for lease in list(executor.leases.values()):
             self._leases.remove_lease(lease)
         self._machines.remove_executor(executor)
-        self._lifetime.record_departure(executor.machine, has_lost_host)
+        self._lifetime.record_departure(executor.machine)
 
-    def _adopt_lease(self, executor: ExecutorState, assignment: Assignment, now: float) -> None:
+    def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
         works = tuple(
             work
             for work in map(self.queue.works.get, assignment.keys)
@@ -270,14 +264,14 @@ class Scheduler:
     def _review_failures(self, work: Work, restriction: Restriction) -> None:
         """Adopt a host's verdict, or ask for one. Without a computing host, another compiles."""
         table = self._machines
-        restriction.update_needs_host(table)
+        restriction.update_needs_host(table.by_name.values(), [*table.hosts, *table.standby_hosts])
         if restriction.verdict:
             self.verdicts[work] = restriction.verdict
         if not restriction.needs_host or work.machines or restriction.has_machine(table.hosts):
             return
         for host in table.standby_hosts:
             if not host.compilations and restriction.has_machine([host]):
-                task = Proposal("prepare" if work.batch_size else "plan", (work,))
+                task = Task("prepare" if work.batch_size else "plan", (work,))
                 self._granter.add_lease(host.executors[0], task)
                 return
 
@@ -302,8 +296,6 @@ class Scheduler:
                 )
             elif work.has_worker_plan and not (machine.is_worker or work.traits.decoder):
                 failure = replace(failure, cause="failed")
-        if work.has_results and (failure.cause == "refused" or failure.required_memory_bytes):
-            work.has_worker_plan &= machine.is_worker  # A host has rebuilt it, or lacks memory.
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):
@@ -317,20 +309,17 @@ class Scheduler:
     def _repeat_lease(self, lease: ActiveLease, now: float) -> None:
         """Make the work of `lease` pending again, for an idle machine if there is one."""
         own_machine = lease.executor.machine
-        spare = find_fastest_idle_holder(lease.works[0], self._machines)
         for work in lease.works:
             if work.has_ended:
                 continue
             restriction = self._restrict_work(work)
             restriction.exclusions[own_machine.name] = now + _STRAGGLER_EXCLUSION_S
-            restriction.repetition_counts[get_first_index(lease)] += 1
-            needs_copy = self._machines.idle and not (spare or work.count_pending_batches())
+            restriction.repeated_indices.add(get_first_index(lease))
+            is_last = not work.count_pending_batches()
             for machine in list(work.machines):
-                if machine is own_machine or (needs_copy and machine.load):
+                if machine is own_machine or (is_last and machine.load and self._machines.idle):
                     machine.forget_programs(work)
         self._leases.release_work(lease)
-        if spare:
-            self._granter.offer_work(spare, now)
         self._isolate_orphans(lease)
 
     def _release_stalled_programs(self, machine: Machine, now: float) -> None:

@@ -9,18 +9,10 @@ from typing import TYPE_CHECKING
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S
-from qpunet.leases.orders import CancelLease, Order, ReleasePrograms
-from qpunet.leases.reports import (
-    Availability,
-    ExecutorInfo,
-    Prepared,
-    Released,
-    Report,
-    ResumeLease,
-)
+from qpunet.leases.orders import Order, ReleasePrograms
+from qpunet.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
 from qpunet.scheduler.protocol import Event, SessionOpened
 from qpunet.scheduler.session_lease import SessionLease
-from qpunet.scheduler.tickets import decode_ticket
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 if TYPE_CHECKING:
@@ -34,23 +26,14 @@ class Session:
     """Implements `LeaseChannel`.
 
     Attributes:
-        ticket_key: the `WorkerCredential.ticket_key` of a worker.
         leases: those that run, or whose results await their commits.
         reported_at: the monotonic time of the last `send_reports`.
     """
 
-    def __init__(
-        self,
-        gateway: Gateway,
-        session_id: int,
-        info: ExecutorInfo,
-        is_worker: bool,
-        ticket_key: str,
-    ):
+    def __init__(self, gateway: Gateway, session_id: int, info: ExecutorInfo, is_worker: bool):
         self.session_id = session_id
         self.info = info
         self.is_worker = is_worker
-        self.ticket_key = ticket_key
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
         self.reported_at = self._refreshed_at = time.monotonic()
@@ -76,8 +59,6 @@ class Session:
             elif isinstance(report, Availability):
                 self._availability = report
                 self.queue_availability()
-            elif isinstance(report, ResumeLease):
-                self._resume_lease(report)
             elif lease := self.leases.get(report.lease_id):
                 lease.handle_report(report)
         # The leader checks a lease for a stall when it hears of it.
@@ -152,13 +133,6 @@ class Session:
                 lease.cancel_member(key)
         self._prepared.pop(key, None)
         self.queue_order(ReleasePrograms(key))
-
-    def _resume_lease(self, report: ResumeLease) -> None:
-        ticket = decode_ticket(report.ticket, self.ticket_key)
-        if ticket and ticket.assignment.lease_id not in self.leases:
-            SessionLease(self._gateway, self, ticket.assignment).resume(ticket.input_hashes)
-        if report.lease_id not in self.leases:
-            self.queue_order(CancelLease(report.lease_id))
 
     def _handle_prepared(self, report: Prepared) -> None:
         is_new = report.key not in self._prepared

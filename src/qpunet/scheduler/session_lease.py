@@ -31,7 +31,6 @@ from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, Sho
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_serialized_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
-from qpunet.scheduler.tickets import Ticket, encode_ticket, hash_input
 from qpunet.scheduler.traits import find_plan_source
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
@@ -53,7 +52,7 @@ def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
     return replace(plan, summary_json=msgspec.json.encode(summary).decode())
 
 
-class _LeaseMember:
+class _Member:
     """A configuration that still uses cores in a lease. `indices` lack a result so far."""
 
     __slots__ = ("indices", "link_ns", "other_ns", "programs", "shot_count", "source")
@@ -70,7 +69,7 @@ class SessionLease:
         self.assignment = assignment
         self.session = session
         self._gateway = gateway
-        self._members: dict[ConfigurationKey, _LeaseMember] = {}
+        self._members: dict[ConfigurationKey, _Member] = {}
         self._progress: dict[ConfigurationKey, reports.Progress] = {}
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
@@ -91,28 +90,6 @@ class SessionLease:
             self._order_programs()
         else:
             self._start_task(self._start_at(position))
-
-    def resume(self, input_hashes: list[int]) -> None:
-        """Add a running lease to the session and the leader, if any member's input is unchanged."""
-        gateway, assignment, state = self._gateway, self.assignment, self._gateway.host.state
-        is_plan = assignment.kind == "plan"
-        for key in assignment.keys:
-            is_current = gateway.track_key(self.session, key, assignment.phase)
-            if is_current and is_plan == (state.get_batch_format(key) is None):
-                programs = None if is_plan else gateway.get_programs(key, is_fresh=False)
-                source = programs.source if programs else build_source(state, key)
-                if hash_input(programs or source) in input_hashes:
-                    self._members[key] = _LeaseMember(source, programs, assignment.indices)
-            if key not in self._members:
-                self.session.queue_order(CancelLease(assignment.lease_id, key))
-        if not self._members:
-            return
-        if is_plan and not assignment.is_fresh:
-            source_key = find_plan_source(state, assignment.keys[0]) or assignment.plan_source
-            self._plan_source = state.get_plan(source_key) if source_key else None
-        self._is_starting, self._is_running, self._pending_count = False, True, 1
-        self.session.leases[assignment.lease_id] = self
-        self.session.queue_event(assignment)
 
     def cancel_member(self, key: ConfigurationKey) -> None:
         """Stop the work for `key`, if there is any."""
@@ -137,8 +114,6 @@ class SessionLease:
             return
         if isinstance(report, reports.Progress):
             self._progress[key] = report
-            if self.assignment.kind == "plan" and self._has_plan(key):
-                self.cancel_member(key)  # Another machine was faster.
             if self.session.reported_at > self._usage_sent_at + self._gateway.usage_interval_s:
                 self._gateway.changed_leases.add(self)
         elif isinstance(report, reports.LeaseEnded):
@@ -172,10 +147,6 @@ class SessionLease:
         if not self.assignment.is_urgent:
             await self._gateway.committer.wait_for_model_space()
         self._stored_digest, self._model = digest, content
-
-    def _has_plan(self, key: ConfigurationKey) -> bool:
-        status = self._gateway.host.state.active_statuses.get(key)
-        return status is not None and status.batch_size > 0
 
     def _start_task(self, work: Coroutine[Any, Any, None]) -> None:
         def handle_end(task: asyncio.Task[None]) -> None:
@@ -225,10 +196,6 @@ class SessionLease:
         if self.assignment.lease_id in self.session.leases:
             self._is_running = True
             self._pending_count += 1
-            if self.session.ticket_key:
-                hashes = [hash_input(x.programs or x.source) for x in self._members.values()]
-                ticket = encode_ticket(Ticket(self.assignment, hashes), self.session.ticket_key)
-                order = replace(order, ticket=ticket)
             self.session.queue_order(order)
 
     def _order_plan(self, key: ConfigurationKey) -> None:
@@ -237,7 +204,7 @@ class SessionLease:
             return
         if self._plan_source is None and assignment.plan_source:
             self._plan_source = state.get_plan(assignment.plan_source)
-        member = self._members[key] = _LeaseMember(build_source(state, key), None, ())
+        member = self._members[key] = _Member(build_source(state, key), None, ())
         self._send_order(
             PlanLease(
                 assignment.lease_id,
@@ -247,7 +214,6 @@ class SessionLease:
                 assignment.thread_count,
                 self._gateway.search_results.get(assignment.search_key or ""),
                 self._plan_source.serialized_plan if self._plan_source else None,
-                assignment.priority_seconds,
             )
         )
 
@@ -258,29 +224,20 @@ class SessionLease:
             if gateway.track_key(self.session, key, phase):
                 programs = gateway.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
-                    self._members[key] = _LeaseMember(programs.source, programs, indices)
+                    self._members[key] = _Member(programs.source, programs, indices)
                     members.append(programs)
         if not members:
             return
         key = members[0].source.key
         # Nodes share their time by this name, so a first batch passes its own user's others.
         user = state.sweeps[key.sweep_id].owner + ("/urgent" if assignment.is_urgent else "")
-        header, seconds = (assignment.lease_id, user), assignment.priority_seconds
+        header = assignment.lease_id, user
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count, seconds))
+            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count))
         else:
-            self._send_order(
-                PrepareLease(
-                    *header,
-                    members[0],
-                    phase,
-                    assignment.is_urgent,
-                    seconds,
-                    assignment.thread_count,
-                )
-            )
+            self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, the estimate fails."""
@@ -300,7 +257,7 @@ class SessionLease:
     async def _fail_estimate(self, key: ConfigurationKey, reason: str) -> None:
         await self._gateway.host.append(EndEstimate(key, "failed", reason))
 
-    def _handle_result(self, member: _LeaseMember, report: reports.Report) -> None:
+    def _handle_result(self, member: _Member, report: reports.Report) -> None:
         key, is_plan = member.source.key, self.assignment.kind == "plan"
         if isinstance(report, reports.BatchFinished | reports.RunFinished):
             self._commit_result(member, report)
@@ -323,7 +280,7 @@ class SessionLease:
             self._gateway.report_lease(self)
 
     def _commit_result(
-        self, member: _LeaseMember, report: reports.BatchFinished | reports.RunFinished
+        self, member: _Member, report: reports.BatchFinished | reports.RunFinished
     ) -> None:
         if member.programs is None or report.index not in member.indices:
             raise RejectionError(f"index {report.index} is not leased")
@@ -341,8 +298,6 @@ class SessionLease:
             check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
             self._measure_batch(member, report)
         self._pending_count += 1
-        if self.session.is_worker:
-            self._gateway.disputes.record_result(entry, self.session.info.machine)
         self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
 
     def _handle_commit(self, key: ConfigurationKey, rejection: str | None) -> None:
@@ -350,7 +305,7 @@ class SessionLease:
             self._report_failure(key, f"the ledger rejected a result: {rejection}")
         self._end_pending()
 
-    def _measure_batch(self, member: _LeaseMember, report: reports.BatchFinished) -> None:
+    def _measure_batch(self, member: _Member, report: reports.BatchFinished) -> None:
         get_cost = report.result.costs.get
         member.shot_count += report.result.shot_count
         member.link_ns += get_cost("link_cpu_ns", 0) * len(self.assignment.keys)

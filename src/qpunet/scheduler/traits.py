@@ -23,13 +23,13 @@ _NOISE_KEYS = {
 """By section, the keys that seldom change a timeline. Two files may be one circuit's two bases."""
 
 
-class _PredictedCosts(msgspec.Struct):
+class _PlanCosts(msgspec.Struct):
     cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
 
 
 def predict_shot_seconds(plan: Plan) -> float:
     """Return the compiler's prediction of a shot's CPU time, without any part that it lacks."""
-    costs = msgspec.json.decode(plan.summary_json, type=_PredictedCosts).cpu_s_per_shot
+    costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
     return sum(filter(None, costs.values()))
 
 

@@ -87,12 +87,11 @@ class Work:
     A run is scheduled as a batch of `SHOTS_PER_RUN` shots.
 
     Attributes:
-        has_worker_plan: its plan is from a worker, and may be the cause of a failure.
+        has_worker_plan: its plan is from a worker, and has no committed shot.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
-        cost_sum, cost_count: of the measured CPU times of a shot, on all machines.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
         restriction: the machines that cannot run it, or None if all can.
@@ -111,8 +110,6 @@ class Work:
     batch_seconds: float = 0.0
     link_seconds: float = 0.0
     is_measured: bool = False
-    cost_sum: float = 0.0
-    cost_count: int = 0
     timeline: str | None = None
     machines: dict[Machine, int] = field(default_factory=dict)
     restriction: Restriction | None = None
@@ -128,11 +125,6 @@ class Work:
     @property
     def is_long(self) -> bool:
         return self.batch_seconds > LONG_BATCH_SECONDS
-
-    @property
-    def has_results(self) -> bool:
-        """Whether its configuration has any batch."""
-        return self.phase == "estimate" or bool(self._prefix_length or self._later_batches)
 
     def find_pending_batch(self) -> int | None:
         """Return the lowest batch index that is neither committed nor leased, or None."""

@@ -8,10 +8,9 @@ import asyncio
 import contextlib
 import math
 import time
-import types
-from collections.abc import AsyncIterator, Awaitable, Generator
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Literal
 
 from fastapi import Request, status
 from fastapi.security.utils import get_authorization_scheme_param
@@ -40,7 +39,7 @@ _MAX_WRITE_BYTES = 1 << 20
 """A larger body, or one of unknown size, is an upload."""
 
 _PACED_KINDS = ("read", "status")
-_PAUSE_FACTOR_PER_WAITER, _MAX_PAUSE_FACTOR = 1, 30
+_MAX_PAUSE_FACTOR = 15
 _MAX_PAUSE_S = 0.5
 _HEARTBEAT_INTERVAL_S = 0.5
 _MAX_UNREADY_INTERVAL_COUNT = 4
@@ -64,62 +63,31 @@ class RateLimiter:
         return 0.0
 
 
-class CpuMeter:
-    """Counts the CPU time of one awaitable, without that of the event loop's other tasks."""
-
-    def __init__(self) -> None:
-        self._finished_s = 0.0
-        self._step_start_s: float | None = None
-
-    @property
-    def cpu_s(self) -> float:
-        """The time so far, which includes a step that is running."""
-        start_s = self._step_start_s
-        return self._finished_s + (0.0 if start_s is None else time.thread_time() - start_s)
-
-    @types.coroutine
-    def run_metered(self, awaitable: Awaitable[None]) -> Generator[Any, None, None]:
-        """Await `awaitable`, and time each of its steps."""
-        steps, error = awaitable.__await__(), None
-        while True:
-            self._step_start_s = time.thread_time()
-            try:
-                future = steps.send(None) if error is None else steps.throw(error)
-            except StopIteration:
-                return
-            finally:
-                self._finished_s, self._step_start_s, error = self.cpu_s, None, None
-            try:
-                yield future
-            except BaseException as thrown:
-                error = thrown
-
-
 class _SlotQueue:
     """One user's slots for one kind of request.
 
     A few slots can still saturate the event loop. So while reads queue, a released slot stays
-    unused for a multiple of the CPU time that its request took.
+    unused for a multiple of the CPU time that the loop spent while the slot was held.
     """
 
     def __init__(self, kind: _RequestKind) -> None:
         self._semaphore = asyncio.Semaphore(_SLOT_COUNTS[kind])
-        self._factor_per_waiter = _PAUSE_FACTOR_PER_WAITER if kind in _PACED_KINDS else 0
+        self._factor_per_waiter = 1 / _SLOT_COUNTS[kind] if kind in _PACED_KINDS else 0
         self._waiter_count = 0
 
     @contextlib.asynccontextmanager
-    async def hold_slot(self, meter: CpuMeter) -> AsyncIterator[None]:
+    async def hold_slot(self) -> AsyncIterator[None]:
         self._waiter_count += 1
         try:
             await self._semaphore.acquire()
         finally:
             self._waiter_count -= 1
-        start_cpu_s = meter.cpu_s
+        start_cpu_s = time.thread_time()
         try:
             yield
         finally:
             factor = min(self._factor_per_waiter * self._waiter_count, _MAX_PAUSE_FACTOR)
-            pause_s = min(factor * (meter.cpu_s - start_cpu_s), _MAX_PAUSE_S)
+            pause_s = min(factor * (time.thread_time() - start_cpu_s), _MAX_PAUSE_S)
             asyncio.get_running_loop().call_later(pause_s, self._semaphore.release)
 
 
@@ -142,7 +110,6 @@ class OpenRequest:
         self._timeout = asyncio.timeout(None)
         self._slot = contextlib.AsyncExitStack()
         self.is_queued = True
-        self.meter = CpuMeter()
 
     @contextlib.asynccontextmanager
     async def run_in_slot(self) -> AsyncIterator[None]:
@@ -154,7 +121,7 @@ class OpenRequest:
     async def acquire_slot(self) -> None:
         """Wait for the user's turn."""
         self.is_queued = True
-        await self._slot.enter_async_context(self.queue.hold_slot(self.meter))
+        await self._slot.enter_async_context(self.queue.hold_slot())
         self.is_queued = False
 
     async def release_slot(self) -> None:
@@ -239,7 +206,7 @@ class Admission:
         self._requests.add(request)
         try:
             async with request.run_in_slot():
-                await request.meter.run_metered(self._app(scope, receive, send_outside_slot))
+                await self._app(scope, receive, send_outside_slot)
         except TimeoutError:
             if request.decline_reason is None:
                 raise

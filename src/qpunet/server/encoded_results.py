@@ -4,14 +4,13 @@ import asyncio
 import time
 from collections import deque
 from contextlib import suppress
-from typing import NamedTuple
 
 import msgspec
 import zstandard
 
 from qpunet.errors import UnavailableError
 from qpunet.ledger.caches import BoundedCache
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus, Plan
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
 from qpunet.server.snapshots import ConfigurationRow, read_row
@@ -25,24 +24,15 @@ _COPIED_PLAN_KEYS = ("partition", "qubit_coordinates", "timeline", "alternatives
 """The parts of a plan's summary that results include unchanged, and so need no decoding."""
 
 _SUMMARY_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
-_Version = tuple[int, str | None]
 
 
-def _read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTotals:
+def read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTotals:
     """Return the current sums over the batches of the configuration of `status`."""
     if not status.committed_shots:
         return CommittedTotals()
     sums, digest = state.get_totals(status.key), state.get_outcome_digest(status.key)
-    later_batches = set(status.later_batches if sums.batch_count > status.prefix_length else ())
-    indices = range(status.prefix_length, max(later_batches, default=0))
     return CommittedTotals(
-        sums.tally,
-        sums.link_statistics,
-        sums.costs,
-        sums.batch_count,
-        digest,
-        status.reused_shots,
-        [index for index in indices if index not in later_batches],
+        sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest, status.reused_shots
     )
 
 
@@ -53,40 +43,18 @@ def _build_estimate(estimate: EstimateStatus) -> Document:
     return empty | published | {key: empty[key] for key in ("state", "reason", "precision")}
 
 
-class ResultSources(NamedTuple):
-    """The immutable rows of one configuration's result, all from one ledger position."""
-
-    row: ConfigurationRow
-    configuration_json: str
-    plan: Plan | None
-    totals: CommittedTotals
-
-
-def read_sources(state: LedgerState, row: ConfigurationRow) -> ResultSources:
-    """Return the sources of `row`, which must be current."""
+def _encode_result(
+    state: LedgerState, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
+) -> bytes:
     status = row.status
     plan = state.get_plan(status.key) if status.batch_size else None
-    return ResultSources(
-        row, state.get_spec(status.key).configuration_json, plan, _read_totals(state, status)
-    )
-
-
-def _get_version(row: ConfigurationRow) -> _Version:
-    """The reason for which an estimate waits changes without a new revision."""
-    return row.status.revision, row.estimate.reason if row.estimate else None
-
-
-def _encode_result(sources: ResultSources, is_detailed: bool) -> bytes:
-    row, configuration_json, plan, totals = sources
-    status = row.status
-    encoded_keys = _COPIED_PLAN_KEYS + (() if is_detailed else ("qpus", "links"))
     summary: Document = {
-        key: value if key in encoded_keys else msgspec.json.decode(value)
+        key: value if key in _COPIED_PLAN_KEYS else msgspec.json.decode(value)
         for key, value in _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}").items()
     }
     result = build_configuration_result(
         status.key.configuration_index,
-        msgspec.json.decode(configuration_json),
+        msgspec.json.decode(state.get_spec(status.key).configuration_json),
         status.state,
         decoder=summary.pop("decoder", None),
         plan=summary,
@@ -108,26 +76,26 @@ class ResultCache:
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._state = host.state
-        self._entries = BoundedCache[tuple[ConfigurationKey, bool], tuple[_Version, bytes]](
-            "results"
-        )
+        self._entries = BoundedCache[tuple[ConfigurationKey, bool], tuple[int, bytes]]("results")
         self._compressor = zstandard.ZstdCompressor(level=1)
         self._decompressor = zstandard.ZstdDecompressor()
         self._completed_keys = deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT)
         self._prefetch_task: asyncio.Task[None] | None = None
         host.subscribe(self._handle_ledger_change)
 
-    def get_result(self, row: ConfigurationRow, is_detailed: bool) -> bytes | None:
-        """Return the cached result of exactly `row`, or None."""
-        version, compressed = self._entries.get((row.status.key, is_detailed)) or (None, b"")
-        return self._decompressor.decompress(compressed) if version == _get_version(row) else None
+    def get_result(self, status: ConfigurationStatus, is_detailed: bool) -> bytes | None:
+        """Return the cached result of exactly `status`, or None."""
+        revision, compressed = self._entries.get((status.key, is_detailed)) or (None, b"")
+        return self._decompressor.decompress(compressed) if revision == status.revision else None
 
-    def encode_result(self, sources: ResultSources, is_detailed: bool) -> bytes:
-        """Encode, cache and return the result of `sources`."""
-        row, encoded = sources.row, _encode_result(sources, is_detailed)
+    def encode_result(
+        self, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
+    ) -> bytes:
+        """Encode, cache and return the result of `row`, whose sums are `totals`."""
+        encoded = _encode_result(self._host.state, row, totals, is_detailed)
         # `compress` returns its worst-case allocation unshrunk, which the copy releases.
         compressed = bytes(memoryview(self._compressor.compress(encoded)))
-        entry = _get_version(row), compressed
+        entry = row.status.revision, compressed
         self._entries.put((row.status.key, is_detailed), entry, len(compressed))
         return encoded
 
@@ -138,7 +106,7 @@ class ResultCache:
             self._completed_keys.clear()
         for key in keys or ():
             status = None if self._state.get_phase(key) else self._state.get_status(key)
-            if status and status.state == "completed" and not key.is_replacement:
+            if status and status.state == "completed":
                 self._completed_keys.append(key)
         if self._completed_keys and self._prefetch_task is None:
             self._prefetch_task = asyncio.create_task(self._prefetch_results())
@@ -149,7 +117,7 @@ class ResultCache:
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError):
                     row = read_row(state, self._completed_keys.popleft())
-                    self.encode_result(read_sources(state, row), is_detailed=True)
+                    self.encode_result(row, read_totals(state, row.status), is_detailed=True)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
             self._prefetch_task = None

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import importlib
 import logging
 import signal
 import sys
@@ -14,40 +13,26 @@ import uvloop
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
 from qpunet.logs import configure_logging
-from qpunet.processes.interpreter import exit_without_teardown, freeze_imports
 from qpunet.processes.linux import exit_with_parent
+from qpunet.processes.supervisor import start_task_server_early
 
 _GC_THRESHOLDS = 30_000, 2, 50
 """A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
 
-_IMPORT_SWITCH_INTERVAL_S = 2e-4
-
 _logger = logging.getLogger("qpunet.server.main")
 
 
-def _import_in_background(*module_names: str) -> None:
-    """Import in this thread, and yield the GIL to the event loop quickly meanwhile."""
-    interval_s = sys.getswitchinterval()
-    sys.setswitchinterval(_IMPORT_SWITCH_INTERVAL_S)
-    with freeze_imports():
-        for module_name in module_names:
-            importlib.import_module(module_name)
-    sys.setswitchinterval(interval_s)
-
-
 async def _run_agent(directory: DataDirectory, name: str) -> None:
-    """Start etcd and the fork servers first, and load the HTTP API while they start."""
-    with freeze_imports():
-        from qpunet.deployment import retirement
-        from qpunet.deployment.agent import Agent
+    await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
+    from qpunet.deployment import retirement
+    from qpunet.deployment.agent import Agent
+    from qpunet.server.http_server import serve_http
+
+    gc.freeze()
 
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
-            await asyncio.to_thread(_import_in_background, "aiohttp", "qpunet.server.http_server")
-            from qpunet.server.http_server import serve_http
-
-            tasks.create_task(asyncio.to_thread(_import_in_background, "scipy.special"))
             await serve_http(agent)
 
     retirement.require_not_retired(directory.path)
@@ -78,4 +63,3 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
-    exit_without_teardown()

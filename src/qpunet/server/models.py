@@ -69,7 +69,6 @@ class EstimateProgress(BaseModel):
     """An estimate's state. `target_run_count` is the current forecast of its runs."""
 
     state: str
-    reason: str | None
     run_count: int
     target_run_count: int
 

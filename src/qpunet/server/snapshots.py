@@ -31,11 +31,11 @@ def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
 
 
 class SnapshotReader:
-    """Caches the rows that need a status or totals which the replica keeps only on disk."""
+    """Caches the rows of ended configurations, which the replica keeps only on disk."""
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._rows = BoundedCache[ConfigurationKey, ConfigurationRow]("progress_rows")
+        self._ended_rows = BoundedCache[ConfigurationKey, ConfigurationRow]("progress_rows")
         self._open_reads: dict[int, dict[ConfigurationKey, ConfigurationRow]] = {}
         """The rows that each running `read_rows` has collected, by the dictionary's `id`."""
         host.subscribe(self._discard_rows)
@@ -48,24 +48,23 @@ class SnapshotReader:
         self._open_reads[id(rows)] = rows
         try:
             async for key in iterate_cooperatively(keys):
-                rows[key] = self.read_row(key)
+                rows[key] = self._read_row(key)
         finally:
             del self._open_reads[id(rows)]
-        return [rows.get(key) or self.read_row(key) for key in keys]
+        return [rows.get(key) or self._read_row(key) for key in keys]
 
-    def read_row(self, key: ConfigurationKey) -> ConfigurationRow:
-        """Return the current row of an existing configuration."""
-        if (row := self._rows.get(key)) is None:
+    def _read_row(self, key: ConfigurationKey) -> ConfigurationRow:
+        if (row := self._ended_rows.get(key)) is None:
             row = read_row(self._host.state, key)
-            if row.status.committed_shots or not row.status.is_active:
-                self._rows.put(key, row, len(msgspec.json.encode(row)))
+            if not row.status.is_active:
+                self._ended_rows.put(key, row, len(msgspec.json.encode(row)))
         return row
 
     def _discard_rows(self, keys: set[ConfigurationKey] | None) -> None:
         if keys is None:
-            self._rows.clear()
+            self._ended_rows.clear()
         for key in keys or ():
-            self._rows.discard(key)
+            self._ended_rows.discard(key)
         for rows in self._open_reads.values():
             for key in list(rows) if keys is None else rows.keys() & keys:
                 del rows[key]

@@ -66,7 +66,7 @@ class SweepForecast:
     def record_change(self, state: LedgerState, key: ConfigurationKey, now: float) -> None:
         """Take in the current state of the configuration `key`."""
         status = state.get_status(key)
-        if status is None or status.state == "queued" or key.is_replacement:
+        if status is None or status.state == "queued":
             return
         self._unplanned.pop(key, None)
         totals = state.get_packed_totals(key)

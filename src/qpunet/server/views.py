@@ -8,7 +8,6 @@ import weakref
 from collections.abc import Sequence
 
 import msgspec
-from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, EstimateStatus, StoredSweep
@@ -16,7 +15,7 @@ from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.protocol import Empty
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.server.cooperation import iterate_cooperatively
-from qpunet.server.encoded_results import ResultCache, read_sources
+from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
 from qpunet.server.snapshots import ConfigurationRow, SnapshotReader
 from qpunet.server.sweep_forecasts import SweepForecasts
@@ -33,8 +32,7 @@ _MIN_POLL_S_PER_CONFIGURATION = 1e-4
 
 
 def _summarize_estimate(estimate: EstimateStatus) -> Document:
-    names = "state", "reason", "run_count", "target_run_count"
-    return {name: getattr(estimate, name) for name in names}
+    return {name: getattr(estimate, name) for name in ("state", "run_count", "target_run_count")}
 
 
 class SweepViews:
@@ -117,13 +115,10 @@ class SweepViews:
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
             queue.update(explain_queue(sweep, statuses, sweeps, compiling))
-        for index, row in enumerate(rows):
-            if not (reason := self._scheduler_status.get_wait_reason(row.status.key)):
-                continue
-            if row.status.is_active:
+        for status in statuses:
+            if status.is_active and (reason := self._scheduler_status.get_wait_reason(status.key)):
+                index = status.key.configuration_index
                 queue[index] = queue.get(index, (None,))[0], reason
-            elif row.estimate and row.estimate.is_active:
-                rows[index] = row._replace(estimate=replace(row.estimate, reason=reason))
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
         return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
 
@@ -159,40 +154,33 @@ class SweepViews:
 
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
-        indices = range(self._host.state.sweeps[sweep_id].configuration_count)
-        sweep, results = await self._encode_results(sweep_id, indices, is_detailed)
+        sweep, rows, explanations = await self._read_sweep(sweep_id)
         document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])
+        results = await self._encode_results(rows, explanations, is_detailed)
         return document | {"state": sweep.state, "configurations": results}
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
         """Return one configuration's detailed result."""
-        _, results = await self._encode_results(key.sweep_id, [key.configuration_index], True)
-        return results[0]
+        _, rows, explanations = await self._read_sweep(key.sweep_id)
+        index = key.configuration_index
+        return (await self._encode_results([rows[index]], [explanations[index]], True))[0]
 
     async def _encode_results(
-        self, sweep_id: str, indices: Sequence[int], is_detailed: bool
-    ) -> tuple[StoredSweep, list[msgspec.Raw]]:
-        """Encode each result as it is now, and then those again that have changed meanwhile.
-
-        Only the sources of the latter must be read without an `await`.
-        """
-        cache, encoded_rows, encoded = self._results, {}, {}
-        async for index in iterate_cooperatively(indices):
-            encoded_rows[index] = row = self._snapshots.read_row(ConfigurationKey(sweep_id, index))
-            encoded[index] = cache.get_result(row, is_detailed) or cache.encode_result(
-                read_sources(self._host.state, row), is_detailed
-            )
-        sweep, rows, explanations = await self._read_sweep(sweep_id)
-        changed = {
-            index: read_sources(self._host.state, rows[index])
-            for index in indices
-            if rows[index] != encoded_rows[index]
+        self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool
+    ) -> list[msgspec.Raw]:
+        """Only a running configuration's totals can change, so only they are read up front."""
+        state, cache = self._host.state, self._results
+        running_totals = {
+            status.key: read_totals(state, status)
+            for status, *_ in rows
+            if status.state == "running"
         }
         results = []
-        async for index in iterate_cooperatively(indices):
-            result = encoded.pop(index)
-            if index in changed:
-                result = cache.encode_result(changed[index], is_detailed)
+        async for index, row in iterate_cooperatively(enumerate(rows)):
+            status = row.status
+            if (encoded := cache.get_result(status, is_detailed)) is None:
+                totals = running_totals.get(status.key) or read_totals(state, status)
+                encoded = cache.encode_result(row, totals, is_detailed)
             explanation = msgspec.json.encode(explanations[index])
-            results.append(msgspec.Raw(b",".join([memoryview(result)[:-1], explanation[1:]])))
-        return sweep, results
+            results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))
+        return results

@@ -95,11 +95,7 @@ async def create_worker_file(
     token, now = options.token or secrets.token_urlsafe(32), time.time()
     expires_at = now + parse_duration("expires", options.expires)
     endpoints = await _list_endpoints(agent)
-    entry = AddWorkerCredential(
-        WorkerCredential(
-            hash_token(token), user.name, now, expires_at, ticket_key=secrets.token_hex(16)
-        )
-    )
+    entry = AddWorkerCredential(WorkerCredential(hash_token(token), user.name, now, expires_at))
     if (outcome := await agent.host.append(entry)).status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
     summary = _summarize_credential(agent.host.state.worker_credentials[hash_token(token)])

@@ -6,8 +6,6 @@ from operator import add
 import msgspec
 import xxhash
 
-MAX_BATCH_SIZE = 1 << 24
-
 INFIDELITY_SCALE = 1 << 24
 """Infidelities are stored as multiples of 1 / `INFIDELITY_SCALE`."""
 

@@ -7,9 +7,7 @@ from typing import Annotated, Any, Literal, Self, get_args
 
 from pydantic import AfterValidator, BeforeValidator, Discriminator, Field, Tag, model_validator
 
-from qpunet.spec.batches import MAX_BATCH_SIZE
-from qpunet.spec.decoder_options import DECODER_NAMES, DecoderOptions
-from qpunet.spec.optional_decoders import PLUGIN_PREFIX
+from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 from qpunet.spec.units import format_time
 from qpunet.spec.validation import (
     NOT_BOOLEAN,
@@ -26,6 +24,7 @@ from qpunet.spec.validation import (
 MAX_QPU_COUNT = 4096
 MAX_QPU_SIZE = 1_000_000
 MAX_SHOTS = 10**12
+MAX_BATCH_SIZE = 1 << 24
 MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
 DEFAULT_DATA_QUBITS = 50

@@ -10,6 +10,7 @@ from pydantic import (
     model_serializer,
 )
 
+from qpunet.spec.optional_decoders import PLUGIN_PREFIX as PLUGIN_PREFIX
 from qpunet.spec.validation import NOT_BOOLEAN, FrozenModel, match_choice
 
 _BP_DEFAULTS = {

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
-import scipy
+from scipy.special import pdtr, pdtrc
 
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import compute_confidence_interval
@@ -66,17 +66,12 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 @dataclass(frozen=True, kw_only=True)
 class EstimateInputs:
-    """What a configuration's runs are judged against. `kept_shots` excludes discarded shots.
-
-    Attributes:
-        min_run_count: no shorter prefix is final, because clients have seen this many runs.
-    """
+    """What a configuration's runs are judged against. `kept_shots` excludes discarded shots."""
 
     precision: float
     errors: int = 0
     kept_shots: int = 0
     predicted_error_rate: float | None = None
-    min_run_count: int = 0
 
 
 class EstimateDecision(NamedTuple):
@@ -136,7 +131,7 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
         return EstimateDecision(False, MIN_RUN_COUNT, document)
     for run_count, interval in enumerate(_iterate_intervals(runs), 1):
         state, reason = _choose_state(interval, run_count, inputs.precision)
-        if state != RUNNING and run_count >= inputs.min_run_count:
+        if state != RUNNING:
             break
     if state != RUNNING and (conflict := _find_conflict(interval, runs[:run_count], inputs)):
         state, reason = CONFLICT, conflict
@@ -273,8 +268,8 @@ def _find_conflict(
 ) -> str | None:
     low, high = interval.bounds if interval.rate else (0.0, 0.0)
     tails = (
-        scipy.special.pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
-        scipy.special.pdtr(inputs.errors, inputs.kept_shots * low),
+        pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
+        pdtr(inputs.errors, inputs.kept_shots * low),
     )
     if round(float(min(tails)), 10) < _CONFLICT_PROBABILITY:
         return (

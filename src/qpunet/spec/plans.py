@@ -13,11 +13,6 @@ class ConfigurationKey(NamedTuple):
     sweep_id: str
     configuration_index: int
 
-    @property
-    def is_replacement(self) -> bool:
-        """Whether it names a hidden configuration that computes another one again."""
-        return self.configuration_index < 0
-
 
 class Plan(msgspec.Struct, frozen=True):
     """A configuration's committed plan.

@@ -34,7 +34,6 @@ class CommittedTotals:
     Attributes:
         costs: as in `BatchResult`.
         reused_shots: the shots that came from identical batches committed elsewhere.
-        missing_batches: the uncommitted indices below that of the last committed batch.
     """
 
     tally: Tally = field(default_factory=Tally)
@@ -43,7 +42,6 @@ class CommittedTotals:
     batch_count: int = 0
     outcome_digest: str | None = None
     reused_shots: int = 0
-    missing_batches: Sequence[int] = ()
 
 
 def _compute_ratio(numerator: float, denominator: float) -> float | None:
@@ -221,7 +219,6 @@ def build_configuration_result(
         "committed_shots": totals.tally.shot_count,
         "reused_shots": totals.reused_shots,
         "committed_batches": totals.batch_count,
-        "missing_batches": list(totals.missing_batches),
         "decoder": decoder or parameters["decoder"],
         "engine_version": engine_version,
         "timeline_digest": plan.get("timeline_digest"),

@@ -2,17 +2,8 @@
 
 from collections.abc import Iterable
 
-from qpunet.spec.aliases import Document
-
 ACTIVE_STATES = ("queued", "running")
-ABORTED_STATES = ("cancelled", "failed")
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
-
-
-def find_aborted_part(row: Document) -> Document | None:
-    """Return a configuration's `row` or else its estimate, if that failed or was cancelled."""
-    parts = filter(None, (row, row["estimate"]))
-    return next((part for part in parts if part["state"] in ABORTED_STATES), None)
 
 
 def get_sweep_state(configuration_states: Iterable[str], *, has_active_estimate: bool) -> str:
@@ -25,4 +16,4 @@ def get_sweep_state(configuration_states: Iterable[str], *, has_active_estimate:
         return states.pop()
     if has_active_estimate or not states <= FINAL_STATES:
         return "running"
-    return next((state for state in ABORTED_STATES if state in states), "completed")
+    return next((state for state in ("cancelled", "failed") if state in states), "completed")

@@ -19,7 +19,6 @@ from qpunet.errors import InvalidInputError, RefusalError, UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.leases.orders import Order
 from qpunet.leases.reports import BatchFinished, Progress, Report
-from qpunet.network.listener import BULK_ALPN_PROTOCOL
 from qpunet.network.streams import MessageStream
 from qpunet.network.transfer import receive_file, split_chunks
 from qpunet.nodes.sockets import configure_tcp_socket
@@ -56,10 +55,6 @@ class RemoteChannel:
         self._flush_deadline = 0.0
         self._file_receiver = asyncio.create_task(self._receive_files())
 
-    @property
-    def is_closed(self) -> bool:
-        return self._messages.writer.is_closing()
-
     def send_reports(self, reports: Sequence[Report]) -> None:
         """A message costs the host more than a result, so results wait for the lease's end."""
         self._reports += reports
@@ -77,13 +72,9 @@ class RemoteChannel:
         self._flush_deadline = asyncio.get_running_loop().time() + REPORT_INTERVAL_S
 
     async def receive_orders(self) -> list[Order]:
-        while not (orders := await self.receive_message()):
+        while not (orders := await self._messages.receive(_ORDERS)):
             pass
         return orders
-
-    async def receive_message(self) -> list[Order]:
-        """Return the next message, which is empty for a heartbeat."""
-        return await self._messages.receive(_ORDERS)
 
     async def fetch_file(self, digest: str) -> bytes:
         if (content := self._cache.get(digest)) is None:
@@ -137,7 +128,6 @@ class HostConnector:
             f"{protocol.VERSIONS_HEADER}: {json.dumps(protocol.collect_versions())}\r\n"
         )
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._tls_context.set_alpn_protocols([BULK_ALPN_PROTOCOL, "http/1.1"])
         if worker_file.ca_certificate:
             try:
                 self._tls_context.load_verify_locations(cadata=worker_file.ca_certificate)

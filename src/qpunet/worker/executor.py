@@ -13,7 +13,6 @@ from qpunet.network.concurrency import run_first
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.spec.plans import ConfigurationKey
 from qpunet.worker.lease_runner import LeaseResources, LeaseRunner
-from qpunet.worker.preemption import SubprocessPreemptor
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder
 from qpunet.worker.subprocesses import SubprocessPool
@@ -36,10 +35,7 @@ class Executor:
     ) -> None:
         self.info = info
         self._prepared = PreparedPrograms()
-        preemptor = SubprocessPreemptor(nodes.arbiter, nodes.subprocess_slots)
-        self._resources = LeaseResources(
-            info, nodes, subprocesses, preemptor, builder, self._prepared
-        )
+        self._resources = LeaseResources(info, nodes, subprocesses, builder, self._prepared)
         self._runners: dict[int, LeaseRunner] = {}
         self._reports: list[Report] = []
         self._report_due = asyncio.Event()

@@ -1,7 +1,5 @@
 """One small batch that a worker's nodes must compute exactly as its host does."""
 
-import asyncio
-import contextlib
 import json
 
 import msgspec
@@ -9,15 +7,11 @@ import xxhash
 
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.plans import Plan
-from qpunet.worker.lease_runner import TRANSIENT_ERRORS
 from qpunet.worker.prepared_programs import load_batch_program
 from qpunet.worker.program_cache import ProgramDirectory
 from qpunet.worker.runtime import ComputeRuntime
 from qpunet.worker.subprocess_tasks import BatchTask, CompileTask, LocalBatch
 from qpunet.worker.subprocesses import CpuAccount
-
-_RETRY_COUNT, _RETRY_DELAY_S = 5, 0.5
-"""The cache may be emptied at any time, but a full disk must be reported."""
 
 _SHOT_COUNT = 4096
 _CONFIGURATION = {
@@ -48,14 +42,6 @@ def _hash_result(plan: Plan, result: BatchResult) -> str:
 
 async def run_known_batch(runtime: ComputeRuntime) -> str:
     """Compile the batch and run it on the nodes. Return a digest of programs, shots and counts."""
-    for _ in range(_RETRY_COUNT):
-        with contextlib.suppress(*TRANSIENT_ERRORS):
-            return await _run_on_nodes(runtime)
-        await asyncio.sleep(_RETRY_DELAY_S)
-    return await _run_on_nodes(runtime)
-
-
-async def _run_on_nodes(runtime: ComputeRuntime) -> str:
     plan, directory = await _compile_programs(runtime)
     with directory:
         program = load_batch_program(plan, directory)

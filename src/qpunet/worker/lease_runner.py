@@ -7,17 +7,19 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+import msgspec
+
 from qpunet.errors import RefusalError, UnavailableError
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram, ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
 from qpunet.leases import reports
 from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
-from qpunet.spec.optional_decoders import PLUGIN_PREFIX, is_optional_decoder
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
+from qpunet.spec.optional_decoders import is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
-from qpunet.worker.preemption import SubprocessPreemptor
-from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms, read_decoder_name
+from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder, read_compressed_model
 from qpunet.worker.subprocess_tasks import EstimateRun, EstimateTask
 from qpunet.worker.subprocesses import (
@@ -29,7 +31,7 @@ from qpunet.worker.subprocesses import (
 
 _logger = logging.getLogger(__name__)
 
-TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError)
+_TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError)
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,6 @@ class LeaseResources:
     info: reports.ExecutorInfo
     nodes: NodePool
     subprocesses: SubprocessPool
-    preemptor: SubprocessPreemptor
     builder: ProgramBuilder
     prepared: PreparedPrograms
 
@@ -50,6 +51,10 @@ class _Member:
     account: CpuAccount
     batches: BatchSequence | None = None
     task: asyncio.Task[object] = field(init=False)
+
+
+class _DecoderChoice(msgspec.Struct):
+    decoder: str = "auto"
 
 
 class LeaseRunner:
@@ -72,24 +77,17 @@ class LeaseRunner:
         self._resources = resources
         self._queue_report = partial(queue_report, self)
         self._compile_slots = asyncio.Semaphore(resources.info.compile_slot_count)
-        self._arbitrate = resources.preemptor.arbitrate
         if isinstance(lease, PlanLease):
-            member = _Member(lease.source, CpuAccount(lease.is_urgent, lease.priority_seconds))
+            member = _Member(lease.source, CpuAccount(lease.is_urgent))
             self._start_member(member, self._find_plan(member, lease))
         elif isinstance(lease, PrepareLease):
-            member = _Member(
-                lease.programs.source, CpuAccount(lease.is_urgent, lease.priority_seconds)
-            )
-            self._start_member(
-                member,
-                self._prepare_programs(member, lease.programs, lease.phase, lease.thread_count),
-            )
+            member = _Member(lease.programs.source, CpuAccount(lease.is_urgent))
+            self._start_member(member, self._prepare_programs(member, lease.programs, lease.phase))
         else:
             barrier = BatchBarrier(resources.nodes, lease, len(lease.members))
             for programs in lease.members:
                 batches = BatchSequence(barrier) if lease.phase == "sample" else None
-                account = CpuAccount(is_urgent=False, priority_seconds=lease.priority_seconds)
-                member = _Member(programs.source, account, batches)
+                member = _Member(programs.source, CpuAccount(is_urgent=False), batches)
                 self._start_member(member, self._run_batches(member, programs, lease))
 
     def cancel(self, key: ConfigurationKey | None = None) -> None:
@@ -143,13 +141,13 @@ class LeaseRunner:
             return create_report("failed", reason)
         _logger.warning(
             "returning a lease",
-            exc_info=None if isinstance(error, TRANSIENT_ERRORS) else error,
+            exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,
             extra={"configuration": key, "error": str(error)},
         )
         return create_report("transient", str(error))
 
     def _require_decoder(self, source: Source) -> None:
-        name = read_decoder_name(source.configuration_json)
+        name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
         if is_optional_decoder(name) and name not in self._resources.info.decoders:
             remedy = "its package" if name.startswith(PLUGIN_PREFIX) else f'"qpunet[{name}]"'
             raise UnsupportedTaskError(
@@ -160,14 +158,12 @@ class LeaseRunner:
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
-        has_search = not (lease.search_result or lease.serialized_plan)
-        with self._arbitrate(member.account, has_search=has_search):
-            plan, directory = await builder.find_plan(
-                lease,
-                fetch_file,
-                member.account,
-                lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
-            )
+        plan, directory = await builder.find_plan(
+            lease,
+            fetch_file,
+            member.account,
+            lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
+        )
         self._resources.prepared.retain(lease.source.key, directory)
         assert plan.decoder_digest is not None
         model = await asyncio.to_thread(read_compressed_model, directory.path)
@@ -175,17 +171,16 @@ class LeaseRunner:
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _prepare_programs(
-        self, member: _Member, programs: Programs, phase: Phase, thread_count: int = 1
+        self, member: _Member, programs: Programs, phase: Phase
     ) -> OpenPrograms:
         prepared = self._resources.prepared
         async with prepared.get_lock(programs.source.key):
             if (entry := prepared.get_entry(programs, phase)) is None:
                 self._require_decoder(programs.source)
                 async with self._compile_slots:
-                    with self._arbitrate(member.account):
-                        directory = await self._resources.builder.open_programs(
-                            programs, phase, self._channel.fetch_file, member.account, thread_count
-                        )
+                    directory = await self._resources.builder.open_programs(
+                        programs, phase, self._channel.fetch_file, member.account
+                    )
                 entry = prepared.add_entry(programs, phase, directory)
                 self._report_member_progress(member)  # It sends `Prepared` without delay.
         prepared.changed_keys.add(programs.source.key)
@@ -224,6 +219,5 @@ class LeaseRunner:
         if not program.directory.is_dir():
             raise ProgramUnavailableError(f"{program.directory} was deleted")
         task = EstimateTask(str(program.directory), program.stream_key, index)
-        with self._arbitrate(account):
-            run = await self._resources.subprocesses.run(task, EstimateRun, account)
+        run = await self._resources.subprocesses.run(task, EstimateRun, account)
         self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

@@ -5,10 +5,10 @@ import contextlib
 import logging
 import math
 import os
-import secrets
 import signal
 import socket
 import threading
+import time
 from pathlib import Path
 from typing import NoReturn
 
@@ -23,13 +23,13 @@ from qpunet.worker.connection import HostConnector
 from qpunet.worker.executor import Executor
 from qpunet.worker.known_batch import run_known_batch
 from qpunet.worker.protocol import OpenSession
-from qpunet.worker.resuming_channel import ResumingChannel
 from qpunet.worker.runtime import ComputeRuntime
 from qpunet.worker.work_directory import create_work_directory
 from qpunet.worker.worker_file import read_worker_file
 
 _logger = logging.getLogger(__name__)
 
+_MIN_SESSION_INTERVAL_S = 1.0
 _STOP_TIMEOUT_S = 3.5
 """After this long the process exits without cleaning up, and the kernel kills its descendants."""
 
@@ -56,7 +56,7 @@ def run_worker(
         counts = NodeCounts.from_core_count(core_count)
         options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
         runtime = ComputeRuntime(
-            options, NodePool(options), cache, machine=secrets.token_hex(8), core_count=core_count
+            options, NodePool(options), cache, machine=name, core_count=core_count
         )
         uvloop.run(_serve_until_stopped(runtime, connector, idle_timeout_s))
 
@@ -112,11 +112,13 @@ async def _serve_sessions(
     executor: Executor, connector: HostConnector, request: OpenSession
 ) -> NoReturn:
     while True:
-        session = await connector.open_session(request)
+        channel = await connector.open_session(request)
+        earliest_retry_time = time.monotonic() + _MIN_SESSION_INTERVAL_S
         try:
-            await executor.serve_session(ResumingChannel(session, connector, request))
+            await executor.serve_session(channel)
         except UnavailableError as error:
-            _logger.warning("dropping the leases: %s", error)
+            _logger.warning("lost the host: %s", error)
+        await asyncio.sleep(earliest_retry_time - time.monotonic())
 
 
 async def _wait_until_idle(executor: Executor, timeout_s: float) -> None:

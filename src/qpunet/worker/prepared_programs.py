@@ -11,7 +11,6 @@ import msgspec
 
 from qpunet.gangs.batch_program import BatchProgram
 from qpunet.leases.orders import Programs
-from qpunet.spec.optional_decoders import is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 from qpunet.worker.program_cache import ProgramDirectory, list_directory_names
 from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
@@ -33,18 +32,7 @@ class OpenPrograms:
     phase: Phase
 
 
-class _DecoderChoice(msgspec.Struct):
-    decoder: str = "auto"
-
-
-def read_decoder_name(configuration_json: str) -> str:
-    """Return the configuration's `decoder`."""
-    return msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
-
-
-def load_batch_program(
-    plan: Plan, directory: ProgramDirectory, decoder_name: str = "auto"
-) -> BatchProgram:
+def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
     """Describe the programs of `plan` in `directory` for a node pool."""
     manifest = msgspec.json.decode(
         (directory.path / MANIFEST_FILE_NAME).read_bytes(), type=Manifest
@@ -55,8 +43,6 @@ def load_batch_program(
         stream_key=plan.stream_key,
         batch_size=plan.batch_size,
         timeline_digest=plan.timeline_digest or "",
-        program_digest=plan.program_digest,
-        has_external_decoder=is_optional_decoder(decoder_name),
         **msgspec.structs.asdict(manifest),
     )
 
@@ -92,9 +78,7 @@ class PreparedPrograms:
         """Take over the open `directory`."""
         key, plan = programs.source.key, programs.plan
         self.retain(key, directory)
-        decoder_name = read_decoder_name(programs.source.configuration_json)
-        program = load_batch_program(plan, directory, decoder_name)
-        entry = OpenPrograms(directory, program, plan, phase)
+        entry = OpenPrograms(directory, load_batch_program(plan, directory), plan, phase)
         del self._retained[key]
         self.entries[key] = entry
         return entry

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,14 +14,13 @@ from qpunet.spec.plans import Phase, Plan
 from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
-    SEARCH_FILE_NAME,
     Compilation,
     CompileTask,
     ExtraFile,
+    Search,
+    SearchTask,
 )
 from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, UnsupportedTaskError
-
-_POLL_INTERVAL_S = 0.02
 
 FileFetcher = Callable[[str], Awaitable[bytes]]
 """Returns the compressed file with a digest, as `LeaseChannel.fetch_file` does."""
@@ -39,28 +38,6 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     if content is None:
         raise UnavailableError(f"the host's copy of file {digest} is corrupt")
     return content
-
-
-@contextlib.contextmanager
-def _watch_file(path: Path, handle_content: Callable[[bytes], None]) -> Iterator[None]:
-    """Pass on and delete the file `path` if it appears before the block ends."""
-
-    def consume_file() -> None:
-        with contextlib.suppress(FileNotFoundError):
-            handle_content(path.read_bytes())
-            path.unlink()
-
-    async def poll_file() -> None:
-        while not path.exists():
-            await asyncio.sleep(_POLL_INTERVAL_S)
-        consume_file()
-
-    polling = asyncio.create_task(poll_file())
-    try:
-        yield
-    finally:
-        polling.cancel()
-        consume_file()
 
 
 class ProgramBuilder:
@@ -82,38 +59,36 @@ class ProgramBuilder:
     ) -> tuple[Plan, ProgramDirectory]:
         """Return a new plan and its programs. `share_search` gets a new search's result at once."""
         task = await self._create_task(lease.source, fetch_file)
+        search_result = lease.search_result
+        if not (search_result or lease.serialized_plan or task.plan_file):
+            search = SearchTask(
+                task.configuration_json, task.circuit, task.cache_directory, lease.thread_count
+            )
+            search_result = (await self._subprocesses.run(search, Search, account)).content
+            share_search(search_result)
         task = replace(
             task,
             serialized_plan=lease.serialized_plan,
-            search_result=lease.search_result,
+            search_result=search_result,
             thread_count=lease.thread_count,
         )
-        return await self.compile_plan(task, account, share_search)
+        return await self.compile_plan(task, account)
 
     async def compile_plan(
-        self,
-        task: CompileTask,
-        account: CpuAccount,
-        share_search: Callable[[bytes], None] = lambda _: None,
+        self, task: CompileTask, account: CpuAccount
     ) -> tuple[Plan, ProgramDirectory]:
         """Run `task` in a new directory, and return its plan and that directory."""
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
             task = replace(task, output_directory=str(directory.path))
-            with _watch_file(directory.path / SEARCH_FILE_NAME, share_search):
-                plan = (await self._subprocesses.run(task, Compilation, account)).plan
+            plan = (await self._subprocesses.run(task, Compilation, account)).plan
             assert plan is not None
             self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
             cleanup.pop_all()
         return plan, directory
 
     async def open_programs(
-        self,
-        programs: Programs,
-        phase: Phase,
-        fetch_file: FileFetcher,
-        account: CpuAccount,
-        thread_count: int = 1,
+        self, programs: Programs, phase: Phase, fetch_file: FileFetcher, account: CpuAccount
     ) -> ProgramDirectory:
         """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
         plan, names = programs.plan, list_directory_names(programs.plan)
@@ -125,7 +100,7 @@ class ProgramBuilder:
             files.append("decoder_model")
         model_digest = plan.decoder_digest if programs.has_decoder_file else None
         return await self._rebuild_programs(
-            programs, name, files, fetch_file, account, model_digest, thread_count
+            programs, name, files, fetch_file, account, model_digest
         )
 
     async def open_replay_programs(
@@ -147,7 +122,6 @@ class ProgramBuilder:
         fetch_file: FileFetcher,
         account: CpuAccount,
         model_digest: str | None,
-        thread_count: int = 1,
     ) -> ProgramDirectory:
         plan = programs.plan
         task, serialized_plan, model = await asyncio.gather(
@@ -166,7 +140,6 @@ class ProgramBuilder:
                 serialized_plan=serialized_plan,
                 extra_files=tuple(extra_files),
                 is_committed=True,
-                thread_count=thread_count,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, digest, expected in (

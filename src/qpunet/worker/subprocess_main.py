@@ -8,8 +8,6 @@ server sends `null` once it is ready, `[pid, null]` for each task in order, and 
 
 import asyncio
 import contextlib
-import gc
-import importlib
 import json
 import os
 import socket
@@ -37,11 +35,6 @@ from qpunet.worker.subprocess_tasks import (
 
 TaskHandler = Callable[[bytes], msgspec.Struct]
 """Returns the result of an encoded task."""
-
-_DEFERRED_MODULES = ("scipy.special", "scipy.sparse.csgraph", "scipy.optimize", "scipy.interpolate")
-"""Only some tasks need them, and they would double the time until the server is ready."""
-_DEFERRED_IMPORT_INTERVAL_S = 4.0
-"""An import delays new tasks, so the first waits until a small study has ended."""
 
 
 def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.Struct]:
@@ -76,8 +69,7 @@ async def _serve_tasks(
     handle_task: TaskHandler, control: socket.socket, reaper: ChildReaper
 ) -> None:
     """Fork a subprocess for each task on `control`, until the agent closes it."""
-    serving = asyncio.current_task()
-    assert serving is not None
+    closed_event = asyncio.Event()
 
     def report_exit(pid: int, child_exit: asyncio.Future[ChildExit]) -> None:
         with contextlib.suppress(ConnectionError):
@@ -98,7 +90,7 @@ async def _serve_tasks(
         try:
             marker, descriptors, _, _ = socket.recv_fds(control, 1, 1)
             if not descriptors:
-                serving.cancel()
+                closed_event.set()
                 return
             pid = fork_child(
                 partial(
@@ -116,11 +108,7 @@ async def _serve_tasks(
 
     asyncio.get_running_loop().add_reader(control, start_subprocess)
     control.send(b"null")
-    for module_name in _DEFERRED_MODULES:
-        await asyncio.sleep(_DEFERRED_IMPORT_INTERVAL_S)
-        importlib.import_module(module_name)
-        gc.freeze()
-    await asyncio.Future()
+    await closed_event.wait()
 
 
 def run_task_server(handle_task: TaskHandler) -> None:

@@ -1,31 +1,26 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
-import importlib
 import json
-import operator
 import tempfile
-from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from qpunet.arrays import map_arrays
-from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
+from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.errors import QpunetError
 from qpunet.estimation.runs import Estimator
-from qpunet.kernels.jit import load_cached_kernels
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
+    run_search,
     write_decoder_file,
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
@@ -33,11 +28,9 @@ from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.spec.batches import BatchResult, combine_digests
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
-from qpunet.threads import ThreadPool
 from qpunet.worker.subprocess_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
-    SEARCH_FILE_NAME,
     BatchTask,
     Compilation,
     CompileTask,
@@ -50,11 +43,13 @@ from qpunet.worker.subprocess_tasks import (
     Result,
     Samples,
     SampleTask,
+    Search,
+    SearchTask,
     Task,
 )
 
 _REFERENCE_FILE_NAME = "reference.npy"
-_EVENT_BYTES = 4
+_EVENT_BYTES = 2
 
 
 def run_task(task: Task) -> Result:
@@ -62,6 +57,12 @@ def run_task(task: Task) -> Result:
     if isinstance(task, EstimateTask):
         estimator = Estimator(Path(task.program_directory))
         return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
+    if isinstance(task, SearchTask):
+        configuration = Configuration.model_validate_json(task.configuration_json)
+        directory = Path(task.cache_directory)
+        return Search(
+            run_search(configuration, task.circuit, directory, thread_count=task.thread_count)
+        )
     if isinstance(task, BatchTask):
         return _run_local_batch(task)
     if isinstance(task, PlanExportTask):
@@ -74,17 +75,14 @@ def run_task(task: Task) -> Result:
 
 
 def load_kernels(cache_directory: Path) -> None:
-    """Load the compiler's kernels. Planning tiny configurations first fills an empty cache."""
+    """Compile tiny configurations, which loads the compiler's kernels and lazy imports."""
     cache_directory.mkdir(parents=True, exist_ok=True)
-    with lock_kernel_compilation("compiler") as must_compile:
-        for settings in EXAMPLE_SETTINGS if must_compile else ():
-            # Mt-KaHyPar's first use would fix the thread count of every forked task.
-            tiled = settings | {"plan": settings["plan"] | {"partition": "tiles"}}
-            with tempfile.TemporaryDirectory(dir=cache_directory) as path:
-                _compile_programs(CompileTask(json.dumps(tiled), None, path, path))
-    load_cached_kernels()
-    for module_name in ("numpy.ma", "numpy.random"):  # Each task would import them on first use.
-        importlib.import_module(module_name)
+    with (
+        lock_kernel_compilation("compiler"),
+        tempfile.TemporaryDirectory(dir=cache_directory) as path,
+    ):
+        for settings in EXAMPLE_SETTINGS:
+            _compile_programs(CompileTask(json.dumps(settings), None, path, path))
 
 
 def build_manifest(directory: Path, qpu_count: int) -> Manifest:
@@ -98,7 +96,9 @@ def build_manifest(directory: Path, qpu_count: int) -> Manifest:
         record_counts.append(program.record_count)
         peers.append(tuple(program.peers))
         frame_bytes += program.row_count / 8
-        link_bytes += program.sizes["packed_sites"] / 4
+        link_bytes += (
+            program.sizes["packed_sites"] / 4 + 4 * program.sizes["sparse_sites"] / TILE_SHOTS
+        )
     return Manifest(tuple(record_counts), tuple(peers), frame_bytes + link_bytes, link_bytes)
 
 
@@ -117,13 +117,9 @@ def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | Non
     )
 
 
-def _compile_configuration(task: CompileTask, directory: Path) -> CompiledConfiguration:
-    def write_search_file(content: bytes) -> None:
-        path = directory / f"{SEARCH_FILE_NAME}.partial"
-        path.write_bytes(content)
-        path.replace(directory / SEARCH_FILE_NAME)
-
-    return compile_configuration(
+def _compile_programs(task: CompileTask) -> Compilation:
+    directory = Path(task.output_directory)
+    compiled = compile_configuration(
         Configuration.model_validate_json(task.configuration_json),
         task.circuit,
         Path(task.cache_directory),
@@ -131,51 +127,23 @@ def _compile_configuration(task: CompileTask, directory: Path) -> CompiledConfig
         plan_file_text=task.plan_file,
         search_result=task.search_result,
         thread_count=task.thread_count,
-        share_search=None if task.search_result else write_search_file,
-        should_verify=False,
+        is_verified=task.is_committed,
         call_cache_directory=Path(task.call_cache_directory) if task.call_cache_directory else None,
     )
-
-
-def _write_programs(compiled: CompiledConfiguration, directory: Path) -> None:
+    if not task.is_committed:
+        compiled.build_outputs()
     compiled.write_programs(directory)
     manifest = build_manifest(directory, compiled.qpu_count)
     (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
-
-
-def _write_outputs(task: CompileTask, directory: Path) -> CompiledConfiguration:
-    def write_decoder_files() -> None:
-        (directory / MODEL_FILE_NAME).write_bytes(compiled.build_decoder_model())
-        _write_decoder_tables(task, directory)
-
-    compiled = _compile_configuration(task, directory)
-    writers: list[Callable[[], None]] = [partial(_write_programs, compiled, directory)]
+    model_path = directory / MODEL_FILE_NAME
+    decoder_digest = None
     if "decoder_model" in task.extra_files:
-        writers.append(write_decoder_files)
-    if task.is_committed:
-        ThreadPool(task.thread_count).map_items(operator.call, writers)
-    else:
-        compiled.build_outputs(partial(verify_plan, compiled.plan.evaluation), *writers)
-    return compiled
-
-
-def _write_decoder_tables(task: CompileTask, directory: Path) -> None:
-    write_decoder_file((directory / MODEL_FILE_NAME).read_bytes(), directory, task.thread_count)
-
-
-def _compile_programs(task: CompileTask) -> Compilation:
-    """Compile, and meanwhile build the tables of a decoder model that the directory already has."""
-    directory, decoder_digest = Path(task.output_directory), None
-    steps: list[Callable[[], CompiledConfiguration | None]] = [
-        partial(_write_outputs, task, directory)
-    ]
-    if (directory / MODEL_FILE_NAME).exists():
-        steps.append(partial(_write_decoder_tables, task, directory))
-    compiled = ThreadPool(task.thread_count).map_items(operator.call, steps)[0]
-    assert compiled is not None
-    if "decoder_model" in task.extra_files:
-        decoder_digest = compute_digest((directory / MODEL_FILE_NAME).read_bytes())
-    if "estimation" in task.extra_files:  # It reads the decoder's tables.
+        model = compiled.build_decoder_model()
+        decoder_digest = compute_digest(model)
+        model_path.write_bytes(model)
+    if model_path.exists():  # A directory for replaying samples has no decoder.
+        write_decoder_file(model_path.read_bytes(), directory)
+    if "estimation" in task.extra_files:
         write_estimation_file(compiled, directory)
     if "reference_sample" in task.extra_files:
         np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())

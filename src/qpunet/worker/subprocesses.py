@@ -18,7 +18,7 @@ import psutil
 
 from qpunet.errors import QpunetError, RefusalError, UnavailableError
 from qpunet.processes import supervisor
-from qpunet.processes.linux import COMPILER_ENVIRONMENT, create_memory_file
+from qpunet.processes.linux import create_memory_file
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.worker.subprocess_tasks import (
     ESTIMATE_MARKER,
@@ -67,16 +67,10 @@ class CpuAccount:
 
     Attributes:
         is_urgent: whether a user waits for the tasks. Others run at the nodes' priority.
-        priority_seconds: the CPU time for which the tasks preempt other work.
-        pid: of the running task.
-        is_suspended: whether the owner has stopped that process on purpose.
     """
 
     is_urgent: bool = True
-    priority_seconds: float = 0.0
     seconds: float = 0.0
-    pid: int | None = None
-    is_suspended: bool = False
 
 
 @dataclass(eq=False)
@@ -114,7 +108,6 @@ class _Subprocess:
 
     def kill_if_paused(self) -> None:
         is_paused = psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
-        is_paused &= not self.account.is_suspended
         self.paused_check_count = self.paused_check_count + 1 if is_paused else 0
         if self.paused_check_count >= _MAX_PAUSED_CHECKS:
             self.kill()
@@ -222,20 +215,13 @@ class SubprocessPool:
         try:
             return await subprocess.exit_code
         finally:
-            subprocess.account.pid = None
             if subprocess.pid in server.running:
                 subprocess.kill()
 
     async def _run_server(self) -> None:
-        command = supervisor.build_fork_server_command(self._module_name, self._cache_directory)
-        environment = os.environ | COMPILER_ENVIRONMENT
-        control, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with control, server_end:
-            async with supervisor.run_subprocess(
-                command, server_end.fileno(), environment
-            ) as process:
-                server_end.close()
-                self._has_started |= await self._read_events(control, process.pid)
+        server = supervisor.open_task_server(self._module_name, self._cache_directory)
+        async with server as (process, control):
+            self._has_started |= await self._read_events(control, process.pid)
         exit_code = process.returncode
         if exit_code not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_started:
             raise QpunetError(f"the compiler process exited with status {exit_code}")
@@ -282,8 +268,7 @@ class SubprocessPool:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(subprocess.pid)
         subprocess.update_cpu_time(sum(process.cpu_times()[:2]))
-        max_seconds = max(_SHORT_TASK_SECONDS, subprocess.account.priority_seconds)
-        if subprocess.keeps_priority is None and subprocess.cpu_seconds > max_seconds:
+        if subprocess.keeps_priority is None and subprocess.cpu_seconds > _SHORT_TASK_SECONDS:
             if sum(bool(other.keeps_priority) for other in subprocesses) < self._max_urgent_count:
                 subprocess.keeps_priority = True
             else:
@@ -302,9 +287,7 @@ def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
         subprocess.pid = pid
         if subprocess.exit_code.cancelled():
             subprocess.kill()
-            return
-        subprocess.account.pid = pid
-        if not subprocess.account.is_urgent:
+        elif not subprocess.account.is_urgent:
             subprocess.lower_priority()
     elif not (future := server.running.pop(pid).exit_code).done():
         future.set_result(exit_code)

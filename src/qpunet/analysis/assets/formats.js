@@ -15,11 +15,9 @@ function listDistinct(values) {
   return [...new Set(values)];
 }
 
-/** A value just below 1, such as a fidelity, keeps two digits of its difference from 1. */
 function formatNumber(value) {
   if (value == null) return MISSING;
-  const digitCount = value < 1 ? Math.min(Math.max(1 - Math.floor(Math.log10(1 - value)), 4), 12) : 4;
-  return value >= 1000 ? INTEGER_FORMAT.format(value) : String(Number(value.toPrecision(digitCount)));
+  return value >= 1000 ? INTEGER_FORMAT.format(value) : String(Number(value.toPrecision(4)));
 }
 
 function formatRate(rate) {

@@ -27,8 +27,7 @@ async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_M
   const headers = { Authorization: `Bearer ${token}`, [POSITION_HEADER]: session.position.join(".") };
   const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(timeoutMs) });
   const position = response.headers.get(POSITION_HEADER)?.split(".").map(Number);
-  // A host may be declining this page's position, which the next request must then send again.
-  if (response.ok && position && (position[0] - session.position[0] || position[1] - session.position[1]) > 0) {
+  if (position && (position[0] - session.position[0] || position[1] - session.position[1]) > 0) {
     session.position = position;
   }
   if (response.ok) return response;

@@ -26,7 +26,7 @@ function formatShotRate(summary) {
 }
 
 function formatTimeLeft({ remaining_seconds: seconds, active_estimate_count: estimateCount }) {
-  const parts = [seconds && formatTime(Math.ceil(seconds), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimate${estimateCount > 1 ? "s" : ""}`];
+  const parts = [seconds && formatTime(Math.ceil(seconds), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimates`];
   return parts.filter(Boolean).join(" and ") || MISSING;
 }
 

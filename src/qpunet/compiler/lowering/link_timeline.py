@@ -15,7 +15,7 @@ from qpunet.compiler.lowering.link_resources import (
 )
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import TIME, Schedule
-from qpunet.compiler.schedule.pools import Pools
+from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats

@@ -11,9 +11,9 @@ from qpunet.compiler.hardware import (
     Hardware,
     create_route_search,
 )
+from qpunet.compiler.protocols.slots import get_qpu
 from qpunet.compiler.protocols.writer import Router, create_writer, write_operations
 from qpunet.compiler.routing_actions import Routing
-from qpunet.compiler.slots import PHYSICAL_QUBIT_COUNT
 from qpunet.errors import RefusalError
 
 
@@ -79,6 +79,7 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         ValueError: `routing` breaks a rule of `routing_actions`.
     """
     actions, qpu_count = routing.actions, hardware.qpu_count
+    placement = routing.placement.astype(np.int32)
     router = Router(
         hardware.graph,
         hardware.hop_count,
@@ -94,11 +95,13 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         len(waits) + 2 * int((waits["stop"] - waits["start"]).sum()) + 1,
     )
     while True:
-        writer = create_writer(circuit, hardware, routing, sizes)
-        failed_index = write_operations(writer, router, (circuit.operations, waits), actions)
+        writer = create_writer(circuit, hardware, len(actions), sizes)
+        failed_index = write_operations(
+            writer, router, (circuit.operations, waits), (placement, actions)
+        )
         if failed_index >= 0:
             action = actions[failed_index]
-            source = writer.slots.locations[action["qubit"]]
+            source = get_qpu(writer.slots, int(writer.primary_qubits[action["qubit"]]))
             message = _describe_missing_route(hardware, source, action["qpu"])
             raise MissingRouteError(message, failed_index)
         state = writer.state[0]
@@ -107,7 +110,7 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
             break
         sizes = counts
 
-    groups = writer.slots.physical_qubits["group"][: writer.slots.counters[PHYSICAL_QUBIT_COUNT]]
+    groups = writer.slots.qubits["group"][: writer.slots.created_count[0]]
     errors = np.unique(hardware.qpu_table["protocol_error"])
     physical = dataclasses.replace(
         circuit,

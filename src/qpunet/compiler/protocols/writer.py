@@ -16,7 +16,7 @@ from qpunet.compiler.hardware import (
     RouteSearch,
     search_routes,
 )
-from qpunet.compiler.slots import SlotState, apply_action, create_slots, find_copy, get_qpu
+from qpunet.compiler.protocols.slots import Slots, allocate_slot, create_slots, free_slot, get_qpu
 from qpunet.kernels.jit import int64_kernel
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
@@ -56,6 +56,8 @@ class Writer(NamedTuple):
     """Output buffers, whose overflow is counted and dropped, and where each qubit is.
 
     Attributes:
+        primary_qubits: the physical qubit that holds each input qubit.
+        first_copies: the head of each input qubit's list of cat copies, or -1.
         loads: the pairs so far that hold a communication qubit of each QPU.
         channels: shape (qpu_count, 2): the rows of `channels1` and `channels2` that hold each QPU's
             protocol noise, or -1.
@@ -67,7 +69,9 @@ class Writer(NamedTuple):
     operations: Array
     route_offsets: Array
     route_qpus: Array
-    slots: SlotState
+    slots: Slots
+    primary_qubits: Array
+    first_copies: Array
     loads: Array
     channels: Array
     waits: Array
@@ -111,7 +115,7 @@ def _emit_wait(writer: Writer, qubit: int, duration_s: float, continues: bool) -
 
 @int64_kernel
 def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int]) -> None:
-    """Measure a qubit, and send the result to the qubit that it corrects."""
+    """Measure a qubit, free its slot, and send the result to the qubit that it corrects."""
     qubit, basis, duration, corrected_qubit, correction = fields
     state = writer.state[0]
     record = state.record_count
@@ -119,17 +123,18 @@ def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int])
     channel = writer.channels[get_qpu(writer.slots, qubit), 0]
     _emit_protocol(writer, (model.MEASURE, basis, duration, qubit, channel, record))
     _emit_protocol(writer, (model.FEEDBACK, correction, model.INSTANT, corrected_qubit, -1, record))
+    free_slot(writer.slots, qubit)
 
 
 @int64_kernel
 def _route_pair(writer: Writer, router: Router, source: int, target: int) -> bool:
     """Append the least congested shortest route with enough free communication qubits."""
-    state, slots = writer.state[0], writer.slots
+    state, groups = writer.state[0], writer.slots.groups
     is_direct = router.hop_count[source, target] == 1
     for end in (source, target):
         direct_demand = router.purification_rounds[source, target] + 1
         demand = direct_demand if is_direct else router.hop_end_slots[end]
-        if slots.held_counts[end] + demand > slots.comm_slots[end]:
+        if groups[2 * end + 1].available_count < demand:
             return False
     parents = router.search.parents
     if is_direct:
@@ -139,9 +144,7 @@ def _route_pair(writer: Writer, router: Router, source: int, target: int) -> boo
         for load in writer.loads:
             peak_load = max(peak_load, load)
         for qpu, load in enumerate(writer.loads):
-            has_slots = (
-                slots.held_counts[qpu] + 2 * router.hop_end_slots[qpu] <= slots.comm_slots[qpu]
-            )
+            has_slots = groups[2 * qpu + 1].available_count >= 2 * router.hop_end_slots[qpu]
             router.repeater_costs[qpu] = (
                 _CONGESTION_WEIGHT * load / peak_load if has_slots else np.inf
             )
@@ -160,44 +163,94 @@ def _route_pair(writer: Writer, router: Router, source: int, target: int) -> boo
 
 
 @int64_kernel
-def _write_action(writer: Writer, action: Row) -> None:
-    """Apply one action and write its protocol. Its pair, if any, is the one routed last."""
-    slots, kind, qubit = writer.slots, action.kind, action.qubit
-    source, half, target = apply_action(slots, kind, qubit, action.qpu, action.basis)
-    if kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
-        is_teleport = kind == routing_actions.TELEPORT
-        style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action.basis)
-        pair = writer.state[0].pair_count - 1
-        _emit_protocol(writer, (model.PAIR, style, model.INSTANT, half, target, pair))
-        code = basis | PAULI_X << 2
-        _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, source, half, -1))
-        _measure_and_correct(writer, (half, PAULI_Z, model.MEASUREMENT_TIME, target, PAULI_X))
-        if is_teleport:
-            # Both halves of the Bell measurement run at once.
-            _measure_and_correct(writer, (source, PAULI_X, model.INSTANT, target, PAULI_Z))
-    elif kind == routing_actions.PLACE and writer.has_waited[qubit]:
-        _emit_wait(writer, source, 0.0, False)
-        _emit_wait(writer, target, 0.0, True)
+def _write_pair_protocol(writer: Writer, action: Row) -> None:
+    """Cat-entangle or teleport over the pair that was routed last."""
+    slots, qubit = writer.slots, action.qubit
+    primary_qubit = int(writer.primary_qubits[qubit])
+    near = allocate_slot(slots, 2 * get_qpu(slots, primary_qubit) + 1)
+    far = allocate_slot(slots, 2 * action.qpu + 1)
+    is_teleport = action.kind == routing_actions.TELEPORT
+    style, basis = (TELEPORT_PAIR, PAULI_Z) if is_teleport else (CAT_PAIR, action.basis)
+    pair = writer.state[0].pair_count - 1
+    _emit_protocol(writer, (model.PAIR, style, model.INSTANT, near, far, pair))
+    code = basis | PAULI_X << 2
+    _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, primary_qubit, near, -1))
+    _measure_and_correct(writer, (near, PAULI_Z, model.MEASUREMENT_TIME, far, PAULI_X))
+    if is_teleport:
+        # Both halves of the Bell measurement run at once.
+        _measure_and_correct(writer, (primary_qubit, PAULI_X, model.INSTANT, far, PAULI_Z))
+        writer.primary_qubits[qubit] = far
+    else:
+        slots.qubits[far].basis, slots.qubits[far].next = basis, writer.first_copies[qubit]
+        writer.first_copies[qubit], slots.qubits[far].gate_count = far, 0
+
+
+@int64_kernel
+def _find_copy(writer: Writer, qubit: int, qpu: int) -> int:
+    copy = int(writer.first_copies[qubit])
+    while copy >= 0 and get_qpu(writer.slots, copy) != qpu:
+        copy = writer.slots.qubits[copy].next
+    return copy
+
+
+@int64_kernel
+def _unlink_copy(writer: Writer, qubit: int, copy: int) -> None:
+    if copy < 0:
+        raise ValueError("the routing closes or stores a cat copy that is not open")
+    qubits, previous = writer.slots.qubits, writer.first_copies[qubit]
+    if previous == copy:
+        writer.first_copies[qubit] = qubits[copy].next
+        return
+    while qubits[previous].next != copy:
+        previous = qubits[previous].next
+    qubits[previous].next = qubits[copy].next
+
+
+@int64_kernel
+def _write_local_action(writer: Writer, action: Row) -> None:
+    slots, kind, qubit, qpu = writer.slots, action.kind, action.qubit, action.qpu
+    primary_qubit = int(writer.primary_qubits[qubit])
+    if kind == routing_actions.RELEASE:
+        free_slot(slots, primary_qubit)
+    elif kind == routing_actions.PLACE:
+        writer.primary_qubits[qubit] = allocate_slot(slots, 2 * qpu)
+        if writer.has_waited[qubit]:
+            _emit_wait(writer, primary_qubit, 0.0, False)
+            _emit_wait(writer, writer.primary_qubits[qubit], 0.0, True)
     elif kind == routing_actions.CLOSE_COPY:
-        basis, primary_qubit = slots.physical_qubits[source].basis, slots.primary_qubits[qubit]
-        _measure_and_correct(
-            writer, (source, PAULI_X, model.MEASUREMENT_TIME, primary_qubit, basis)
-        )
+        copy = _find_copy(writer, qubit, qpu)
+        _unlink_copy(writer, qubit, copy)
+        basis = int(slots.qubits[copy].basis)
+        _measure_and_correct(writer, (copy, PAULI_X, model.MEASUREMENT_TIME, primary_qubit, basis))
     elif kind == routing_actions.PROMOTE_COPY:
-        basis = slots.physical_qubits[target].basis
+        copy = writer.primary_qubits[qubit] = _find_copy(writer, qubit, qpu)
+        _unlink_copy(writer, qubit, copy)
+        basis = int(slots.qubits[copy].basis)
         measured = _PARTNER_PAULIS[basis]
-        _measure_and_correct(writer, (source, measured, model.MEASUREMENT_TIME, target, PAULI_Z))
+        _measure_and_correct(
+            writer, (primary_qubit, measured, model.MEASUREMENT_TIME, copy, PAULI_Z)
+        )
         if basis != PAULI_Z:
             gate = _BASIS_CHANGES[basis]
-            _emit_protocol(writer, (model.GATE1, gate, model.ONE_QUBIT_GATE_TIME, target, -1, -1))
-    elif kind == routing_actions.STORE:
+            _emit_protocol(writer, (model.GATE1, gate, model.ONE_QUBIT_GATE_TIME, copy, -1, -1))
+    else:
+        source, target = _find_copy(writer, qubit, qpu), allocate_slot(slots, 2 * qpu)
+        if source < 0 and get_qpu(slots, primary_qubit) == qpu:
+            source, writer.primary_qubits[qubit] = primary_qubit, target
+        else:
+            _unlink_copy(writer, qubit, source)
+            slots.qubits[target].basis = slots.qubits[source].basis
+            slots.qubits[target].gate_count = slots.qubits[source].gate_count
+            slots.qubits[target].next = writer.first_copies[qubit]
+            writer.first_copies[qubit] = target
         _emit_protocol(writer, (model.TRANSFER, 0, model.TWO_QUBIT_GATE_TIME, source, target, -1))
+        free_slot(slots, source)
 
 
 @int64_kernel
 def _use_copy(writer: Writer, copy: int) -> int:
-    writer.slots.physical_qubits[copy].gate_count += 1
-    writer.state[0].packed_pair_count += writer.slots.physical_qubits[copy].gate_count == 2
+    writer.slots.qubits[copy].gate_count += 1
+    writer.state[0].packed_pair_count += writer.slots.qubits[copy].gate_count == 2
     return copy
 
 
@@ -207,24 +260,24 @@ def _locate_gate(writer: Writer, operation: Row) -> tuple[int, int, int]:
     slots, code = writer.slots, operation.code
     qubit_a, qubit_b = operation.a, operation.b
     primary_qubit_a, primary_qubit_b = (
-        int(slots.primary_qubits[qubit_a]),
-        int(slots.primary_qubits[qubit_b]),
+        int(writer.primary_qubits[qubit_a]),
+        int(writer.primary_qubits[qubit_b]),
     )
     if get_qpu(slots, primary_qubit_a) == get_qpu(slots, primary_qubit_b):
         return code, primary_qubit_a, primary_qubit_b
     writer.state[0].remote_gate_count += 1
-    copy_a = find_copy(slots, qubit_a, get_qpu(slots, primary_qubit_b))
+    copy_a = _find_copy(writer, qubit_a, get_qpu(slots, primary_qubit_b))
     if copy_a >= 0:
         return code & 12 | PAULI_Z, _use_copy(writer, copy_a), primary_qubit_b
-    copy_b = find_copy(slots, qubit_b, get_qpu(slots, primary_qubit_a))
+    copy_b = _find_copy(writer, qubit_b, get_qpu(slots, primary_qubit_a))
     if copy_b >= 0:
         return code & 3 | PAULI_Z << 2, primary_qubit_a, _use_copy(writer, copy_b)
-    copy_a = writer.slots.first_copies[qubit_a]
+    copy_a = writer.first_copies[qubit_a]
     while copy_a >= 0:
-        copy_b = find_copy(slots, qubit_b, get_qpu(slots, copy_a))
+        copy_b = _find_copy(writer, qubit_b, get_qpu(slots, copy_a))
         if copy_b >= 0:
             return PAULI_Z | PAULI_Z << 2, _use_copy(writer, copy_a), _use_copy(writer, copy_b)
-        copy_a = slots.physical_qubits[copy_a].next
+        copy_a = slots.qubits[copy_a].next
     raise ValueError("the routing leaves a two-qubit gate across QPUs")
 
 
@@ -232,10 +285,10 @@ def _locate_gate(writer: Writer, operation: Row) -> tuple[int, int, int]:
 def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> None:
     """Keep each copy of `qubit` equal to its primary qubit's basis Pauli through an input
     operation."""
-    kind, primary_qubit = operation.kind, int(writer.slots.primary_qubits[qubit])
-    copy = int(writer.slots.first_copies[qubit])
+    kind, primary_qubit = operation.kind, int(writer.primary_qubits[qubit])
+    copy = int(writer.first_copies[qubit])
     while copy >= 0:
-        row = writer.slots.physical_qubits[copy]
+        row = writer.slots.qubits[copy]
         basis = int(row.basis)
         if kind == model.GATE1:
             row.basis = CONJUGATED_PAULI[operation.code, basis]
@@ -257,20 +310,16 @@ def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> No
 def _write_operation(writer: Writer, operation: Row) -> None:
     kind, code = operation.kind, operation.code
     qubit_a, qubit_b = operation.a, operation.b
-    physical_code, a, b = (
-        code,
-        int(writer.slots.primary_qubits[qubit_a]) if qubit_a >= 0 else -1,
-        qubit_b,
-    )
+    physical_code, a, b = code, int(writer.primary_qubits[qubit_a]) if qubit_a >= 0 else -1, qubit_b
     if kind == model.GATE2:
         physical_code, a, b = _locate_gate(writer, operation)
     elif kind == model.NOISE2:
-        b = writer.slots.primary_qubits[qubit_b]
+        b = writer.primary_qubits[qubit_b]
     duration, flags = operation.duration, operation.flags
     _emit_fields(writer, (kind, physical_code, duration, flags, a, b, operation.argument))
-    if qubit_a >= 0 and writer.slots.first_copies[qubit_a] >= 0:
+    if qubit_a >= 0 and writer.first_copies[qubit_a] >= 0:
         _update_copies(writer, operation, qubit_a, code & 3)
-    if kind in (model.GATE2, model.NOISE2) and writer.slots.first_copies[qubit_b] >= 0:
+    if kind in (model.GATE2, model.NOISE2) and writer.first_copies[qubit_b] >= 0:
         _update_copies(writer, operation, qubit_b, code >> 2)
 
 
@@ -284,14 +333,12 @@ def _write_waits(writer: Writer, operations: Array, waits: Array, index: int, po
         elif wait.kind == model.DELAY or wait.stop == position:
             start = max(wait.start, position - 1) if wait.kind == model.DELAY else wait.start
             for rank, operation in enumerate(operations[start:position]):
-                _emit_wait(
-                    writer, writer.slots.primary_qubits[operation.a], wait.duration_s, rank > 0
-                )
+                _emit_wait(writer, writer.primary_qubits[operation.a], wait.duration_s, rank > 0)
                 writer.has_waited[operation.a] = True
-                copy = writer.slots.first_copies[operation.a]
+                copy = writer.first_copies[operation.a]
                 while copy >= 0:
                     _emit_wait(writer, copy, 0.0, True)
-                    copy = writer.slots.physical_qubits[copy].next
+                    copy = writer.slots.qubits[copy].next
         if wait.stop > position:
             break
         index += 1
@@ -303,10 +350,12 @@ def write_operations(
     writer: Writer,
     router: Router,
     source_arrays: tuple[Array, Array],
-    actions: Array,
+    routing: tuple[Array, Array],
 ) -> int:
     """Return the index of the first action that has no route, or -1."""
-    operations, waits = source_arrays
+    (operations, waits), (placement, actions) = source_arrays, routing
+    for qubit, qpu in enumerate(placement):
+        writer.primary_qubits[qubit] = allocate_slot(writer.slots, 2 * qpu)
     index = wait_index = 0
     for position in range(len(operations) + 1):
         if wait_index < len(waits) and waits[wait_index].start <= position:
@@ -314,10 +363,12 @@ def write_operations(
         while index < len(actions) and actions[index].position == position:
             action = actions[index]
             if action.kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
-                source = writer.slots.locations[action.qubit]
+                source = get_qpu(writer.slots, int(writer.primary_qubits[action.qubit]))
                 if not _route_pair(writer, router, source, action.qpu):
                     return index
-            _write_action(writer, action)
+                _write_pair_protocol(writer, action)
+            else:
+                _write_local_action(writer, action)
             index += 1
         if position < len(operations):
             _write_operation(writer, operations[position])
@@ -327,10 +378,7 @@ def write_operations(
 
 
 def create_writer(
-    circuit: Circuit,
-    hardware: Hardware,
-    routing: routing_actions.Routing,
-    sizes: tuple[int, int, int],
+    circuit: Circuit, hardware: Hardware, action_count: int, sizes: tuple[int, int, int]
 ) -> Writer:
     state = np.zeros(1, _STATE)
     state["record_count"] = circuit.record_count
@@ -338,12 +386,15 @@ def create_writer(
     rows = np.searchsorted(np.unique(errors), errors)
     channels = np.add.outer(rows, [len(circuit.channels1), len(circuit.channels2)])
     channels[errors == 0] = -1
+    max_qubit_count = circuit.qubit_count + 2 * action_count
     return Writer(
         state,
         np.empty(sizes[0], model.OPERATION),
-        np.zeros(len(routing.actions) + 1, np.int64),
+        np.zeros(action_count + 1, np.int64),
         np.empty(sizes[1], np.int32),
-        create_slots(hardware.data_qubits, hardware.comm_qubits, routing.placement),
+        create_slots(hardware.data_qubits, hardware.comm_qubits, max_qubit_count),
+        np.empty(circuit.qubit_count, np.int32),
+        np.full(circuit.qubit_count, -1, np.int32),
         np.zeros(hardware.qpu_count),
         channels,
         np.empty(sizes[2], QUBIT_WAIT),

@@ -11,7 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.pools import Pools
+from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest
 from qpunet.engine.streams import draw_words, to_coarse_exponential

@@ -14,7 +14,7 @@ from qpunet.compiler.routes import Routes, order_routes
 from qpunet.compiler.schedule.clocks import INPUT, Schedule, assign_clocks
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests
-from qpunet.compiler.schedule.pools import Pools, lock_comm_qubits, size_pools
+from qpunet.compiler.schedule.slots import Pools, lock_comm_qubits, size_pools
 from qpunet.compiler.schedule.tasks import (
     PICOSECONDS,
     TaskGraph,
@@ -58,14 +58,11 @@ def _schedule_tasks(
 
 
 def schedule_circuit(
-    distributed: DistributedCircuit,
-    hardware: Hardware,
-    early_copies: bool,
-    cache_directory: Path | None = None,
+    distributed: DistributedCircuit, hardware: Hardware, cache_directory: Path | None = None
 ) -> tuple[TaskGraph, Pools, Schedule]:
     """Return a deadlock-free schedule of a circuit from `write_protocols`."""
     routes = order_routes(distributed, np.arange(len(distributed.route_offsets) - 1), hardware)
-    graph = find_tasks(distributed, hardware, early_copies)
+    graph = find_tasks(distributed, hardware)
     pools = size_pools(distributed, graph.tasks, routes, hardware)
     lock_offsets = np.append(0, np.cumsum(pools.sizes[0]))
     locks = lock_comm_qubits(

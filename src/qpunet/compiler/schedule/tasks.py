@@ -86,7 +86,6 @@ class _TaskBuilder(NamedTuple):
     Attributes:
         tick_groups: by QPU, the group that it waits for at a `TICK`, or -1.
         tick_barriers: the latest barrier of each such group, and a last entry of -1.
-        early_copies: see `ScheduleOptions`.
     """
 
     counts: Array
@@ -95,7 +94,6 @@ class _TaskBuilder(NamedTuple):
     qubit_qpus: Array
     tick_groups: Array
     tick_barriers: Array
-    early_copies: bool
 
 
 def get_operation_times(hardware: Hardware) -> Array:
@@ -298,7 +296,7 @@ def _group_operations(
         row.is_two_qubit |= operation.kind == model.GATE2
         graph.operation_tasks[index], graph.operation_offsets[index] = task, row.durations[side]
         awaits_gate = (operation.kind == model.PAIR and operation.code == CAT_PAIR) or (
-            operation.kind == model.TRANSFER and first.awaits_gate and not builder.early_copies
+            operation.kind == model.TRANSFER and first.awaits_gate
         )
         for operand, qubit in enumerate((first, second)):
             dependency = graph.dependencies[builder.counts[0].dependencies]
@@ -336,9 +334,7 @@ def add_dependencies(graph: TaskGraph, dependencies: Array) -> TaskGraph:
     return graph._replace(dependencies=dependencies.take(order), dependency_offsets=offsets)
 
 
-def find_tasks(
-    distributed: DistributedCircuit, hardware: Hardware, early_copies: bool
-) -> TaskGraph:
+def find_tasks(distributed: DistributedCircuit, hardware: Hardware) -> TaskGraph:
     """Return the tasks of a circuit from `write_protocols`. `add_dependencies` completes them."""
     operations, waits, qpu_count = (
         distributed.circuit.operations,
@@ -366,7 +362,6 @@ def find_tasks(
         distributed.qubit_qpus,
         np.full(qpu_count, tick_groups),
         np.full(qpu_count + 1, -1),
-        early_copies,
     )
     _group_operations(builder, operations, compute_durations(distributed, hardware), waits)
     tasks = graph.tasks[: builder.counts[0]["tasks"]]

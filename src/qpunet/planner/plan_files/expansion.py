@@ -22,7 +22,6 @@ from qpunet.compiler.routing_actions import (
     STORE,
     TELEPORT,
 )
-from qpunet.compiler.slots import NO_QPU, NO_QUBIT, apply_action, create_slots
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.interactions import (
     NO_PIN,
@@ -33,6 +32,7 @@ from qpunet.planner.interactions import (
 )
 from qpunet.planner.plan_files.repetition import find_cycle, find_period, repeat_entries
 from qpunet.planner.plan_files.schema import ACTION_KINDS, Action, GateEntry, PlanFile
+from qpunet.planner.routing.slots import NO_QPU, apply_action, create_slots
 from qpunet.spec.validation import format_value
 
 
@@ -78,7 +78,7 @@ class _Expander:
         self.labels: list[int] = circuit.qubit_labels.tolist()
         self.qubits_by_label = {label: qubit for qubit, label in enumerate(self.labels)}
         self.capacities = {"data": hardware.data_qubits, "comm": hardware.comm_qubits}
-        self.state = create_slots(hardware.data_qubits, hardware.comm_qubits, placement)
+        self.state = create_slots(hardware.data_qubits, placement)
         self.actions: list[tuple[int, int, int, int, int]] = []
         self.sources: list[str] = []
         self.entry_name = ""
@@ -163,7 +163,7 @@ class _Expander:
             ),
             (kind == STORE and slot != "comm", f"is in no comm slot of QPU {qpu}"),
             (kind == RELEASE and qpu != location, f"is on QPU {location}, not on QPU {qpu}"),
-            (kind == RELEASE and self.state.list_copies(qubit), "has an open copy"),
+            (kind == RELEASE and self.state.copy_counts[qubit], "has an open copy"),
             (kind == RELEASE and not is_idle, "has another operation before its next reset"),
         )
         return next((problem for applies, problem in problems if applies), None)
@@ -236,7 +236,7 @@ class _Expander:
         if index is not None:
             self._add_explicit_actions("after", self.plan_file.gates[index].after, range(0))
         for pin, qubit in zip(pins, qubits, strict=True):
-            if self.interactions.relations[pin] < SAME_SEGMENT:
+            if self.state.copy_counts[qubit] and self.interactions.relations[pin] < SAME_SEGMENT:
                 self._close_copies(qubit)
 
     def _close_copies(self, qubit: int) -> None:
@@ -247,7 +247,7 @@ class _Expander:
         """Close every copy. The resets before the next gate then move qubits without pairs."""
         self.is_restarting = True
         self.return_qpus.clear()
-        for qubit in np.flatnonzero(self.state.first_copies != NO_QUBIT).tolist():
+        for qubit in np.flatnonzero(self.state.copy_counts).tolist():
             self._close_copies(qubit)
 
     def _finish_restart(self, gate: int) -> None:

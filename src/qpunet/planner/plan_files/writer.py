@@ -22,7 +22,6 @@ from qpunet.compiler.routing_actions import (
     Routing,
 )
 from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.slots import apply_action, create_slots
 from qpunet.errors import QpunetError
 from qpunet.planner.interactions import NO_PIN, extract_interactions
 from qpunet.planner.plan_files.expansion import iterate_events
@@ -36,6 +35,7 @@ from qpunet.planner.plan_files.schema import (
     ResetEntry,
     format_plan_file,
 )
+from qpunet.planner.routing.slots import apply_action, create_slots
 
 _ACTION_NAMES = {kind: name for name, kind in ACTION_KINDS.items()} | {PROMOTE_COPY: "move"}
 
@@ -51,9 +51,8 @@ class _PlanFileWriter:
 
     def __init__(self, circuit: Circuit, routing: Routing) -> None:
         self.labels: list[int] = circuit.qubit_labels.tolist()
-        # No QPU needs more slots than it has qubits and actions, plus one to send a qubit.
-        capacities = np.bincount(np.append(routing.placement, routing.actions["qpu"])) + 1
-        self.state = create_slots(capacities, capacities, routing.placement)
+        qpu_count = np.append(routing.placement, routing.actions["qpu"]).max(initial=0) + 1
+        self.state = create_slots(np.zeros(qpu_count), routing.placement)
         self.gates: list[GateEntry] = []
         self.resets: list[ResetEntry] = []
         self.last_entries: dict[tuple[int, int], GateEntry] = {}

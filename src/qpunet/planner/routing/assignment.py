@@ -13,7 +13,7 @@ from qpunet.planner.interactions import (
 )
 
 
-class GateAssignment(NamedTuple):
+class Assignment(NamedTuple):
     """The router's input. It follows the assignment wherever the slot limits allow.
 
     Attributes:

@@ -15,7 +15,11 @@ from qpunet.compiler.routing_actions import (
     STORE,
     TELEPORT,
 )
-from qpunet.compiler.slots import (
+from qpunet.kernels.jit import int64_kernel
+from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
+from qpunet.planner.network import PlanningNetwork
+from qpunet.planner.routing.assignment import Assignment
+from qpunet.planner.routing.slots import (
     COPY,
     HELD,
     NO_QPU,
@@ -25,10 +29,6 @@ from qpunet.compiler.slots import (
     SlotState,
     apply_action,
 )
-from qpunet.kernels.jit import int64_kernel
-from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
-from qpunet.planner.network import PlanningNetwork
-from qpunet.planner.routing.assignment import GateAssignment
 
 MAX_CHAIN_LENGTH = 6
 """The most primary qubits that move to make room for one of them."""
@@ -53,7 +53,7 @@ class Lookahead(NamedTuple):
 @int64_kernel
 def close_any_copy(slots: SlotState, qpu: int, content: int) -> bool:
     """Close one copy on `qpu` whose slot content is `content`. Return whether there was one."""
-    if slots.copy_counts[qpu]:
+    if slots.qpu_copy_counts[qpu]:
         for qubit in range(len(slots.locations)):
             if slots.contents[qpu, qubit] == content:
                 apply_action(slots, CLOSE_COPY, qubit, qpu, 0)
@@ -94,7 +94,7 @@ def relocate_at_reset(
         costs = network.pair_costs[target]
         for qpu in range(len(costs)):
             has_free_slot = slots.free_counts[qpu] > 0 or (
-                slots.copy_counts[qpu] > slots.held_counts[qpu]
+                slots.qpu_copy_counts[qpu] > slots.held_counts[qpu]
             )
             if has_free_slot and (best == NO_QPU or costs[qpu] < costs[best]):
                 best = qpu
@@ -267,7 +267,7 @@ def move_primary_qubit(
 
 
 @int64_kernel
-def count_resident_pins(interactions: Interactions, assignment: GateAssignment, pin: int) -> int:
+def count_resident_pins(interactions: Interactions, assignment: Assignment, pin: int) -> int:
     """Return for how many pins, from `pin` and at most 8, the primary qubit should stay on one
     QPU."""
     qpu = assignment.primary_qubits[pin]

@@ -10,22 +10,11 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY, STORE, Routing
-from qpunet.compiler.slots import (
-    ACTION_COUNT,
-    COPY,
-    NO_QPU,
-    NO_QUBIT,
-    POSITION,
-    SlotState,
-    apply_action,
-    create_slots,
-)
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import int64_kernel
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
 from qpunet.planner.network import PlanningNetwork
-from qpunet.planner.routing.assignment import GateAssignment
-from qpunet.planner.routing.layer_moves import LayerMoves, list_layer_moves, move_in_waves
+from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.moves import (
     MAX_CHAIN_LENGTH,
     Lookahead,
@@ -34,6 +23,15 @@ from qpunet.planner.routing.moves import (
     relocate_at_reset,
     reserve_comm_slot,
     teleport_primary_qubit,
+)
+from qpunet.planner.routing.slots import (
+    ACTION_COUNT,
+    COPY,
+    NO_QPU,
+    POSITION,
+    SlotState,
+    apply_action,
+    create_slots,
 )
 
 _NEVER = np.iinfo(np.int32).max
@@ -57,14 +55,14 @@ class RoutingPolicy(NamedTuple):
 
 class _Inputs(NamedTuple):
     interactions: Interactions
-    assignment: GateAssignment
+    assignment: Assignment
     network: PlanningNetwork
     policy: RoutingPolicy
 
 
 def route_assignment(
     interactions: Interactions,
-    assignment: GateAssignment,
+    assignment: Assignment,
     network: PlanningNetwork,
     policy: RoutingPolicy,
 ) -> Routing:
@@ -78,14 +76,11 @@ def route_assignment(
     )
     reset_pins = last_pins[np.argsort(interactions.reset_positions[last_pins])]
     inputs = _Inputs(interactions, assignment, network, policy)
-    moves = list_layer_moves(interactions, assignment, len(network.data_slots))
     action_capacity = len(interactions.qubits)
     while True:
-        slots = create_slots(
-            network.data_slots, network.comm_slots, assignment.placement, action_capacity
-        )
+        slots = create_slots(network.data_slots, assignment.placement, action_capacity)
         lookahead = _create_lookahead(interactions, assignment)
-        gate = _route_gates(inputs, slots, lookahead, reset_pins, moves)
+        gate = _route_gates(inputs, slots, lookahead, reset_pins)
         if gate != _NO_GATE:
             qpus = slots.locations[interactions.qubits[2 * gate : 2 * gate + 2]]
             raise RefusalError(_describe_failure(network, *sorted(qpus.tolist())))
@@ -95,7 +90,7 @@ def route_assignment(
         action_capacity = action_count
 
 
-def _create_lookahead(interactions: Interactions, assignment: GateAssignment) -> Lookahead:
+def _create_lookahead(interactions: Interactions, assignment: Assignment) -> Lookahead:
     return Lookahead(
         next_pins=interactions.first_pins.copy(),
         next_qpus=np.append(assignment.primary_qubits, NO_QPU).astype(np.int32)[
@@ -121,7 +116,7 @@ def _describe_failure(network: PlanningNetwork, first: int, second: int) -> str:
 
 
 @int64_kernel
-def _set_next_pin(lookahead: Lookahead, assignment: GateAssignment, qubit: int, pin: int) -> None:
+def _set_next_pin(lookahead: Lookahead, assignment: Assignment, qubit: int, pin: int) -> None:
     lookahead.next_pins[qubit] = pin
     lookahead.next_qpus[qubit] = NO_QPU if pin == NO_PIN else assignment.primary_qubits[pin]
 
@@ -225,9 +220,7 @@ def _end_segment(
 
 
 @int64_kernel
-def _route_gates(
-    inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_pins: Array, moves: LayerMoves
-) -> int:
+def _route_gates(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_pins: Array) -> int:
     """Append every action. Return the first gate that cannot run, or `_NO_GATE`.
 
     `reset_pins` are the pins that a reset and then another pin follow, in the order of the resets.
@@ -247,7 +240,6 @@ def _route_gates(
             _set_next_pin(lookahead, assignment, qubit, interactions.next_pins[pin])
             relocate_at_reset(slots, lookahead, network, qubit)
         slots.counters[POSITION] = position
-        move_in_waves(slots, lookahead, network, moves, gate)
         if not _make_local(inputs, slots, lookahead, gate):
             return gate
         slots.counters[POSITION] = position + 1
@@ -255,7 +247,7 @@ def _route_gates(
             qubit, relation = interactions.qubits[pin], interactions.relations[pin]
             next_pin = NO_PIN if relation == UNRELATED else interactions.next_pins[pin]
             _set_next_pin(lookahead, assignment, qubit, next_pin)
-            if relation < policy.sharing and slots.first_copies[qubit] != NO_QUBIT:
+            if relation < policy.sharing and slots.copy_counts[qubit]:
                 _end_segment(slots, lookahead, network, qubit)
             lookahead.release_positions[qubit] = interactions.release_positions[pin]
     return _NO_GATE

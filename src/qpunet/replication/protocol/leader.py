@@ -20,7 +20,7 @@ from qpunet.replication.protocol.messages import (
     ReplicaReport,
     is_majority,
 )
-from qpunet.replication.protocol.proposals import EntryProposal, ProposalQueue
+from qpunet.replication.protocol.proposals import Proposal, ProposalQueue
 from qpunet.replication.protocol.replicator import Replicator
 from qpunet.replication.protocol.term import Term
 
@@ -61,7 +61,7 @@ class Leader:
         self._writer = writer
         self._admissions = dict.fromkeys(initial_incarnations, term.position)
         self._queue = ProposalQueue(self._runner)
-        self._groups: dict[int, list[EntryProposal]] = {}
+        self._groups: dict[int, list[Proposal]] = {}
         self._confirmed_round = 0
         self.replicator.update_links(reports)
 

@@ -13,7 +13,7 @@ _MAX_QUEUE_TIME_S = 5.0
 
 
 @dataclass(slots=True)
-class EntryProposal:
+class Proposal:
     """An entry, decoded from `entry_json`. `response` stays None if the leadership ends first."""
 
     entry: Entry
@@ -39,17 +39,17 @@ class ProposalQueue:
 
     def __init__(self, runner: ProcedureRunner) -> None:
         self._runner = runner
-        self.proposals: deque[EntryProposal] = deque()
+        self.proposals: deque[Proposal] = deque()
         self._urgent_count = 0
         self._changed = Signal()
 
-    def add_entry(self, entry: Entry, entry_json: bytes) -> EntryProposal:
+    def add_entry(self, entry: Entry, entry_json: bytes) -> Proposal:
         """Queue `entry`, or raise `UnavailableError` if the queue has stalled."""
         now = self._runner.now
         if self.proposals and now - self.proposals[0].time > _MAX_QUEUE_TIME_S:
             # Callers retry, so the queue would otherwise grow for as long as the disks stall.
             raise UnavailableError("the hosts' disks are full or too slow")
-        proposal = EntryProposal(entry, entry_json, now)
+        proposal = Proposal(entry, entry_json, now)
         self.proposals.append(proposal)
         self._urgent_count += proposal.is_urgent
         if self._urgent_count or len(self.proposals) == 1:
@@ -62,7 +62,7 @@ class ProposalQueue:
         if (timeout := batch_deadline - self._runner.now) > 0:
             await self._runner.wait_until(self._changed, lambda: self._urgent_count, timeout)
 
-    def take_group(self) -> list[EntryProposal]:
+    def take_group(self) -> list[Proposal]:
         """Remove and return the oldest proposals, up to about `_GROUP_BYTES`."""
         group = []
         size = 0
