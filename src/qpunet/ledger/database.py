@@ -21,7 +21,7 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Each format only adds to the previous one, but an earlier release would misread it."""
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
