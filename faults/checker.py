@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from faults.estimate_checker import can_follow, check_estimate
-from faults.expected_results import ExpectedResults, get_variant
+from faults.expected_results import ExpectedResults, SearchLimitError, get_variant
 from faults.history import Call, Event, Note
 
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
@@ -147,6 +147,7 @@ class _ConfigurationChecker:
         self.views: list[View] = []
         self._expected_results = expected_results
         self._cancellations = cancellations
+        self._listed_batches: dict[int, frozenset[int]] = {}
 
     def add_batches(self, call: Call) -> None:
         expected = dict(enumerate(self._expected_results.batches or ()))
@@ -157,7 +158,9 @@ class _ConfigurationChecker:
             batch = expected.get(index)
             if not batch or (digest, shot_count) != (batch.digest, batch.counts["committed_shots"]):
                 self._fail("wrong_digest", call, f"batch {index} has digest {digest}")
-        self._add_view(View(call, sum(row[1] for row in call.reply), batches=indices))
+        self._add_view(view := View(call, sum(row[1] for row in call.reply), batches=indices))
+        if indices <= expected.keys():
+            self._listed_batches[view.shot_count] = indices
 
     def add_samples(self, call: Call) -> None:
         if [call.reply] != [
@@ -168,16 +171,12 @@ class _ConfigurationChecker:
     def add_result(self, call: Call, result: Mapping[str, Any]) -> None:
         counts = result["counts"]
         shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
-        batches = self._expected_results.find_batches(result["outcome_digest"], shot_count)
-        if batches is None:
-            self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
-        else:
-            expected = self._expected_results.sum_counts(batches)
-            if counts != (expected if self._expected_results.is_recomputed else counts | expected):
-                self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
-            fidelity = self._expected_results.compute_mean_fidelity(batches)
-            if fidelity and not math.isclose(result["mean_pair_fidelity"], fidelity, rel_tol=1e-12):
-                self._fail("wrong_count", call, f"{result} lacks mean_pair_fidelity {fidelity}")
+        try:
+            batches = self._check_digest(call, result, shot_count)
+        except SearchLimitError:
+            batches = None
+            if not self._expected_results.has_subset(shot_count, error_count):
+                self._fail("wrong_count", call, f"no set of batches has the counts of {result}")
         if (result["min_pair_fidelity"] or 1.0) < self._expected_results.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
         self._add_view(View(call, shot_count, error_count, result["state"], batches, result))
@@ -191,6 +190,24 @@ class _ConfigurationChecker:
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
         self._check_state(view, progress["reason"])
+
+    def _check_digest(
+        self, call: Call, result: Mapping[str, Any], shot_count: int
+    ) -> frozenset[int] | None:
+        """Return the batches that the digest of `result` covers, and check their counts."""
+        expected_results, counts = self._expected_results, result["counts"]
+        listed = self._listed_batches.get(shot_count)
+        batches = expected_results.find_batches(result["outcome_digest"], shot_count, listed)
+        if batches is None:
+            self._fail("wrong_digest", call, f"no set of batches has the digest of {result}")
+            return None
+        expected = expected_results.sum_counts(batches)
+        if counts != (expected if expected_results.is_recomputed else counts | expected):
+            self._fail("wrong_count", call, f"counts are {counts}, expected {expected}")
+        fidelity = expected_results.compute_mean_fidelity(batches)
+        if fidelity and not math.isclose(result["mean_pair_fidelity"], fidelity, rel_tol=1e-12):
+            self._fail("wrong_count", call, f"{result} lacks mean_pair_fidelity {fidelity}")
+        return batches
 
     def _fail(self, rule: str, call: Call, message: str) -> None:
         self.violations.append(_report(rule, call, message))

@@ -101,6 +101,10 @@ def build_submission(key: str, names: Iterable[str]) -> dict[str, Any]:
     }
 
 
+class SearchLimitError(Exception):
+    """The search for the batches of an `outcome_digest` ended without a verdict."""
+
+
 class ExpectedBatch(msgspec.Struct, frozen=True):
     """One batch's digest, and its share of each of the figures that `extract_counts` returns.
 
@@ -137,13 +141,30 @@ class ExpectedResults(msgspec.Struct, dict=True):
     estimates: list[dict[str, Any]] = []
     is_estimated: bool = False
 
-    def find_batches(self, outcome_digest: str | None, shot_count: int) -> frozenset[int] | None:
-        """Return the indices of the batches that `outcome_digest` covers, or None if none match."""
+    def find_batches(
+        self, outcome_digest: str | None, shot_count: int, listed: frozenset[int] | None = None
+    ) -> frozenset[int] | None:
+        """Return the indices of the batches that `outcome_digest` covers, or None if none match.
+
+        Args:
+            listed: the batches that the cluster listed at the same `shot_count`. Committed batches
+                only accumulate, so no other set can be right.
+
+        Raises:
+            SearchLimitError: there are too many sets to try, and none is `listed`.
+        """
         if outcome_digest is None or not self.batches:
             return None if outcome_digest else frozenset()
         digests = [batch.digest for batch in self.batches]
         size = -(-shot_count // self.batches[0].counts["committed_shots"])
-        for indices in itertools.islice(_iterate_subsets(len(digests), size), _MAX_CANDIDATE_COUNT):
+        subsets = itertools.chain(
+            [sorted(listed)] if listed else [], _iterate_subsets(len(digests), size)
+        )
+        for candidate_index, indices in enumerate(subsets):
+            if candidate_index == _MAX_CANDIDATE_COUNT:
+                if listed:
+                    break
+                raise SearchLimitError
             if combine_digests([digests[index] for index in indices]) == outcome_digest:
                 return frozenset(indices)
         return None

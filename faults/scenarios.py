@@ -16,6 +16,7 @@ from faults.delayed_duplicates import delay_changes_on_every_host
 from faults.deployment import Deployment, Host
 from faults.etcd_outages import install_etcd_wrapper
 from faults.expected_results import CONFIGURATION_NAMES, build_submission
+from faults.forced_requests import send_forced_requests
 from faults.injector import DISK_DAMAGES, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
 from faults.relay_scenario import disturb_relay_groups
@@ -43,6 +44,7 @@ _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)
 def run_without_faults(run: Run) -> None:
     """Shows that the expected results, computed without a cluster, equal a cluster's."""
     time.sleep(run.duration_s)
+    send_forced_requests(run)
 
 
 def inject_random_faults(run: Run) -> None:

@@ -27,7 +27,7 @@ _REQUEST_TIMEOUT_S = 2.0
 _REQUEST_INTERVAL_S = 0.15
 _CANCEL_PROBABILITY = 0.15
 _ESTIMATE_PROBABILITY = 0.3
-_ACCOUNT_STEPS = (
+ACCOUNT_STEPS = (
     ("add_user", 0),
     ("revoke_user", 0),
     ("add_user", 1),
@@ -217,7 +217,7 @@ class Workload:
         """Give a user two tokens in turn, and try the latest on every host after each step."""
         name = f"user-{generator.getrandbits(32):08x}"
         router, latest_index = random.Random(name), 0
-        for operation, token_index in _ACCOUNT_STEPS:
+        for operation, token_index in ACCOUNT_STEPS:
             if not self._write_account(session, operation, name, router, token_index):
                 return
             latest_index = max(latest_index, token_index)

@@ -1,6 +1,5 @@
 """Defects that the checker must find. They replace functions inside the cluster's processes."""
 
-import itertools
 import sys
 import time
 from collections.abc import Callable
@@ -33,14 +32,15 @@ def _plant_double_count() -> None:
 
 
 def _plant_lost_acknowledgement() -> None:
-    """The first sweep that a host receives is acknowledged but never appended."""
+    """The first sweep that a host receives from each user is acknowledged but never appended."""
     from qpunet.ledger.entries import Outcome, SubmitSweep
     from qpunet.replication.host import LedgerHost
 
-    sweep_numbers = itertools.count()
+    owners: set[str] = set()
 
     async def append(original: Any, host: Any, entry: Any, *args: Any, **kwargs: Any) -> Any:
-        if isinstance(entry, SubmitSweep) and next(sweep_numbers) == 0:
+        if isinstance(entry, SubmitSweep) and entry.owner not in owners:
+            owners.add(entry.owner)
             return Outcome("applied")
         return await original(host, entry, *args, **kwargs)
 

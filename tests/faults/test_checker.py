@@ -226,3 +226,30 @@ def test_checks_the_mean_pair_fidelity():
         ]
         violations = check_history(events, {"plain": ExpectedResults(batches)})
         assert [violation.rule for violation in violations] == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("is_listed", "digest_offset", "error_offset", "rules"),
+    [
+        (False, 0, 0, set()),
+        (False, 0, 1, {"wrong_count"}),
+        (True, 0, 0, set()),
+        (True, 0, 2, {"wrong_count"}),
+        (True, 1, 0, {"wrong_digest"}),
+    ],
+)
+def test_batches_far_from_a_prefix_are_no_violation(
+    monkeypatch, is_listed, digest_offset, error_offset, rules
+):
+    monkeypatch.setattr("faults.expected_results._MAX_CANDIDATE_COUNT", 1000)
+    batches = [ExpectedBatch(str(i), {"committed_shots": 10, "errors": 2 * i}) for i in range(62)]
+    indices = range(0, 55, 2)
+    row = {
+        "outcome_digest": combine_digests(str(index + digest_offset) for index in indices),
+        "counts": {"committed_shots": 10 * len(indices), "errors": 2 * sum(indices) + error_offset},
+    }
+    events = [create_submission(), create_results(1, [], row=row)]
+    if is_listed:
+        events.append(create_batch_list(2, *((index, 10, str(index)) for index in indices)))
+    violations = check_history(events, {"plain": ExpectedResults(batches)})
+    assert {violation.rule for violation in violations} == rules

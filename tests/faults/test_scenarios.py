@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.history import History, read_history
+from faults.history import Call, History, read_history
 from faults.network import NETWORK_REQUIREMENTS, is_network_available
 from faults.runner import HISTORY_FILE_NAME, build_preload_environment, build_report, run_scenario
 from faults.scenario_steps import DIRECTIONS
@@ -60,9 +60,10 @@ def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, ex
 )
 def test_checker_finds_planted_defect(tmp_path, expected_results_by_name, defect, rule):
     events = run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path, defect)
-    assert rule in {
-        violation.rule for violation in build_report(events, expected_results_by_name).violations
-    }
+    forced_calls = [e for e in events if isinstance(e, Call) and e.client == "forced"]
+    for history in (events, forced_calls):
+        violations = build_report(history, expected_results_by_name).violations
+        assert rule in {violation.rule for violation in violations}
 
 
 @pytest.mark.parametrize(

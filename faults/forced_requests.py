@@ -1,0 +1,50 @@
+"""A fixed sequence of requests in which each defect of the `healthy` scenario must show.
+
+The workload's requests interleave freely, so a short run of them alone can miss any defect.
+"""
+
+from faults.checker import FINAL_STATES
+from faults.history import Call
+from faults.scenario_steps import Run
+from faults.session import Session, open_http_client
+from faults.workload import ACCOUNT_STEPS, LIVENESS_TIMEOUT_S, wait_until
+
+_NAME = "forced"
+_SWEEP_KEY = f"{_NAME}:{_NAME}"
+"""No other sweep has this variant, so none of its batches is reused."""
+
+
+def send_forced_requests(run: Run) -> None:
+    """Read a sweep of 12 batches before and after it runs, and repeat an old revocation.
+
+    The cluster has one host. No other client reads this sweep or submits as the administrator.
+    """
+    [host] = run.deployment.hosts
+    with open_http_client(run.deployment.settings, LIVENESS_TIMEOUT_S) as http:
+        session = Session(_NAME, http, run.history, sends_position=False)
+
+        def send_request(
+            operation: str, key: str, sweep_id: str = "", argument: object = None
+        ) -> Call:
+            while (
+                call := session.call(host.endpoint, operation, key, sweep_id, argument)
+            ).is_retryable:
+                run.deployment.wait_until_ready()
+            return call
+
+        def has_sweep_ended() -> bool:
+            call = send_request("progress", _SWEEP_KEY, sweep_id)
+            return not call.is_successful or call.reply[0]["state"] in FINAL_STATES
+
+        host.machine.run_command("drain")
+        sweep_id = send_request("submit", _SWEEP_KEY, argument=["gate"]).reply
+        send_request("results", _SWEEP_KEY, sweep_id)
+        host.machine.run_command("drain", "--undo")
+        wait_until(has_sweep_ended, f"{_SWEEP_KEY} does not end")
+        send_request("results", _SWEEP_KEY, sweep_id)
+
+        latest_index = 0
+        for operation, token_index in ACCOUNT_STEPS:
+            send_request(operation, _NAME, argument=token_index)
+            latest_index = max(latest_index, token_index)
+            send_request("authenticate", _NAME, argument=latest_index)
