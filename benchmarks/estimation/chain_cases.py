@@ -58,7 +58,7 @@ def draw_logical_operator(code, generator):
 
 def hide_code(generate_text, noise):
     """Return the texts of `draw_chain_case` for a code beside a long repetition code."""
-    # The repetition code's own rate is usually negligible, so only the first text has its noise.
+    # The repetition code's own rate is negligible, so only the first text has its noise.
     parts = [build_repetition_codes((21, value))[0] + "\n" for value in (0.01, 1e-30)]
     hidden = generate_text(noise)
     return parts[0] + hidden, parts[1] + generate_text(0), parts[1] + hidden
@@ -132,13 +132,12 @@ PAIR_CODES = {
 
 
 def draw_pair_case(seed, index):
-    """Return a name, and Stim text with all noise, the hidden code's and the other code's."""
+    """Return a name, and Stim text with all noise and with only that of the hidden code."""
     name, generator = list(PAIR_CODES)[index % len(PAIR_CODES)], random.Random(f"{seed} {index}")
     (code, generate), rounds = PAIR_CODES[name], generator.randint(1, 3)
     noise = float(f"{10 ** generator.uniform(-7, -5.5):.3g}")
     text, _, hidden_text = hide_code(lambda value: generate(code, rounds, value), noise)
-    visible_text = hide_code(lambda value: generate(code, rounds, value), 0)[0]
-    return f"{name}, {rounds} rounds, #{index}", text, hidden_text, visible_text
+    return f"{name}, {rounds} rounds, #{index}", text, hidden_text
 
 
 SMALL_CODES = {

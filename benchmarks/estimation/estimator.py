@@ -34,7 +34,6 @@ from benchmarks.estimation.exact_rates import (
     enumerate_error_rate,
     enumerate_pair_rate,
     sample_stratified_rate,
-    sample_uniform_rate,
 )
 from qpunet import Sweep
 from qpunet.arrays import map_arrays
@@ -123,7 +122,7 @@ def run_job(options, index):
             name, text = draw_enumerable_case(options.seed, index)
             compiled, row["exact_rate"] = compile_text(text, cases.UNCUT), None
         elif options.suite == "pairs":
-            name, text, hidden_text, visible_text = draw_pair_case(options.seed, index)
+            name, text, hidden_text = draw_pair_case(options.seed, index)
             compiled = compile_text(text, cases.UNCUT)
         elif options.suite == "chains":
             name, text, *texts = draw_chain_case(options.seed, index)
@@ -142,9 +141,7 @@ def run_job(options, index):
             )
         if options.suite == "pairs":
             decoder_model = map_arrays(directory / "decoder.bin")
-            rate, error = sample_uniform_rate(visible_text, decoder_model)
-            row["exact_rate"] = rate + enumerate_pair_rate(hidden_text, decoder_model)
-            row["relative_error"] = error / row["exact_rate"]
+            row["exact_rate"] = enumerate_pair_rate(hidden_text, decoder_model)
         if options.suite == "chains" and row.get("confidence_interval"):
             row["exact_rate"], row["relative_error"] = sample_stratified_rate(
                 texts, map_arrays(directory / "decoder.bin"), seconds=options.seconds

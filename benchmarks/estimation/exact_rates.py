@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 import stim
-from scipy.stats import binom, poisson
+from scipy.stats import poisson
 
 from qpunet.decoding.decoders import load_decoder
 
@@ -120,17 +120,6 @@ def enumerate_pair_rate(text, decoder_model):
         pairs = rows[:index] ^ rows[index]
         rate += odds[index] * (odds[:index] @ (predict(pairs[:, :-1].copy())[:, 0] != pairs[:, -1]))
     return rate * np.prod(1 - values)
-
-
-def sample_uniform_rate(text, decoder_model, shot_count=200_000):
-    """Return the rate of a few equally likely faults, and its standard error."""
-    values, rows, observable_count = list_faults(text, decoder_model)
-    predict, generator = load_decoder(decoder_model, observable_count), np.random.default_rng(0)
-    orders = generator.permuted(np.tile(np.arange(len(rows)), (shot_count, 1)), axis=1)
-    prefixes = itertools.accumulate((rows[faults] for faults in orders.T), np.bitwise_xor)
-    errors = [(predict(shots[:, :-1].copy())[:, 0] != shots[:, -1]).sum() for shots in prefixes]
-    weights = binom.pmf(np.arange(len(rows)) + 1, len(rows), values[0]) / shot_count
-    return weights @ errors, math.sqrt(np.square(weights) @ errors)
 
 
 def sample_stratified_rate(texts, decoder_model, shot_count=math.inf, seconds=math.inf):
