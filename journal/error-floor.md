@@ -99,6 +99,28 @@ The ensemble is now the default for all heralds. Errors (microseconds a shot):
 Plain matching has no floor. On surface codes of distance 3, 5 and 7, cut with full packing, with state teleportation and by
 default, it corrected every single fault. It missed up to 4 of 10,000 pairs at distance 5, and none at 7.
 
+## 5. Long chains of edges
+
+The chains above have at most four faults. An estimate later found that a repetition code of distance 21 failed on six
+flips beside a color code. The color code only made the sector large, so that `stop_nconv` fell to 4. Min-sum carries
+information a few columns along a chain, and the lanes that converge first all take the side of the first row's boundary.
+The same happens to a surface code with heralds.
+
+Mispredictions in 2,000 random parts of a shortest logical error, each with less than half of its faults:
+
+| Code, and faults | Before | `stop_nconv = 16` | **Rematching** |
+|---|--:|--:|--:|
+| Repetition 11 beside a color code, 5 | 331 | 0 | 0 |
+| Repetition 21, 10 | 606 | 0 | 0 |
+| Repetition 51, 25 | 472 | 212 | 0 |
+| Surface code 15 with erasure, 7 | 14 | 0 | 0 |
+| Time on the five circuits of section 1, one run each | 1 | 1.8 to 3.2 | 0.7 to 1.2, which is noise |
+
+More first iterations or a scaling factor of 1 did not remove the failures either. *Rematching* gives the solution's columns
+with at most two rows to the exact matcher, and takes its result if that is lighter. It leaves out columns whose weight a herald or
+the other basis has lowered. Otherwise one erasure anywhere in the shot would outweigh the gain. The five circuits' errors changed by at most 2.
+Chains of hyperedges still have no such guarantee.
+
 ## The libraries' options
 
 The accepted ranges had been guessed. ldpc 2.4.1 reads `max_iter = 0` as the number of columns and `ms_scaling_factor = 0`

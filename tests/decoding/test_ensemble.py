@@ -2,7 +2,11 @@
 
 import re
 
+import numpy as np
+import pytest
+
 from benchmarks.decoding.error_floor import Problem
+from benchmarks.estimation.exact_rates import build_repetition_codes
 from qpunet.circuit import codes
 from tests.support.decoding import sample_shots, tally_shots
 
@@ -47,3 +51,12 @@ def test_connected_detectors_include_the_heralds():
         for circuit in (text, undeclared)
     )
     assert errors < undeclared_errors / 3
+
+
+@pytest.mark.parametrize("distance", [11, 21, 51, 201])
+def test_a_repetition_code_beside_a_color_code_is_decoded_by_majority(distance):
+    code = build_repetition_codes((distance, 0.35))[0].replace("INCLUDE(0)", "INCLUDE(1)")
+    shots = sample_shots(f"{code}\n{COLOR}", 500)
+    majority_count = np.count_nonzero(2 * shots.measurements[:, :distance].sum(axis=1) > distance)
+    text = f"{code.replace('0.35', '0.01')}\n{COLOR}"
+    assert tally_shots(text, "auto", shots).observable_errors[1] == majority_count

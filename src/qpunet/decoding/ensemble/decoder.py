@@ -2,7 +2,8 @@
 
 An exact search takes the shots with few faults. Groups of the others share a few iterations, with
 one shot a lane. In a sector with observables, a shot that they leave unsolved then gets every lane,
-each with its own random memory strengths. Elimination removes the violations that remain.
+each with its own random memory strengths. Elimination removes the violations that remain, and an
+exact matching shortens chains of edges.
 """
 
 from typing import Any
@@ -13,6 +14,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.ensemble.completion import Cluster, allocate_cluster, complete_solution
 from qpunet.decoding.ensemble.merging import merge_lane, toggle_faults
 from qpunet.decoding.ensemble.propagation import load_shots, run_iteration
+from qpunet.decoding.ensemble.rematching import EdgeMatcher, EdgeSums, sum_edges
 from qpunet.decoding.ensemble.search import load_search_model, search_shots
 from qpunet.decoding.ensemble.state import LANES, Lanes, Sector, allocate_lanes, load_sector
 from qpunet.decoding.packed_rows import list_defects
@@ -33,8 +35,8 @@ class BpEnsemble:
     def __init__(self, model: ArrayBundle, options: dict[str, Any]) -> None:
         indices = range(int(model["sector_count"][0]))
         sectors = [load_sector(model, index, options) for index in indices]
-        self._passes = [(sector, allocate_lanes(sector)) for sector in sectors]
-        self._observables = np.vstack([model[f"sector{index}_observables"] for index in indices])
+        self._passes = [(sector, allocate_lanes(sector), EdgeMatcher(sector)) for sector in sectors]
+        self._observables = np.vstack([sector.observables for sector in sectors])
         self._search = load_search_model(model) if "fault_nodes" in model else None
 
     def predict(self, syndromes: Array) -> Array:
@@ -49,16 +51,20 @@ class BpEnsemble:
         for start in range(0, len(pending_shots), _CHUNK_SHOTS):
             shots = pending_shots[start : start + _CHUNK_SHOTS]
             solutions = np.zeros((len(shots), -(-column_count // 64)), np.uint64)
-            for sector, lanes in self._passes:
-                _decode_shots(sector, lanes, syndromes[shots], solutions)
+            for sector, lanes, matcher in self._passes:
+                sums = matcher.allocate_sums(len(shots))
+                _decode_shots(sector, lanes, syndromes[shots], solutions, sums)
+                flips[shots] ^= matcher.compute_flip_changes(sums)
             offsets, columns = list_defects(solutions)
             np.bitwise_xor.at(flips, np.repeat(shots, np.diff(offsets)), self._observables[columns])
         return flips
 
 
 @kernel
-def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Array) -> None:
-    """Add the faults of `sector` to `solutions`, which has one solution a shot."""
+def _decode_shots(
+    sector: Sector, lanes: Lanes, syndromes: Array, solutions: Array, sums: EdgeSums
+) -> None:
+    """Add the faults of `sector` to `solutions`, which has one solution a shot, and to `sums`."""
     cluster = allocate_cluster(sector, _LANE_CLUSTER_CAPACITY)
     for start in range(0, len(syndromes), LANES):
         end = min(start + LANES, len(syndromes))
@@ -70,9 +76,11 @@ def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Arr
                 ready_lanes = unsolved_lanes
             for lane in range(LANES):
                 if ready_lanes >> lane & 1:
-                    toggle_faults(sector, lanes, lane, solutions[start + lane])
-                if (ready_lanes ^ solved_lanes) >> lane & 1:
-                    _remove_violations(sector, lanes, lane, cluster, solutions[start + lane])
+                    solution = solutions[start + lane]
+                    toggle_faults(sector, lanes, lane, solution)
+                    if not solved_lanes >> lane & 1:
+                        _remove_violations(sector, lanes, lane, cluster, solution)
+                    sum_edges(sector, lanes, lane, solution, sums, start + lane)
             unsolved_lanes ^= ready_lanes
             if not unsolved_lanes:
                 break
@@ -83,6 +91,7 @@ def _decode_shots(sector: Sector, lanes: Lanes, syndromes: Array, solutions: Arr
                 for row, record in enumerate(lanes.forest):
                     lanes.violations[row * LANES] = -record["is_violated"]
                 _remove_violations(sector, lanes, 0, cluster, solutions[shot])
+                sum_edges(sector, lanes, 0, solutions[shot], sums, shot)
 
 
 @kernel

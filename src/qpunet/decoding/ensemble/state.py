@@ -39,6 +39,7 @@ class Sector(NamedTuple):
     columns: SetTable
     rows: SetTable
     weights: Array
+    observables: Array
     implications: SetTable
     implied_weights: Array
     first_column: int
@@ -93,6 +94,7 @@ def load_sector(model: ArrayBundle, index: int, options: dict[str, Any]) -> Sect
         columns=columns,
         rows=columns.transpose(len(arrays["detectors"])),
         weights=arrays["weights"],
+        observables=arrays["observables"],
         implications=SetTable(arrays["implication_offsets"], arrays["implied_columns"]),
         implied_weights=arrays["implied_weights"],
         first_column=sum(len(model[f"sector{earlier}_weights"]) for earlier in range(index)),
