@@ -3,6 +3,7 @@ import pytest
 _PLUGINS = {
     "sinter-pymatching": "PyMatchingDecoder",
     "files": "FileDecoder",
+    "unpacked": "UnpackedFileDecoder",
     "discarding": "DiscardingDecoder",
     "malformed": "MalformedDecoder",
 }

@@ -143,6 +143,12 @@ def test_malformed_plugin_output_is_reported(installed_plugins):
         tally_shots(HYPEREDGE_CIRCUIT, "plugin:malformed", sample_shots(HYPEREDGE_CIRCUIT, 5))
 
 
+def test_unpacked_prediction_file_is_not_read_as_discards(installed_plugins):
+    text = generate_repetition_codes([0.1, 0.1])
+    with pytest.raises(QpunetError, match=r"wrote 10 bytes, expected .* shape \(5, 1\)"):
+        tally_shots(text, "plugin:unpacked", sample_shots(text, 5))
+
+
 def test_other_format_version_is_rejected():
     model = create_model(HYPEREDGE_CIRCUIT, "none")
     model["version"][0] = 99

@@ -13,6 +13,13 @@ class FileDecoder(sinter.Decoder):
         PyMatchingDecoder().decode_via_files(**arguments)
 
 
+class UnpackedFileDecoder(sinter.Decoder):
+    """Writes a byte for each observable, and not a bit."""
+
+    def decode_via_files(self, *, num_shots, num_obs, obs_predictions_b8_out_path, **arguments):
+        np.ones((num_shots, num_obs), np.uint8).tofile(obs_predictions_b8_out_path)
+
+
 class DiscardingDecoder(sinter.Decoder, sinter.CompiledDecoder):
     """Predicts that observable 0 flips, and discards the shots in which detector 0 fires."""
 

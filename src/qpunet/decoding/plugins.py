@@ -1,5 +1,6 @@
 """Finds and runs the `sinter.Decoder` plug-ins that the operator has installed."""
 
+import math
 import tempfile
 from collections.abc import Callable
 from importlib.metadata import EntryPoint, entry_points
@@ -74,4 +75,12 @@ def _decode_via_files(decoder: Any, error_model: Any, events: Array) -> Array:
             obs_predictions_b8_out_path=output_path,
             tmp_dir=Path(name),
         )
-        return np.fromfile(output_path, np.uint8).reshape(len(events), -1)
+        predictions = np.fromfile(output_path, np.uint8)
+    # Unlike the compiled interface, the file has no byte for discards.
+    shape = len(events), -(-error_model.num_observables // 8)
+    if predictions.size != math.prod(shape):
+        raise QpunetError(
+            f"decode_via_files of the decoder plug-in wrote {predictions.size} bytes, expected "
+            f"bit-packed predictions of shape {shape}"
+        )
+    return predictions.reshape(shape)
