@@ -36,6 +36,8 @@ def test_auto_does_not_match_the_five_qubit_code_whose_y_errors_split():
     auto, matching = (tally_shots(text, name, shots).errors for name in ("auto", "matching"))
     assert auto < matching / 5
     assert not is_matchable(parse_circuit(text.replace("DEPOLARIZE1(0.005)", "I")))
+    long_text = logical + checks + 1000 * noisy_round + checked + logical
+    assert get_decoder_name(create_model(long_text, "auto")) == "bp-ensemble"
 
 
 @pytest.mark.parametrize("generator", ["rotated_memory_x", "unrotated_memory_z"])

@@ -23,6 +23,7 @@ from qpunet.decoding.graph import build_check_matrix, build_matching_graph, remo
 from qpunet.decoding.matching import Matcher, build_matching_tables
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel, build_error_model
+from qpunet.error_model.graphs import find_logical_graphs, list_edge_ends
 from qpunet.kernels.set_table import SetTable
 
 MAX_FAILURE_RATIO = 1.25
@@ -38,13 +39,9 @@ _MAX_Y_SHARE = 0.4
 """Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
 
 _MAX_PAIRED_HYPEREDGE_COUNT = 128
-_MAX_SMALL_OPERATION_COUNT = 10_000
+_MAX_PART_COUNT = 4
+"""A two-qubit Pauli error has an X and a Z part on each qubit."""
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
-
-
-def is_small(circuit: Circuit) -> bool:
-    """Return whether `is_matchable` tests `circuit` even if it has no hyperedge."""
-    return len(circuit.operations) <= _MAX_SMALL_OPERATION_COUNT
 
 
 def is_y_biased(circuit: Circuit) -> bool:
@@ -74,20 +71,17 @@ def is_matchable(circuit: Circuit) -> bool:
     A circuit without Pauli channels gets its errors from the network, and is judged with trial
     noise instead.
     """
-    tests_whole_faults = is_small(circuit)
     if not _has_pauli_noise(circuit):
         circuit = _add_trial_noise(circuit)
     circuit, parts = remove_redundant_detectors(circuit)
     if (is_herald := find_heralds(circuit)).any():
         circuit, parts = remove_redundant_detectors(clear_detectors(circuit, is_herald))
     parts, _ = remove_likely_faults(parts)
-    if not (parts.has_hyperedges() or tests_whole_faults):
-        return True
     try:
         graph = build_matching_graph(split_hyperedges(parts))
     except HyperedgeError:
         return False
-    if not len(graph["node_detectors"]):
+    if not len(graph["node_detectors"]) or _corrects_every_fault(parts, graph["edge_weights"]):
         return True
     edges = graph["edge_nodes"], graph["edge_weights"], graph["edge_observables"]
     matcher = Matcher(build_matching_tables(len(graph["node_detectors"]), *edges))
@@ -99,8 +93,6 @@ def is_matchable(circuit: Circuit) -> bool:
         pairs, matcher, graph["node_detectors"]
     ):
         return False
-    if not tests_whole_faults:
-        return True
     faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
     failures = _sum_mispredicted_faults(faults, matcher, graph["node_detectors"])
     tolerance = _SPLIT_FAILURE_TOLERANCE * float(faults.probabilities.sum())
@@ -109,6 +101,16 @@ def is_matchable(circuit: Circuit) -> bool:
     unresolved = _MAX_AMBIGUITY_RATIO * _sum_ambiguous_faults(faults)
     resolved = max(_sum_ambiguous_faults(parts) - unresolved, 0)
     return failures <= MAX_FAILURE_RATIO * (part_failures - resolved) + tolerance
+
+
+def _corrects_every_fault(parts: ErrorModel, edge_weights: Array) -> bool:
+    """Return True only if each logical error weighs over twice the parts of any whole fault."""
+    if parts.has_hyperedges():
+        return False
+    graphs = find_logical_graphs(list_edge_ends(parts.list_detectors()), parts.pack_observables())
+    distances = (graph.measure_distance(graph.cut_nodes) for graph in graphs.values())
+    distance = min(filter(None, distances), default=0)
+    return distance * int(edge_weights.min()) > 2 * _MAX_PART_COUNT * int(edge_weights.max())
 
 
 def _pair_hyperedges(parts: ErrorModel) -> ErrorModel:

@@ -25,7 +25,7 @@ from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
 from qpunet.decoding.graph import WEIGHT_SCALE, build_matching_graph, remove_likely_faults
 from qpunet.decoding.hypergraphs import MAX_ENTRY_COUNT, build_hypergraph_model
-from qpunet.decoding.matchability import is_matchable, is_small, is_y_biased
+from qpunet.decoding.matchability import is_matchable, is_y_biased
 from qpunet.decoding.matching import build_matching_tables
 from qpunet.decoding.matching.tables import MIN_LEVEL_COUNT
 from qpunet.decoding.stim_models import build_chromobius_model, build_plugin_model, is_decomposable
@@ -155,11 +155,7 @@ def _build_native_arrays(
 
 def _choose_decoder(analysis: _Analysis, input_circuit: Circuit | None) -> str:
     """Apply the rule of `auto`. It judges the input circuit, so that its cuts share a decoder."""
-    if (
-        input_circuit is not None
-        and (is_small(input_circuit) or analysis.parts.has_hyperedges())
-        and not is_matchable(input_circuit)
-    ):
+    if input_circuit is not None and not is_matchable(input_circuit):
         return "bp-ensemble"
     if analysis.is_herald.any() or (input_circuit is not None and is_y_biased(input_circuit)):
         whole = build_error_model(analysis.circuit, should_decompose=False)
