@@ -62,7 +62,7 @@ def spell_heralds_with_flags(text):
     return re.sub(r"HERALDED_ERASE\((.*?)\) (.*)", expand, text)
 
 
-def add_detector_sums(text, term_count):
+def add_detector_sums(text, term_count, sum_count=None):
     """Declare, before all other detectors, random sums of `term_count` of them."""
     circuit, detectors, rng = stim.Circuit(), [], random.Random(term_count)
     for instruction in stim.Circuit(text).flattened():
@@ -72,7 +72,7 @@ def add_detector_sums(text, term_count):
             )
         else:
             circuit.append(instruction)
-    sums = [itertools.chain(*rng.sample(detectors, term_count)) for _ in detectors[::2]]
+    sums = [itertools.chain(*rng.sample(detectors, term_count)) for _ in detectors[::2][:sum_count]]
     for records in sums + detectors:
         circuit.append("DETECTOR", [stim.target_rec(r - circuit.num_measurements) for r in records])
     return str(circuit)
@@ -109,6 +109,19 @@ def test_redundant_detectors_change_neither_decoder_nor_errors(family, term_coun
     expected, errors = (tally_shots(text, "auto", shots).errors for text in texts)
     # A copy may take the place of its original, which resolves ties differently.
     assert 20 < errors == pytest.approx(expected, rel=0.1)
+
+
+@pytest.mark.parametrize("generator", ["unrotated_memory_z", "rotated_memory_x"])
+@pytest.mark.parametrize("distance", [2, 3, 5])
+def test_the_sum_of_all_detectors_does_not_change_the_graph(generator, distance):
+    text = generate_memory(f"surface_code:{generator}", distance)
+    detector_count = stim.Circuit(text).num_detectors
+    expected, model = (
+        create_model(circuit, "matching")
+        for circuit in (text, add_detector_sums(text, detector_count, sum_count=1))
+    )
+    for name in ("edge_nodes", "edge_weights", "edge_observables"):
+        assert model[name].tolist() == expected[name].tolist()
 
 
 @pytest.mark.parametrize("packing", ["none", "full"])

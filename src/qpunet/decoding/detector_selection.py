@@ -10,6 +10,7 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit, Parities
 from qpunet.error_model.detector_model import ErrorModel, build_error_model, propagate_deterministic
 from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.error_model.graphs import label_components
 from qpunet.kernels.set_pool import get_table
 from qpunet.kernels.set_table import SetTable
 
@@ -71,19 +72,30 @@ def remove_redundant_detectors(
     """Return `circuit` without its redundant detectors, and its decomposed error model.
 
     A detector that is a sum of others has no information, but turns their edges into hyperedges.
-    Without hyperedges it changes no matching's weight, and stays.
+    One that sums whole components takes the place of their boundary. It stays, as in a toric code,
+    unless it keeps a fault from splitting into its parts in two of them.
 
     Args:
         keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
             the last checks of a bicycle code. Belief propagation converges faster with them.
     """
     parts = build_error_model(circuit, should_decompose=True)
-    if parts.has_hyperedges():
+    has_hyperedges = parts.has_hyperedges()
+    if has_hyperedges or _has_closed_component(parts):
         is_redundant = _find_redundant_detectors(circuit, keeps_global_sums)
         if is_redundant.any():
-            circuit = clear_detectors(circuit, is_redundant)
-            parts = build_error_model(circuit, should_decompose=True)
+            reduced_circuit = clear_detectors(circuit, is_redundant)
+            reduced_parts = build_error_model(reduced_circuit, should_decompose=True)
+            if has_hyperedges or reduced_parts.faults.set_count < parts.faults.set_count:
+                return reduced_circuit, reduced_parts
     return circuit, parts
+
+
+def _has_closed_component(parts: ErrorModel) -> bool:
+    """Return whether some component of a graph has no boundary, so that its detectors sum to 0."""
+    edges = parts.list_detectors()
+    labels = label_components(edges, parts.detector_count)[edges.elements]
+    return not np.isin(labels, labels[edges.offsets[:-1][edges.sizes == 1]]).all()
 
 
 def _list_generators(circuit: Circuit) -> SetTable:
