@@ -140,3 +140,13 @@ def test_runs_that_agree_by_chance_keep_their_own_variance():
     _, high = decide_estimate(runs, INPUTS).document["confidence_interval"]
     half_width = stats.t.ppf(0.975, MIN_RUN_COUNT - 1) * 0.1 / MIN_RUN_COUNT**0.5
     assert np.log(high / 1e-9) == pytest.approx(half_width, rel=0.02)
+
+
+def test_running_estimate_withholds_figures_that_the_sample_refutes():
+    """A cancelled estimate keeps the document that it had while it ran."""
+    inputs = EstimateInputs(precision=1.01, errors=30, kept_shots=10**9)
+    is_finished, _, document = decide_estimate(draw_runs(4e-13, 0.2, count=20), inputs)
+    assert (is_finished, document["state"]) == (False, "running")
+    assert document["confidence_interval"] is document["logical_error_rate"] is None
+    assert "30 errors in 1,000,000,000" in document["reason"]
+    assert decide_estimate(draw_runs(3e-8, 0.2, count=20), inputs).document["confidence_interval"]

@@ -133,16 +133,32 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
         state, reason = _choose_state(interval, run_count, inputs.precision)
         if state != RUNNING:
             break
-    if state != RUNNING and (conflict := _find_conflict(interval, runs[:run_count], inputs)):
-        state, reason = CONFLICT, conflict
+    has_interval = run_count >= MIN_RUN_COUNT
+    if conflict := _find_conflict(interval, runs[:run_count], inputs) if has_interval else None:
+        # Further runs can resolve the conflict of an unfinished estimate.
+        state, reason = RUNNING if state == RUNNING else CONFLICT, conflict
     document = build_empty_estimate(state, reason, inputs.precision) | {"run_count": run_count}
-    if state != CONFLICT and interval.factor < math.inf:
+    if not conflict and interval.factor < math.inf:
         document["logical_error_rate"] = interval.rate
-        if run_count >= MIN_RUN_COUNT:
+        if has_interval:
             document["confidence_interval"] = list(interval.bounds)
     if state != RUNNING:
         return EstimateDecision(True, run_count, document)
     return EstimateDecision(False, _choose_target(interval, run_count, inputs.precision), document)
+
+
+def find_count_conflict(
+    rate: float, confidence_interval: Sequence[float], errors: int, kept_shots: int
+) -> str | None:
+    """Return the `reason` if `errors` in `kept_shots` refute an estimate, and otherwise None."""
+    low, high = confidence_interval
+    tails = pdtrc(errors - 1, kept_shots * high) if errors else 1.0, pdtr(errors, kept_shots * low)
+    if round(float(min(tails)), 10) >= _CONFLICT_PROBABILITY:
+        return None
+    return (
+        f"the runs give {rate:.2e}, which conflicts with {errors:,} errors in "
+        f"{kept_shots:,} sampled shots"
+    )
 
 
 def predict_estimate_cpu_seconds(
@@ -267,15 +283,10 @@ def _find_conflict(
     interval: _Interval, runs: Sequence[RunResult], inputs: EstimateInputs
 ) -> str | None:
     low, high = interval.bounds if interval.rate else (0.0, 0.0)
-    tails = (
-        pdtrc(inputs.errors - 1, inputs.kept_shots * high) if inputs.errors else 1.0,
-        pdtr(inputs.errors, inputs.kept_shots * low),
-    )
-    if round(float(min(tails)), 10) < _CONFLICT_PROBABILITY:
-        return (
-            f"the runs give {interval.rate:.2e}, which conflicts with {inputs.errors:,} errors in "
-            f"{inputs.kept_shots:,} sampled shots"
-        )
+    if conflict := find_count_conflict(
+        interval.rate, (low, high), inputs.errors, inputs.kept_shots
+    ):
+        return conflict
     # Other faults of a shot can repair one that fails by a tie, about half of the time.
     if (single_rate := runs[0].single_fault_rate) > 2 * high:
         return (
