@@ -1,3 +1,4 @@
+import asyncio
 import hashlib
 
 import numpy as np
@@ -5,7 +6,7 @@ import pytest
 import zstandard
 
 from qpunet.ledger.blobs import BlobStore
-from tests.support.ledger_cluster import run_async
+from tests.support.ledger_cluster import run_async, wait_until
 
 
 @run_async
@@ -73,3 +74,54 @@ async def test_a_corrupt_file_is_deleted_instead_of_being_sent_to_an_executor(tm
     path.write_bytes(path.read_bytes().replace(b"circuit", b"circuiT"))
     assert await blobs.get_compressed(digest) is None
     assert digest not in blobs
+
+
+@run_async
+async def test_pinned_blob_is_collected_only_after_its_last_pin(tmp_path):
+    blobs = BlobStore(tmp_path)
+    with blobs.pin([hashlib.sha256(b"a").hexdigest()]):
+        digest = await blobs.put(b"a")
+        with blobs.pin([digest]):
+            pass
+        blobs.collect_garbage(set(), retention_s=0)
+        assert await blobs.get(digest) == b"a"
+    blobs.collect_garbage(set(), retention_s=0)
+    assert not list(tmp_path.iterdir())
+
+
+def make_unreadable(path):
+    """Reading the first page of a process's memory fails with EIO, like a bad sector."""
+    path.unlink()
+    path.symlink_to("/proc/self/mem")
+
+
+@run_async
+async def test_scrub_continues_after_a_read_error(tmp_path):
+    blobs = BlobStore(tmp_path)
+    unreadable, corrupt, correct = [await blobs.put(data) for data in (b"a", b"b", b"c")]
+    make_unreadable(blobs.get_path(unreadable))
+    blobs.get_path(corrupt).write_bytes(b"x")
+    scrub = asyncio.create_task(blobs.scrub())
+    await wait_until(lambda: corrupt not in blobs or scrub.done())
+    assert scrub.cancel()
+    assert [digest in blobs for digest in (unreadable, corrupt, correct)] == [False, False, True]
+
+
+@run_async
+async def test_file_with_a_read_error_is_kept_and_read_again(tmp_path):
+    blobs = BlobStore(tmp_path)
+    path = blobs.get_path(digest := await blobs.put(b"a"))
+    compressed = path.read_bytes()
+    make_unreadable(path)
+    assert await blobs.get(digest) is None
+    path.unlink()
+    path.write_bytes(compressed)
+    assert await blobs.get(digest) == b"a"
+
+
+@pytest.mark.parametrize("damage_file", [make_unreadable, lambda path: path.write_bytes(b"x")])
+@run_async
+async def test_put_replaces_a_damaged_copy(tmp_path, damage_file):
+    blobs = BlobStore(tmp_path)
+    damage_file(blobs.get_path(await blobs.put(b"a")))
+    assert await blobs.get(await blobs.put(b"a")) == b"a"

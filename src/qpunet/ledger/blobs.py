@@ -1,22 +1,31 @@
 """A host's content-addressed, compressed blobs."""
 
 import asyncio
+import errno
 import logging
 import os
 import re
 import time
-from collections.abc import Callable, Set
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Set
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import cachetools
 import xxhash
 
 from qpunet.durable_files import create_private_directory, sync_path, write_durably
+from qpunet.errors import UnavailableError
 from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_CACHE_SIZE = 1024
 _SCRUB_INTERVAL_S = 3600.0
+_MAX_SCRUB_PAUSE_S = 10.0
+"""After one blob. A failing sector may take a minute to read."""
+
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""The read errors that say nothing about the file."""
 
 _logger = logging.getLogger(__name__)
 
@@ -28,6 +37,9 @@ class BlobStore:
         self._directory = directory
         self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
         """Of recently verified files."""
+        self._pin_counts: Counter[str] = Counter()
+        self._unreadable_digests: set[str] = set()
+        """Absent blobs whose files stay: the error may pass, and there may be no other copy."""
         create_private_directory(directory)
         for path in directory.glob("*.partial"):
             path.unlink()
@@ -51,10 +63,28 @@ class BlobStore:
         self._use_times.pop(digest, None)
         return False
 
+    def retain_all(self) -> None:
+        """Restart the retention time of every blob."""
+        self._use_times = dict.fromkeys(self._use_times, time.monotonic())
+
+    @contextmanager
+    def pin(self, digests: Collection[str]) -> Iterator[None]:
+        """Exempt `digests` from garbage collection. Their retention time starts after the block."""
+        self._pin_counts.update(digests := set(digests))
+        try:
+            yield
+        finally:
+            for digest in digests:
+                self._pin_counts[digest] -= 1
+                if not self._pin_counts[digest]:
+                    del self._pin_counts[digest]
+                if digest in self:
+                    self._use_times[digest] = time.monotonic()
+
     async def put(self, data: bytes) -> str:
-        """Store `data` durably, and return its digest."""
+        """Store `data` durably, unless a correct copy is present, and return its digest."""
         digest = await asyncio.to_thread(compute_digest, data)
-        if not self.retain(digest):
+        if not (self.retain(digest) and await self.get_compressed(digest)):
             await self._write(digest, await asyncio.to_thread(compress_blob, data))
         return digest
 
@@ -77,6 +107,7 @@ class BlobStore:
         create_private_directory(self._directory)
         await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
         self._use_times[digest] = time.monotonic()
+        self._unreadable_digests.discard(digest)
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
     async def compute_checksum(self, digest: str) -> int | None:
@@ -98,19 +129,26 @@ class BlobStore:
         return content
 
     async def get(self, digest: str) -> bytes | None:
-        """Return a blob, or None if it is absent. A corrupt blob is deleted and so is absent."""
+        """Return a blob, or None if it is absent. A corrupt or unreadable one becomes absent."""
         return await self._read_file(digest, lambda content: decompress_blob(digest, content))
 
     async def _read_file(
         self, digest: str, decode_file: Callable[[bytes], bytes | None]
     ) -> bytes | None:
-        if digest not in self:
+        if digest not in self and digest not in self._unreadable_digests:
             return None
         path = self.get_path(digest)
         try:
             data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
         except FileNotFoundError:
             data = None
+        except OSError as error:
+            if error.errno in _RESOURCE_ERRORS:
+                raise UnavailableError(f"cannot read blob {digest}: {error}") from error
+            if self._use_times.pop(digest, None) is not None:
+                _logger.error("blob %s is unreadable: %s", digest, error)
+                self._unreadable_digests.add(digest)
+            return None
         if data is None and digest in self:
             _logger.error("blob %s is corrupt or missing", digest)
             self._delete_blob(digest)
@@ -126,19 +164,21 @@ class BlobStore:
         while True:
             for digest in list(self._use_times):
                 start_time = time.monotonic()
-                await self.get(digest)
-                await asyncio.sleep(100 * (time.monotonic() - start_time))
+                with suppress(UnavailableError):
+                    await self.get(digest)
+                await asyncio.sleep(min(100 * (time.monotonic() - start_time), _MAX_SCRUB_PAUSE_S))
             await asyncio.sleep(_SCRUB_INTERVAL_S)
 
     def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
-        """Delete the blobs that have been neither referenced nor retained for `retention_s`."""
+        """Delete the blobs that nothing has referenced, pinned or retained for `retention_s`."""
         now = time.monotonic()
         for digest, use_time in list(self._use_times.items()):
-            if digest in referenced_digests:
+            if digest in referenced_digests or digest in self._pin_counts:
                 self._use_times[digest] = now
             elif now - use_time > retention_s:
                 self._delete_blob(digest)
 
     def _delete_blob(self, digest: str) -> None:
         del self._use_times[digest]
-        self.get_path(digest).unlink(missing_ok=True)
+        with suppress(OSError):  # A repair replaces the file, and the next start finds any other.
+            self.get_path(digest).unlink()

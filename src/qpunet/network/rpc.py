@@ -21,7 +21,7 @@ from qpunet.network.streams import MessageStream
 from qpunet.network.tls import get_server_name
 from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
-_PROTOCOL = "qpunet/3"
+_PROTOCOL = "qpunet/4"
 _REVOKED_LABEL = "RevokedCertificate"
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_UNRESPONSIVE_S = 2.0

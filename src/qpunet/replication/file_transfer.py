@@ -6,7 +6,7 @@ import random
 import secrets
 import shutil
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import closing, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -30,6 +30,9 @@ from qpunet.replication.protocol.messages import ChunkRequest, FetchRequest
 SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _AVOIDANCE_PERIOD_S = 30.0
+TIMEOUT_PER_BLOB_S = 0.05
+"""What each blob adds to the timeout of an entry: two syncs on a slow disk."""
+
 _CONCURRENT_FETCH_COUNT = 8
 _CONCURRENT_OFFER_COUNT = 64
 """A distribution makes a call to every host, so a large cluster runs only two at once on each."""
@@ -93,6 +96,7 @@ class FileTransfer:
         rpc.register(messages.CREATE_SNAPSHOT, self._serve_create_snapshot)
         rpc.register(messages.READ_CHUNK, self._serve_read_chunk)
         rpc.register(messages.FETCH_BLOBS, self._serve_fetch_blobs)
+        rpc.register(messages.RETAIN_BLOBS, self._serve_retain_blobs)
 
     def get_snapshot_path(self, name: str) -> Path:
         """Return the file of the snapshot `name`."""
@@ -112,6 +116,8 @@ class FileTransfer:
     async def _serve_read_chunk(self, request: ChunkRequest) -> Chunk:
         name = request.name
         if request.kind == "blob":
+            if request.offset == 0 and await self._blobs.get_compressed(name) is None:
+                return Chunk(None, is_last=True)
             return await asyncio.to_thread(read_chunk, self._blobs.get_path(name), request.offset)
         if name not in self._snapshot_read_times:
             return Chunk(None, is_last=True)
@@ -124,6 +130,10 @@ class FileTransfer:
     async def _serve_fetch_blobs(self, request: FetchRequest) -> None:
         self._avoidance_deadlines.pop(request.source.name, None)
         await self.fetch_blobs(request.checksums, request.source, request.checksums)
+
+    async def _serve_retain_blobs(self, _: None) -> None:
+        """A backup calls this repeatedly, since the blobs of its snapshot may be released."""
+        self._blobs.retain_all()
 
     def delete_snapshot(self, name: str) -> None:
         """Delete the files of the snapshot `name`. The next start deletes any that remain."""
@@ -170,7 +180,7 @@ class FileTransfer:
 
     async def fetch_blobs(
         self,
-        digests: Iterable[str],
+        digests: Collection[str],
         first_source: Member | None,
         checksums: Mapping[str, int | None] = MappingProxyType({}),
     ) -> None:
@@ -183,20 +193,22 @@ class FileTransfer:
             if not self._blobs.retain(digest)
         ]
         if fetches:
-            await asyncio.wait(fetches)
+            with self._blobs.pin(digests):
+                await asyncio.wait(fetches)
             for fetch in fetches:
                 fetch.result()
 
-    async def distribute_blobs(self, digests: Iterable[str], own_member: Member) -> bool:
+    async def distribute_blobs(self, digests: Collection[str], own_member: Member) -> bool:
         """Return whether a majority has copied the blobs, which then delay no other entry."""
         members = self._replica.members
         checksums = {digest: await self._blobs.compute_checksum(digest) for digest in digests}
         request = FetchRequest(own_member, checksums)
+        timeout_s = 12 * TRANSFER_TIMEOUT_S + TIMEOUT_PER_BLOB_S * len(digests)
         holder_names = set()
 
         async def offer(peer: Member) -> None:
             with suppress(UnavailableError):
-                await self._rpc.call(peer, messages.FETCH_BLOBS, request, 12 * TRANSFER_TIMEOUT_S)
+                await self._rpc.call(peer, messages.FETCH_BLOBS, request, timeout_s)
                 holder_names.add(peer.name)
 
         async with self._get_distribution_semaphore(

@@ -27,6 +27,7 @@ from qpunet.network.methods import Method, PeerStoppedError, Request, Response
 from qpunet.replication.driver import Driver, Subscriber
 from qpunet.replication.enrollment import Enrollment
 from qpunet.replication.etcd.binary import DEGRADED
+from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
 from qpunet.replication.protocol import events, messages, peer_confirmation
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
@@ -289,7 +290,15 @@ class LedgerHost:
         """Return the outcome of `entry` once it and `blobs` are majority-durable and in `state`.
 
         After an `UnavailableError` the entry may still commit. Repeating it is safe.
+        Each blob of the entry extends `timeout`.
         """
+        with self._driver.blobs.pin(digests := entry.blob_digests):
+            timeout += TIMEOUT_PER_BLOB_S * len(digests)
+            return await self._append_entry(entry, blobs, timeout)
+
+    async def _append_entry(
+        self, entry: Entry | RequestEntry, blobs: Iterable[bytes], timeout: float
+    ) -> Outcome:
         driver = self._driver
         if isinstance(entry, RequestEntry) and entry.request_id is None:
             entry = msgspec.structs.replace(entry, request_id=secrets.token_hex(16))

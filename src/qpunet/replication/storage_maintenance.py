@@ -53,7 +53,8 @@ class StorageMaintenance:
         if self._is_checkpoint_due():
             await replica.write_checkpoint(host.trim_index)
             self._checkpoint_time = time.monotonic()
-        driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
+        if replica.is_intact:  # Otherwise the blobs may be all that remains of a corrupt ledger.
+            driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
 
     async def run_periodically(self) -> None:
         """Checkpoint, trim, repair and collect garbage, until cancelled."""

@@ -1,0 +1,51 @@
+"""Blobs between hosts: their retention, and sources that are damaged or paused."""
+
+import asyncio
+
+from qpunet.ledger.entries import SubmitSweep
+from qpunet.ledger.model import ConfigurationSpec
+from qpunet.network.compression import compute_digest
+from qpunet.replication.protocol import messages
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
+from tests.support.ledger_entries import create_sweep
+
+
+def get_blob_path(cluster, index, data):
+    return cluster.identities[index].ledger_directory / "blobs" / f"{compute_digest(data)}.zst"
+
+
+@run_async
+async def test_blobs_of_an_open_request_outlast_the_retention_time(tmp_path):
+    circuits = [f"H {index}".encode() for index in range(3000)]
+    specs = [ConfigurationSpec("{}", 100, None, compute_digest(data)) for data in circuits]
+    async with LedgerCluster(tmp_path, 1, blob_retention_s=0.2) as cluster:
+        outcome = await cluster.append(0, SubmitSweep("alice", "key", "files", specs), circuits)
+        assert outcome.status == "applied"
+        assert all(get_blob_path(cluster, 0, data).exists() for data in circuits)
+
+
+@run_async
+async def test_damaged_blob_is_not_served_and_is_repaired(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        await cluster.start_configuration()
+        await cluster.read(1)
+        path = get_blob_path(cluster, 1, cluster.circuit)
+        await wait_until(path.exists)
+        compressed = path.read_bytes()
+        path.write_bytes(compressed[::-1])
+        request = messages.ChunkRequest("blob", compute_digest(cluster.circuit), 0)
+        assert (await cluster.call(1, messages.READ_CHUNK, request)).data in (None, compressed)
+        await wait_until(lambda: path.exists() and path.read_bytes() == compressed)
+
+
+@run_async
+async def test_host_with_a_corrupt_replica_keeps_its_blobs(tmp_path):
+    async with LedgerCluster(tmp_path, 1, blob_retention_s=0) as cluster:
+        await cluster.append(0, create_sweep("a", circuit=b"H 0"), [b"H 0"])
+        cluster.kill(0)
+        for path in cluster.identities[0].ledger_directory.glob("replica.sqlite*"):
+            path.write_bytes(path.read_bytes()[::-1])
+        cluster.start(0)
+        await cluster.wait_for_status(0, lambda status: "replica is empty" in status.reason)
+        await asyncio.sleep(3)  # Garbage is collected every second.
+        assert get_blob_path(cluster, 0, b"H 0").exists()
