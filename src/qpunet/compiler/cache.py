@@ -4,7 +4,9 @@ import contextlib
 import dataclasses
 import fcntl
 import hashlib
+import mmap
 import os
+import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +16,7 @@ import numpy as np
 import psutil
 import xxhash
 
-from qpunet.arrays import Array, map_arrays, write_arrays
+from qpunet.arrays import Array, pack_arrays, unpack_arrays
 from qpunet.spec.code_digest import hash_installation
 
 _Arguments = TypeVarTuple("_Arguments")
@@ -26,6 +28,16 @@ MAX_ENTRY_COUNT = 1024
 _SMALL_ENTRY_BYTES = 1 << 20
 """Only one in 16 entries up to this size triggers an eviction, which takes longer than they do."""
 
+_MAX_DISK_FRACTION = 1 / 8
+"""Of the space that the disk has for a cache. Programs and results need the rest."""
+
+_LOW_SPACE_BYTES = 512 << 20
+"""With less free space, every use of a cache triggers an eviction."""
+
+_ENTRY_SUFFIX = ".qpunet-stage"
+"""Only files whose name has it are evicted, because the directory may hold a user's own."""
+
+_CHECKSUM_BYTES = 16
 _LOCK_POLL_INTERVAL_S = 0.01
 
 _MAX_CALL_CACHE_BYTES = 512 << 20
@@ -69,9 +81,7 @@ class StageCache:
         if key not in self._entries:
             directory = self._directory
             self._entries[key] = (
-                _load_or_build(directory / key, build, MAX_CACHE_BYTES, should_sync=True)
-                if directory
-                else build()
+                _load_or_build(directory, key, build, MAX_CACHE_BYTES) if directory else build()
             )
         return self._entries[key]
 
@@ -84,15 +94,15 @@ def call_cached(
     """Return `function(*arguments)`, computed once for equal contents of `arguments`.
 
     Args:
-        directory: None disables the cache. Entries are not synced and name no code version, so
-            it must be empty when a cluster or a worker starts.
+        directory: None disables the cache. Entries name no code version, so it must be empty
+            when a cluster or a worker starts.
         function: a module's function that reads nothing but its arguments.
     """
     if directory is not None:
         digest = xxhash.xxh3_128(f"{function.__module__} {function.__qualname__}".encode())
         if _hash_value(digest, arguments) >= _MIN_ARGUMENT_BYTES:
-            path, build = directory / digest.hexdigest(), lambda: function(*arguments)
-            return _load_or_build(path, build, _MAX_CALL_CACHE_BYTES, should_sync=False)
+            key, build = digest.hexdigest(), lambda: function(*arguments)
+            return _load_or_build(directory, key, build, _MAX_CALL_CACHE_BYTES)
     return function(*arguments)
 
 
@@ -128,46 +138,71 @@ def _wait_for_builder(lock_descriptor: int) -> None:
 
 
 def _load_or_build(
-    path: Path, build: Callable[[], dict[str, Array]], max_bytes: int, *, should_sync: bool
+    directory: Path, key: str, build: Callable[[], dict[str, Array]], max_bytes: int
 ) -> dict[str, Array]:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    lock_path = path.with_suffix(".lock")
-    with lock_path.open("a+b", buffering=0) as lock:
-        _wait_for_builder(lock.fileno())
-        try:
-            # A truncated entry raises one of the last two, and is built again.
-            with contextlib.suppress(FileNotFoundError, TypeError, ValueError):
-                os.utime(path)
-                return map_arrays(path)
+    """The cache is optional, so no error of its disk is a failure."""
+    path = directory / (key + _ENTRY_SUFFIX)
+    with contextlib.ExitStack() as cleanup:
+        with contextlib.suppress(OSError):
+            directory.mkdir(parents=True, exist_ok=True)
+            lock = cleanup.enter_context(open(f"{path}.lock", "a+b", buffering=0))
+            cleanup.callback(_remove_file, Path(lock.name))
+            _wait_for_builder(lock.fileno())
+        arrays, is_eviction_due = _read_entry(path), False
+        if arrays is None:
             arrays = build()
-            # The cache is optional, so a full disk is no failure.
             with contextlib.suppress(OSError):
-                _write_entry(path, arrays, should_sync)
-                if path.stat().st_size > _SMALL_ENTRY_BYTES or path.name.startswith("0"):
-                    _evict_oldest(path.parent, max_bytes)
-        finally:
-            lock_path.unlink(missing_ok=True)
+                is_eviction_due = _write_entry(path, arrays) > _SMALL_ENTRY_BYTES or key[0] == "0"
+    with contextlib.suppress(OSError):
+        free_bytes = shutil.disk_usage(directory).free
+        if is_eviction_due or free_bytes < _LOW_SPACE_BYTES:
+            _evict_oldest(directory, max_bytes, free_bytes)
     return arrays
 
 
-def _write_entry(path: Path, arrays: dict[str, Array], should_sync: bool) -> None:
-    """With `should_sync`, a power loss cannot leave an entry with wrong contents."""
-    temporary_path = path.with_suffix(f".{os.getpid()}")
+def _remove_file(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()
+
+
+def _compute_checksum(path: Path, content: bytes | memoryview) -> bytes:
+    """The name is part of it, so that no entry passes for another."""
+    return xxhash.xxh3_128_digest(content, xxhash.xxh3_64_intdigest(path.name.encode()))
+
+
+def _read_entry(path: Path) -> dict[str, Array] | None:
+    """Return a private copy of the entry, or None if it is missing, unreadable or damaged."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        buffer = mmap.mmap(-1, max(os.fstat(file.fileno()).st_size, 1), mmap.MAP_PRIVATE)
+        file.readinto(buffer)
+        checksum = _compute_checksum(path, memoryview(buffer)[:-_CHECKSUM_BYTES])
+        if checksum == buffer[-_CHECKSUM_BYTES:]:
+            os.utime(path)
+            return unpack_arrays(buffer)
+    return None
+
+
+def _write_entry(path: Path, arrays: dict[str, Array]) -> int:
+    """Write the packed `arrays` and their checksum, and return their size in bytes."""
+    content, temporary_path = pack_arrays(arrays), Path(f"{path}.{os.getpid()}")
     try:
         with temporary_path.open("wb") as file:
-            write_arrays(file, arrays)
-            if should_sync:
-                file.flush()
-                os.fsync(file.fileno())
+            file.writelines([content, _compute_checksum(path, content)])
         temporary_path.replace(path)
     finally:
-        temporary_path.unlink(missing_ok=True)
+        _remove_file(temporary_path)
+    return len(content)
 
 
-def _evict_oldest(directory: Path, max_bytes: int) -> None:
-    entries = [(path.stat(), path) for path in directory.iterdir() if path.is_file()]
+def _evict_oldest(directory: Path, max_bytes: int, free_bytes: int) -> None:
+    entries = []
+    for path in directory.glob(f"*{_ENTRY_SUFFIX}*"):
+        with contextlib.suppress(FileNotFoundError):
+            entries.append((path.stat(), path))
+    usable_bytes = free_bytes + sum(status.st_size for status, _ in entries)
+    max_bytes = min(max_bytes, int(_MAX_DISK_FRACTION * usable_bytes))
     total_size = 0
     for index, (status, path) in enumerate(sorted(entries, key=lambda entry: -entry[0].st_mtime)):
         total_size += status.st_size
         if total_size > max_bytes or index >= MAX_ENTRY_COUNT:
-            path.unlink(missing_ok=True)
+            _remove_file(path)
