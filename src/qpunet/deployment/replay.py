@@ -57,7 +57,8 @@ async def replay_batch(
         task = SampleTask(
             str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
         )
-        return await agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
+        replay = agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
+        return await directory.run_verified(replay)
 
 
 async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:

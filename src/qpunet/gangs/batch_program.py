@@ -3,15 +3,15 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from qpunet.errors import QpunetError
+from qpunet.errors import QpunetError, UnavailableError
 
 
 class BatchFailedError(QpunetError):
     """A batch cannot succeed on any gang. The message is the configuration's failure reason."""
 
 
-class ProgramUnavailableError(QpunetError):
-    """The program directory is missing or unreadable. The configuration is not at fault."""
+class ProgramUnavailableError(UnavailableError):
+    """The program directory is missing or damaged. The configuration is not at fault."""
 
 
 @dataclass(frozen=True)

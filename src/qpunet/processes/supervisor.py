@@ -12,6 +12,9 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 FORK_SERVER_RESTART_DELAY_S = 0.5
+EXTERNAL_SIGNALS = frozenset({signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP})
+"""They usually come from an operator or the OOM killer, and say little about a child's work."""
+
 _STOP_TIMEOUT_S = 5.0
 
 _TaskServer = tuple[asyncio.subprocess.Process, socket.socket]

@@ -8,7 +8,8 @@ import xxhash
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.plans import Plan
 from qpunet.worker.prepared_programs import load_batch_program
-from qpunet.worker.program_cache import ProgramDirectory
+from qpunet.worker.program_cache import ProgramCache, ProgramDirectory
+from qpunet.worker.programs import ProgramBuilder
 from qpunet.worker.runtime import ComputeRuntime
 from qpunet.worker.subprocess_tasks import BatchTask, CompileTask, LocalBatch
 from qpunet.worker.subprocesses import CpuAccount
@@ -31,8 +32,9 @@ _CONFIGURATION = {
 
 async def _compile_programs(runtime: ComputeRuntime) -> tuple[Plan, ProgramDirectory]:
     await runtime.wait_until_ready()
-    task = CompileTask(json.dumps(_CONFIGURATION), None, "", str(runtime.cache.stage_directory))
-    return await runtime.programs.compile_plan(task, CpuAccount())
+    cache = ProgramCache(runtime.start_directory)
+    task = CompileTask(json.dumps(_CONFIGURATION), None, "", str(cache.stage_directory))
+    return await ProgramBuilder(runtime.subprocesses, cache).compile_plan(task, CpuAccount())
 
 
 def _hash_result(plan: Plan, result: BatchResult) -> str:
@@ -45,7 +47,8 @@ async def run_known_batch(runtime: ComputeRuntime) -> str:
     plan, directory = await _compile_programs(runtime)
     with directory:
         program = load_batch_program(plan, directory)
-        return _hash_result(plan, await runtime.nodes.run_batch(program, 0, _SHOT_COUNT))
+        batch = runtime.nodes.run_batch(program, 0, _SHOT_COUNT)
+        return _hash_result(plan, await directory.run_verified(batch))
 
 
 async def compute_expected_digest(runtime: ComputeRuntime) -> str:
@@ -53,4 +56,5 @@ async def compute_expected_digest(runtime: ComputeRuntime) -> str:
     plan, directory = await _compile_programs(runtime)
     with directory:
         task = BatchTask(str(directory.path), plan.stream_key, _SHOT_COUNT)
-        return _hash_result(plan, (await runtime.subprocesses.run(task, LocalBatch)).result)
+        batch = await directory.run_verified(runtime.subprocesses.run(task, LocalBatch))
+        return _hash_result(plan, batch.result)

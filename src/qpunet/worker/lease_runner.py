@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from qpunet.errors import RefusalError, UnavailableError
-from qpunet.gangs.batch_program import BatchFailedError, BatchProgram, ProgramUnavailableError
+from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
 from qpunet.leases import reports
 from qpunet.leases.channel import LeaseChannel
@@ -31,7 +31,7 @@ from qpunet.worker.subprocesses import (
 
 _logger = logging.getLogger(__name__)
 
-_TRANSIENT_ERRORS = (OSError, ProgramUnavailableError, UnavailableError)
+_TRANSIENT_ERRORS = (OSError, UnavailableError)
 
 
 @dataclass(frozen=True)
@@ -166,7 +166,7 @@ class LeaseRunner:
         )
         self._resources.prepared.retain(lease.source.key, directory)
         assert plan.decoder_digest is not None
-        model = await asyncio.to_thread(read_compressed_model, directory.path)
+        model = await asyncio.to_thread(read_compressed_model, directory.path, plan.decoder_digest)
         await self._channel.store_file(lease.lease_id, plan.decoder_digest, model)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
@@ -192,9 +192,9 @@ class LeaseRunner:
         try:
             for index in lease.indices:
                 if member.batches:
-                    await self._sample_batch(key, member.batches, entry.program, index)
+                    await self._sample_batch(key, member.batches, entry, index)
                 else:
-                    await self._execute_estimate_run(key, member.account, entry.program, index)
+                    await self._execute_estimate_run(key, member.account, entry, index)
         except ProgramUnavailableError:
             if prepared.entries.get(key) is entry:
                 entry.directory.delete()
@@ -207,17 +207,16 @@ class LeaseRunner:
             raise
 
     async def _sample_batch(
-        self, key: ConfigurationKey, batches: BatchSequence, program: BatchProgram, index: int
+        self, key: ConfigurationKey, batches: BatchSequence, entry: OpenPrograms, index: int
     ) -> None:
-        result = await batches.run_batch(program, index)
+        result = await entry.directory.run_verified(batches.run_batch(entry.program, index))
         self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
         self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
 
     async def _execute_estimate_run(
-        self, key: ConfigurationKey, account: CpuAccount, program: BatchProgram, index: int
+        self, key: ConfigurationKey, account: CpuAccount, entry: OpenPrograms, index: int
     ) -> None:
-        if not program.directory.is_dir():
-            raise ProgramUnavailableError(f"{program.directory} was deleted")
-        task = EstimateTask(str(program.directory), program.stream_key, index)
-        run = await self._resources.subprocesses.run(task, EstimateRun, account)
+        task = EstimateTask(str(entry.program.directory), entry.program.stream_key, index)
+        subprocesses = self._resources.subprocesses
+        run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
         self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

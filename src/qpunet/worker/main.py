@@ -14,7 +14,7 @@ from typing import NoReturn
 
 import uvloop
 
-from qpunet.errors import UnavailableError
+from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.logs import configure_logging
@@ -24,12 +24,13 @@ from qpunet.worker.executor import Executor
 from qpunet.worker.known_batch import run_known_batch
 from qpunet.worker.protocol import OpenSession
 from qpunet.worker.runtime import ComputeRuntime
-from qpunet.worker.work_directory import create_work_directory
+from qpunet.worker.work_directory import create_work_directory, has_been_emptied
 from qpunet.worker.worker_file import read_worker_file
 
 _logger = logging.getLogger(__name__)
 
 _MIN_SESSION_INTERVAL_S = 1.0
+_SOCKET_CHECK_INTERVAL_S = 1.0
 _STOP_TIMEOUT_S = 3.5
 """After this long the process exits without cleaning up, and the kernel kills its descendants."""
 
@@ -47,18 +48,40 @@ def run_worker(
     Raises:
         RefusalError: the cluster does not accept this worker, or no longer does.
     """
-    connector = HostConnector(read_worker_file(worker_file))
+    settings = read_worker_file(worker_file)
     configure_logging()
     name = f"{socket.gethostname()}:{os.getpid()}"
     os.umask(0o077)
-    # `cache_directory` may be emptied, or be on a file system without Unix sockets.
-    with create_work_directory(None) as sockets, create_work_directory(cache_directory) as cache:
-        counts = NodeCounts.from_core_count(core_count)
-        options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
-        runtime = ComputeRuntime(
-            options, NodePool(options), cache, machine=name, core_count=core_count
-        )
-        uvloop.run(_serve_until_stopped(runtime, connector, idle_timeout_s))
+    counts = NodeCounts.from_core_count(core_count)
+    while True:
+        # `cache_directory` may be emptied, or be on a file system without Unix sockets.
+        with (
+            create_work_directory(None) as sockets,
+            create_work_directory(cache_directory) as cache,
+        ):
+            options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
+            try:
+                runtime = ComputeRuntime(
+                    options,
+                    NodePool(options),
+                    cache,
+                    machine=name,
+                    core_count=core_count,
+                    start_directory=sockets,
+                )
+                uvloop.run(_serve_until_stopped(runtime, HostConnector(settings), idle_timeout_s))
+                return
+            except (OSError, QpunetError):
+                if not has_been_emptied(sockets):
+                    raise
+                _logger.warning("restarting the nodes, because %s was emptied", sockets)
+
+
+async def _raise_if_emptied(socket_directory: Path) -> NoReturn:
+    """Nodes cannot connect to each other once their sockets are deleted."""
+    while not has_been_emptied(socket_directory):
+        await asyncio.sleep(_SOCKET_CHECK_INTERVAL_S)
+    raise FileNotFoundError(socket_directory)
 
 
 async def _serve_until_stopped(
@@ -70,7 +93,11 @@ async def _serve_until_stopped(
     processes = asyncio.create_task(runtime.serve())
     processes.add_done_callback(lambda _: stop_event.set())
     try:
-        await run_first(stop_event.wait(), _serve_until_idle(runtime, connector, idle_timeout_s))
+        await run_first(
+            stop_event.wait(),
+            _serve_until_idle(runtime, connector, idle_timeout_s),
+            _raise_if_emptied(runtime.start_directory),
+        )
         if not processes.done():
             _logger.info("stopping")
             timer = threading.Timer(_STOP_TIMEOUT_S, os._exit, [0])

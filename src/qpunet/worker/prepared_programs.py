@@ -38,7 +38,7 @@ def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
         (directory.path / MANIFEST_FILE_NAME).read_bytes(), type=Manifest
     )
     return BatchProgram(
-        key=list_directory_names(plan).with_decoder,
+        key=f"{list_directory_names(plan).with_decoder}-{directory.build_id}",
         directory=directory.path,
         stream_key=plan.stream_key,
         batch_size=plan.batch_size,

@@ -4,20 +4,34 @@ Nothing here is synced, so every start of a cluster or a worker begins with an e
 Only stages in a directory that `PLAN_CACHE_VARIABLE` names outlive it.
 """
 
+import asyncio
 import contextlib
 import fcntl
 import os
 import shutil
 import tempfile
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, NoReturn, Self, TypeVar
 
+from qpunet.gangs.batch_program import ProgramUnavailableError
+from qpunet.network.concurrency import run_first
 from qpunet.paths import PLAN_CACHE_VARIABLE
 from qpunet.spec.plans import Plan
+from qpunet.worker.program_checksums import Checksums, verify_directory
+
+_Result = TypeVar("_Result")
 
 _RETAINED_DIRECTORY_COUNT = 16
 _LOW_SPACE_BYTES, _LOW_SPACE_DIRECTORY_COUNT = 4 << 30, 2
 """A borrowed machine's temporary directory may be small, or in its memory."""
+
+_VERIFICATION_INTERVAL_S = 10.0
+"""During long work, which a damaged program may keep from ever ending."""
+
+_verification_threads = ThreadPoolExecutor(4, "verify-programs")
+"""The event loop's own threads also write the ledger, which must not wait for these."""
 
 
 class DirectoryNames(NamedTuple):
@@ -40,11 +54,11 @@ class ProgramDirectory:
 
     def __init__(self, path: Path, lock_mode: int = fcntl.LOCK_SH) -> None:
         self.path = path
+        self._checksums: Checksums | None = None
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             fcntl.flock(self._descriptor, lock_mode | fcntl.LOCK_NB)
-            if not os.path.samestat(os.fstat(self._descriptor), path.stat()):
-                raise FileNotFoundError(path)
+            self._require_same_directory()
         except OSError:
             self.close()
             raise
@@ -59,11 +73,55 @@ class ProgramDirectory:
         """Release the lock."""
         os.close(self._descriptor)
 
+    @property
+    def build_id(self) -> str:
+        """Differs between two compilations of the same programs. `verify` reads it."""
+        assert self._checksums is not None
+        return self._checksums.build_id
+
+    async def verify(self) -> None:
+        """Raise ProgramUnavailableError unless the files are those that the compiler wrote."""
+        try:
+            self._checksums = await asyncio.get_running_loop().run_in_executor(
+                _verification_threads, verify_directory, self.path, self._checksums
+            )
+        except OSError as error:
+            raise ProgramUnavailableError(f"cannot use the compiled programs: {error}") from error
+
+    async def run_verified(self, work: Coroutine[Any, Any, _Result]) -> _Result:
+        """Return or raise as `work` does, if the files that it has read are intact afterwards.
+
+        Nodes and subprocesses map the files, so they see damage that occurs after loading too.
+
+        Raises:
+            ProgramUnavailableError: as `verify`.
+        """
+        try:
+            result = await run_first(work, self._verify_periodically())
+        except Exception:
+            await self.verify()
+            raise
+        await self.verify()
+        return result
+
     def delete(self) -> None:
         """Remove the directory. It is renamed first, so that no host opens a part of it."""
-        with contextlib.suppress(FileNotFoundError):
-            self.path = self.path.rename(tempfile.mkdtemp(prefix="deleted-", dir=self.path.parent))
-        shutil.rmtree(self.path, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            self._require_same_directory()  # Another host may have replaced it with a rebuild.
+            with contextlib.suppress(OSError):  # A full disk has no room for the new name.
+                self.path = self.path.rename(
+                    tempfile.mkdtemp(prefix="deleted-", dir=self.path.parent)
+                )
+            shutil.rmtree(self.path, ignore_errors=True)
+
+    def _require_same_directory(self) -> None:
+        if not os.path.samestat(os.fstat(self._descriptor), self.path.stat()):
+            raise FileNotFoundError(self.path)
+
+    async def _verify_periodically(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_VERIFICATION_INTERVAL_S)
+            await self.verify()
 
 
 class ProgramCache:
@@ -79,7 +137,7 @@ class ProgramCache:
         try:
             os.utime(self._program_directory / name)
             return ProgramDirectory(self._program_directory / name)
-        except (FileNotFoundError, BlockingIOError):
+        except OSError:
             return None
 
     def create_directory(self) -> ProgramDirectory:

@@ -2,16 +2,19 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
+from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.leases.orders import PlanLease, Programs, Source
-from qpunet.network.compression import compress_blob, decompress_blob
+from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 from qpunet.spec.plans import Phase, Plan
 from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
+from qpunet.worker.program_checksums import create_damage_error
 from qpunet.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
     Compilation,
@@ -25,10 +28,15 @@ from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, UnsupportedTa
 FileFetcher = Callable[[str], Awaitable[bytes]]
 """Returns the compressed file with a digest, as `LeaseChannel.fetch_file` does."""
 
+_logger = logging.getLogger(__name__)
 
-def read_compressed_model(directory: Path) -> bytes:
+
+def read_compressed_model(directory: Path, digest: str) -> bytes:
     """Return the decoder model in `directory`, for `LeaseChannel.store_file`. This blocks."""
-    return compress_blob((directory / MODEL_FILE_NAME).read_bytes())
+    model = (directory / MODEL_FILE_NAME).read_bytes()
+    if compute_digest(model) != digest:
+        raise create_damage_error(directory / MODEL_FILE_NAME)
+    return compress_blob(model)
 
 
 async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | None:
@@ -83,6 +91,7 @@ class ProgramBuilder:
             task = replace(task, output_directory=str(directory.path))
             plan = (await self._subprocesses.run(task, Compilation, account)).plan
             assert plan is not None
+            await directory.verify()
             self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
             cleanup.pop_all()
         return plan, directory
@@ -93,7 +102,7 @@ class ProgramBuilder:
         """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
         plan, names = programs.plan, list_directory_names(programs.plan)
         name = names.with_decoder if phase == "sample" else names.with_estimation_file
-        if directory := self._cache.open_directory(name):
+        if directory := await self._open_intact_directory(name):
             return directory
         files: list[ExtraFile] = [] if phase == "sample" else ["estimation"]
         if not programs.has_decoder_file:
@@ -110,9 +119,24 @@ class ProgramBuilder:
         names = list_directory_names(programs.plan)
         name = names.with_reference_sample if with_reference_sample else names.plain
         files: list[ExtraFile] = ["reference_sample"] if with_reference_sample else []
-        return self._cache.open_directory(name) or await self._rebuild_programs(
+        return await self._open_intact_directory(name) or await self._rebuild_programs(
             programs, name, files, fetch_file, CpuAccount(), None
         )
+
+    async def _open_intact_directory(self, name: str) -> ProgramDirectory | None:
+        """Return the cached directory `name`. A damaged one is deleted."""
+        if (directory := self._cache.open_directory(name)) is None:
+            return None
+        with contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(directory)
+            try:
+                await directory.verify()
+            except ProgramUnavailableError as error:
+                _logger.warning("rebuilding programs: %s", error)
+                directory.delete()
+                return None
+            cleanup.pop_all()
+        return directory
 
     async def _rebuild_programs(
         self,
@@ -140,6 +164,7 @@ class ProgramBuilder:
                 serialized_plan=serialized_plan,
                 extra_files=tuple(extra_files),
                 is_committed=True,
+                model_digest=model_digest,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, digest, expected in (
@@ -151,6 +176,7 @@ class ProgramBuilder:
                         f"this machine rebuilds the {part} with digest {digest}, "
                         f"but the committed plan has {expected}"
                     )
+            await directory.verify()
             self._cache.publish_directory(directory, directory_name)
             cleanup.pop_all()
         return directory

@@ -25,6 +25,7 @@ class ComputeRuntime:
 
     Args:
         subprocess_module: the entry point of the subprocesses' fork server.
+        start_directory: for the files of the warm-up and of the known batch, if not the cache.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class ComputeRuntime:
         core_count: int | None,
         executor_count: int = 1,
         subprocess_module: str = "qpunet.worker.subprocess_main",
+        start_directory: Path | None = None,
     ) -> None:
         core_count = core_count or count_cores()
         machine_slot_count = min(core_count, get_memory_bytes() // _BYTES_PER_COMPILE_SLOT)
@@ -51,9 +53,10 @@ class ComputeRuntime:
         )
         self.nodes = nodes
         self.cache = ProgramCache(cache_directory)
+        self.start_directory = start_directory or cache_directory
         self.subprocesses = SubprocessPool(
             subprocess_module,
-            cache_directory,
+            self.start_directory,
             info.memory_bytes,
             math.ceil(info.compile_slot_count / _SLOTS_PER_URGENT_TASK),
         )

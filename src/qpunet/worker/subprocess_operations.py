@@ -1,6 +1,7 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
 import json
+import secrets
 import tempfile
 from pathlib import Path
 
@@ -8,13 +9,14 @@ import msgspec
 import numpy as np
 
 from qpunet.arrays import map_arrays
+from qpunet.compiler.program_files import list_program_files, read_program_digest
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.errors import QpunetError
-from qpunet.estimation.runs import Estimator
+from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
@@ -28,6 +30,7 @@ from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.spec.batches import BatchResult, combine_digests
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
+from qpunet.worker.program_checksums import Checksums, create_damage_error
 from qpunet.worker.subprocess_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
@@ -132,25 +135,51 @@ def _compile_programs(task: CompileTask) -> Compilation:
     )
     if not task.is_committed:
         compiled.build_outputs()
-    compiled.write_programs(directory)
-    manifest = build_manifest(directory, compiled.qpu_count)
-    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
-    model_path = directory / MODEL_FILE_NAME
-    decoder_digest = None
-    if "decoder_model" in task.extra_files:
-        model = compiled.build_decoder_model()
-        decoder_digest = compute_digest(model)
-        model_path.write_bytes(model)
-    if model_path.exists():  # A directory for replaying samples has no decoder.
-        write_decoder_file(model_path.read_bytes(), directory)
-    if "estimation" in task.extra_files:
-        write_estimation_file(compiled, directory)
-    if "reference_sample" in task.extra_files:
-        np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+    checksums = Checksums(secrets.token_hex(8), {})
+    try:
+        decoder_digest = _write_files(compiled, task, checksums)
+    except Exception:
+        checksums.verify_files(directory)  # Damage is no fault of the configuration.
+        raise
+    checksums.write(directory)
     if task.is_committed:
         return Compilation(compiled.program_digest, decoder_digest)
     plan = build_ledger_plan(compiled, decoder_digest)
     return Compilation(compiled.program_digest, decoder_digest, plan)
+
+
+def _write_files(
+    compiled: CompiledConfiguration, task: CompileTask, checksums: Checksums
+) -> str | None:
+    """Fill `task.output_directory` and `checksums`. Return the digest of a new decoder model."""
+    directory = Path(task.output_directory)
+    compiled.write_programs(directory)
+    checksums.add_files(directory, list_program_files(compiled.qpu_count))
+    if read_program_digest(directory, compiled.qpu_count) != compiled.program_digest:
+        raise create_damage_error(directory)
+    manifest = build_manifest(directory, compiled.qpu_count)
+    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+    checksums.add_files(directory, [MANIFEST_FILE_NAME])
+    model_path = directory / MODEL_FILE_NAME
+    model = decoder_digest = None
+    if "decoder_model" in task.extra_files:
+        model = compiled.build_decoder_model()
+        decoder_digest = compute_digest(model)
+        model_path.write_bytes(model)
+    elif (
+        task.model_digest and compute_digest(model := model_path.read_bytes()) != task.model_digest
+    ):
+        raise create_damage_error(model_path)
+    if model is not None:  # A directory for replaying samples has no decoder.
+        write_decoder_file(model, directory)
+        checksums.add_files(directory, ["decoder.bin"])
+    if "estimation" in task.extra_files:
+        write_estimation_file(compiled, directory)
+        checksums.add_files(directory, [ESTIMATION_FILE])
+    if "reference_sample" in task.extra_files:
+        np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+        checksums.add_files(directory, [_REFERENCE_FILE_NAME])
+    return decoder_digest
 
 
 def _run_local_batch(task: BatchTask) -> LocalBatch:

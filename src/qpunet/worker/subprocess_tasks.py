@@ -40,6 +40,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         search_result: the `Search.content` of a configuration with the same search.
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
+        model_digest: that of the decoder model that `output_directory` already holds, if any.
     """
 
     configuration_json: str
@@ -53,6 +54,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     thread_count: int = 1
     is_committed: bool = False
     call_cache_directory: str | None = None
+    model_digest: str | None = None
 
 
 class SearchTask(msgspec.Struct, frozen=True, tag=True):

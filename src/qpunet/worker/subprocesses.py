@@ -40,7 +40,6 @@ _BACKGROUND_GROUP_NICENESS = 10
 
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
-"""SIGKILL usually comes from outside and says little about the task."""
 
 _MIN_AVAILABLE_MEMORY_FRACTION = 0.05
 
@@ -192,11 +191,14 @@ class SubprocessPool:
                     subprocess.update_cpu_time(reply.cpu_seconds)
                     return reply
             _logger.warning("a subprocess died", extra={"exit_code": exit_code})
-            crash_count += exit_code != -signal.SIGKILL
+            crash_count += -exit_code not in supervisor.EXTERNAL_SIGNALS
             if crash_count == _MAX_CRASH_COUNT:
                 break
         cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
-        raise TaskFailedError(f"its subprocess died repeatedly ({cause})")
+        error_type = (
+            TaskFailedError if crash_count == _MAX_CRASH_COUNT else SubprocessUnavailableError
+        )
+        raise error_type(f"its subprocess died repeatedly ({cause})")
 
     async def _run_subprocess(
         self, subprocess: _Subprocess, task_file: IO[bytes], marker: bytes

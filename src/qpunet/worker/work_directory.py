@@ -14,6 +14,11 @@ from qpunet.errors import InvalidInputError
 _LOCK_FILE_NAME = "lock"
 
 
+def has_been_emptied(work_directory: Path) -> bool:
+    """Return whether something has deleted the files of a result of `create_work_directory`."""
+    return not (work_directory / _LOCK_FILE_NAME).exists()
+
+
 @contextlib.contextmanager
 def create_work_directory(parent: Path | None) -> Iterator[Path]:
     """Yield a new directory in `parent`, and delete those that this machine's killed workers left.
