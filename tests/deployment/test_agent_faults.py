@@ -158,6 +158,24 @@ def test_a_configuration_that_keeps_crashing_its_subprocess_fails(cluster, barri
     assert cluster.client.run(sweep).state == "completed"
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGTERM])
+def test_a_configuration_whose_subprocess_keeps_being_killed_completes(cluster, barriers, fault):
+    sweep, sweep_id, _ = start_blocked_compilation(cluster, barriers)
+    killed_pids = set()
+
+    def kill_subprocesses():
+        for subprocess in barriers.compilation.list_blocked_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                subprocess.send_signal(fault)
+                killed_pids.add(subprocess.pid)
+        assert cluster.client.get_progress(sweep_id)["state"] != "failed"
+        return len(killed_pids) > 12
+
+    wait_until(kill_subprocesses)
+    barriers.compilation.open()
+    assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
+
+
 def test_cancelling_ends_a_compilation(cluster, barriers):
     _, sweep_id, subprocess = start_blocked_compilation(cluster, barriers)
     wait_until(

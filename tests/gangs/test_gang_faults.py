@@ -8,6 +8,7 @@ import signal
 
 import pytest
 
+from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import BatchFailedError
 from qpunet.nodes.messages import (
     CONTROL_LABEL,
@@ -225,6 +226,33 @@ def test_a_failing_configuration_gets_a_reason_and_others_go_on(
     assert all(remove_costs(result) == expected for result in asyncio.run(run()))
 
 
+def test_killed_nodes_fail_no_configuration(build_plugin_program, tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.gangs.batch._MAX_KILLS", 4)
+    terminated_program = build_plugin_program("terminated")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets") as pool:
+            await pool.run_batch(terminated_program, 0, 128)
+
+    with pytest.raises(UnavailableError, match="a decoder node ended with signal 9"):
+        asyncio.run(run())
+
+
+def test_the_memory_limit_is_for_each_batch_of_a_node(tmp_path):
+    program = build_program(tmp_path / "program", distance=7, rounds=7, batch_size=1 << 19)
+    limit_bytes = 2 * program.estimate_memory_bytes(program.batch_size)
+
+    async def run():
+        pool_options = {"counts": (1, 1, 1), "memory_limit_bytes": limit_bytes}
+        async with start_pool(tmp_path / "sockets", **pool_options) as pool:
+            alone = await pool.run_batch(program, 0, program.batch_size)
+            batches = (pool.run_batch(program, 0, program.batch_size, user=u) for u in "abcdefgh")
+            return alone, await asyncio.gather(*batches)
+
+    alone, results = asyncio.run(run())
+    assert [remove_costs(result) for result in results] == [remove_costs(alone)] * 8
+
+
 def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path):
     sleeping_program = build_plugin_program("sleeping")
 
@@ -289,6 +317,26 @@ def test_a_decoder_that_never_returns_blocks_nobody_and_is_freed_by_cancelling(
             return result
 
     assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 9001)
+
+
+def test_several_slow_configurations_leave_a_node_to_others(
+    program, build_plugin_program, tmp_path
+):
+    looping_program = build_plugin_program("looping")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
+            slow_runs = []
+            for index in range(3):
+                slow_program = dataclasses.replace(looping_program, key=f"slow-{index}")
+                slow_runs.extend(pool.start_batches(0, [(slow_program, 4096)], user="a"))
+                await wait_until(lambda: slow_runs[-1].cpu_ns > 1e9)
+            result = await asyncio.wait_for(pool.run_batch(program, 0, 4096, user="b"), 120)
+            for slow_run in slow_runs:
+                slow_run.task.cancel()
+            return result
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 4096)
 
 
 def test_idle_time_before_a_probe_is_not_busy_time(tmp_path):

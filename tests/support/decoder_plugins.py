@@ -13,6 +13,7 @@ _ENTRY_POINTS = {
     "killed": "KilledDecoder",
     "raising": "RaisingDecoder",
     "allocating": "AllocatingDecoder",
+    "terminated": "TerminatedDecoder",
     "sleeping": "SleepingDecoder",
     "spinning": "SpinningDecoder",
     "looping": "LoopingDecoder",
@@ -59,6 +60,13 @@ class AbortingDecoder(_NoFlipDecoder):
 class KilledDecoder(_NoFlipDecoder):
     def process_shots(self, shot_count):
         os.kill(os.getpid(), signal.SIGUSR1)
+
+
+class TerminatedDecoder(_NoFlipDecoder):
+    """Stands for an operator who kills each busy decoder node."""
+
+    def process_shots(self, shot_count):
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 class RaisingDecoder(_NoFlipDecoder):

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Hashable
 
+from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram
 from qpunet.gangs.slices import subtract_range
 from qpunet.nodes.messages import ROLES, Crash, DecoderResult, ShotRange, TaskHeader
@@ -119,10 +120,18 @@ class Batch:
         (self._faults if crash.is_fault else self._kills)[crash.attempt_id] = crash.description
 
     def check_failures(self) -> None:
-        """Raise BatchFailedError if further attempts are pointless."""
-        for failures, max_count in ((self._faults, _MAX_FAULTS), (self._kills, _MAX_KILLS)):
+        """Raise if further attempts are pointless.
+
+        Raises:
+            BatchFailedError: on any machine.
+            UnavailableError: on this machine for now, because something keeps killing its nodes.
+        """
+        for failures, max_count, error_type in (
+            (self._faults, _MAX_FAULTS, BatchFailedError),
+            (self._kills, _MAX_KILLS, UnavailableError),
+        ):
             if len(failures) >= max_count:
-                raise BatchFailedError(
+                raise error_type(
                     f"batch {self._index} failed in {len(failures)} attempts, "
                     f"last because {next(reversed(failures.values()))}"
                 )

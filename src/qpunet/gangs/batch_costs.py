@@ -36,12 +36,14 @@ class BatchCostModel:
     Attributes:
         shot_ns: CPU time per shot by role. For links it is the share in a group like the latest.
         measured_roles: the roles for which `shot_ns` is no longer a guess.
+        has_blocked_node: whether a decoder node has been seen in a long step of the program.
     """
 
     def __init__(self, program: BatchProgram) -> None:
         record_count = max(sum(program.qpu_record_counts), 1)
         self.shot_ns = {role: _INITIAL_RECORD_NS[role] * record_count for role in ROLES}
         self.measured_roles: set[Role] = set()
+        self.has_blocked_node = False
         required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
         self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
@@ -51,6 +53,12 @@ class BatchCostModel:
     def may_have_long_steps(self) -> bool:
         """Whether the decoder is unmeasured, or takes long for even one shot."""
         return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
+
+    @property
+    def has_long_steps(self) -> bool:
+        """Whether the decoder is known to take long for even one shot."""
+        is_known = self.has_blocked_node or "decoder" in self.measured_roles
+        return is_known and self.may_have_long_steps
 
     def get_unit_shots(self, role: Role) -> int:
         """Return the size of the units in which link or decoder nodes divide a batch."""

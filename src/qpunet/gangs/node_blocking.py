@@ -29,23 +29,41 @@ def _select_unblocked_nodes(nodes: Sequence[NodeHandle], program_key: str) -> li
 
 
 def choose_nodes(
-    nodes: Sequence[NodeHandle], program_key: str, *, is_reserving: bool
+    nodes: Sequence[NodeHandle], program_key: str, *, is_reserving: bool, is_slow: bool = False
 ) -> list[NodeHandle]:
     """Return the candidates for a program's tasks: never none, and unblocked if possible.
 
-    With `is_reserving`, an eighth of `nodes` is left to other programs. All coordinators choose
-    the same eighth.
+    With `is_reserving`, the reserved nodes are left to other programs while another node is
+    unblocked. With `is_slow`, they are in any case.
     """
+    reserved_nodes = _select_reserved_nodes(nodes) if is_reserving else []
+    if is_slow:
+        nodes = [node for node in nodes if node not in reserved_nodes]
     candidates = _select_unblocked_nodes(nodes, program_key) or list(nodes)
-    if not is_reserving:
-        return candidates
-    ranked_nodes = sorted(nodes, key=lambda node: _hash_node(node, program_key))
-    reserved_nodes = ranked_nodes[: math.ceil(_RESERVED_FRACTION * len(nodes))]
     return [node for node in candidates if node not in reserved_nodes] or candidates
 
 
-def _hash_node(node: NodeHandle, program_key: str) -> int:
-    return xxhash.xxh3_64_intdigest(f"{program_key} {node.address.id}".encode())
+def _select_reserved_nodes(nodes: Sequence[NodeHandle]) -> list[NodeHandle]:
+    """Return an eighth of `nodes`, but not all. No coordinator or program has another."""
+    count = min(math.ceil(_RESERVED_FRACTION * len(nodes)), len(nodes) - 1)
+    return sorted(nodes, key=lambda node: xxhash.xxh3_64_intdigest(node.address.id.encode()))[
+        :count
+    ]
+
+
+def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle]) -> None:
+    """After `resolve_long_steps`, kill each reserved node that a new slow program has blocked."""
+    for node in decoder_nodes:
+        if node.long_step and (attempt := node.attempts.get(node.long_step.attempt_id)):
+            attempt.cost_model.has_blocked_node = True
+            if attempt.cost_model.has_long_steps and node in _select_reserved_nodes(decoder_nodes):
+                _kill_node(node, "is reserved for fast decoders")
+
+
+def _kill_node(node: NodeHandle, reason: str) -> None:
+    _logger.warning("killing node %s, which %s", node.address.id, reason)
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(node.address.pid, signal.SIGKILL)
 
 
 def resolve_long_steps(nodes: Sequence[NodeHandle], abandoned_tokens: Container[int]) -> None:
@@ -61,11 +79,7 @@ def resolve_long_steps(nodes: Sequence[NodeHandle], abandoned_tokens: Container[
         if node.long_step is None:
             continue
         if get_batch_token(node.long_step.attempt_id) in abandoned_tokens:
-            _logger.warning(
-                "killing node %s, which is busy with a cancelled batch", node.address.id
-            )
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node.address.pid, signal.SIGKILL)
+            _kill_node(node, "is busy with a cancelled batch")
             continue
         for attempt in list(node.attempts.values()):
             unblocked_nodes = _select_unblocked_nodes(nodes, attempt.program_key)

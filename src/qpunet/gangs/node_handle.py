@@ -5,6 +5,7 @@ import random
 import time
 from typing import Protocol, cast
 
+from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.stragglers import NodeHealth, NodeUsage
 from qpunet.network.framing import FrameReader
 from qpunet.nodes import messages
@@ -16,6 +17,7 @@ class AttemptListener(Protocol):
     """An attempt that has a task on a node."""
 
     program_key: str
+    cost_model: BatchCostModel
 
     def handle_blocked_node(self, node: "NodeHandle") -> None: ...
 

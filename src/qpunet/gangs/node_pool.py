@@ -20,7 +20,7 @@ from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_memory import MemoryDemand, divide_memory, reserve_memory, spread_gang
 from qpunet.gangs.batch_program import BatchProgram
 from qpunet.gangs.link_groups import LinkDispatcher
-from qpunet.gangs.node_blocking import choose_nodes, resolve_long_steps
+from qpunet.gangs.node_blocking import choose_nodes, resolve_long_steps, vacate_reserved_nodes
 from qpunet.gangs.node_directory import HostNameLister, NodeDirectory, RemoteNodeLister
 from qpunet.gangs.node_handle import NodeHandle
 from qpunet.gangs.node_options import NodeOptions
@@ -201,6 +201,7 @@ class NodePool:
         Raises:
             BatchFailedError: the batch keeps failing by its own doing, or needs too much memory.
             ProgramUnavailableError: the nodes cannot read `program.directory`.
+            UnavailableError: something keeps killing its nodes.
         """
         return await self.start_batches(batch_index, [(program, shot_count)], user=user)[0].task
 
@@ -266,9 +267,13 @@ class NodePool:
                 await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
                 _, decoder_nodes = await self._wait_for_nodes(batch.program, model)
             if not attempt.outcome.done():
-                is_reserving = model.may_have_long_steps
                 attempt.start(
-                    choose_nodes(decoder_nodes, batch.program.key, is_reserving=is_reserving)
+                    choose_nodes(
+                        decoder_nodes,
+                        batch.program.key,
+                        is_reserving=model.may_have_long_steps,
+                        is_slow=model.has_long_steps,
+                    )
                 )
             if await attempt.outcome:
                 return batch.build_result(attempt.link_statistics)
@@ -339,6 +344,7 @@ class NodePool:
                 if node.long_step:
                     token = get_batch_token(node.long_step.attempt_id)
                     cpu_ns_by_token[token] += node.health.unanswered_cpu_ns
+        vacate_reserved_nodes(self._directory.list_usable_nodes("decoder"))
         for token in cpu_ns_by_token.keys() & self._batches.keys():
             self._batches[token].record_long_steps(cpu_ns_by_token[token])
 

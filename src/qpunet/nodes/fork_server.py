@@ -22,7 +22,7 @@ from qpunet.nodes.sockets import SocketDirectory, raise_descriptor_limit
 from qpunet.nodes.task_marker import TaskMarker, create_markers
 from qpunet.nodes.transport import TlsEndpoint
 from qpunet.processes.fork_server import fork_child, run_fork_server
-from qpunet.processes.supervisor import ChildReaper, supervise_process
+from qpunet.processes.supervisor import EXTERNAL_SIGNALS, ChildReaper, supervise_process
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
 _NICENESS = 3
@@ -30,7 +30,6 @@ _NICENESS = 3
 
 _MIN_RESTART_INTERVAL_S = 0.5
 _OOM_MEMORY_FRACTION = 0.5
-_EXTERNAL_SIGNALS = {signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _logger = logging.getLogger(__name__)
 
 
@@ -82,7 +81,7 @@ class _NodeGroup:
     def _run_node(self, slot: _Slot) -> None:
         process.set_process_name(f"qpunet-{slot.identity.role}")
         os.nice(_NICENESS)
-        process.limit_memory(self._settings.memory_limit_bytes)
+        process.raise_oom_score()
         reservations = ReservationTable(self._directory, self._settings.memory_limit_bytes)
         Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations).run()
 
@@ -108,7 +107,7 @@ def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
     cause = f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
     if exit_code == -signal.SIGKILL and memory_fraction > _OOM_MEMORY_FRACTION:
         return f"{cause} after using {memory_fraction:.0%} of its memory limit", True
-    return cause, -exit_code not in _EXTERNAL_SIGNALS
+    return cause, -exit_code not in EXTERNAL_SIGNALS
 
 
 def main() -> None:

@@ -15,7 +15,7 @@ from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
 from qpunet.nodes.link_task import LinkGroup, LinkTask
 from qpunet.nodes.messages import Crash, Label, NodeAddress, Role
-from qpunet.nodes.process import measure_overload
+from qpunet.nodes.process import MemoryLimit, measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
@@ -99,6 +99,7 @@ class Node:
         self._programs = LoadedPrograms(
             min(reservations.limit_bytes // 4, _MAX_PROGRAM_CACHE_BYTES)
         )
+        self._memory_limit = MemoryLimit(reservations.limit_bytes)
         self._queue = FairQueue()
         self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}
@@ -165,7 +166,7 @@ class Node:
             members = task.list_step_members()
             self._marker.mark(task.header)
             try:
-                task.run_step()
+                self._run_limited_step(task, members)
             except Exception as error:
                 task.fail(error)
             self._marker.clear()
@@ -178,6 +179,13 @@ class Node:
                 self._queue.charge(member, share_ns)
                 self._update_task(member)
         return task
+
+    def _run_limited_step(self, task: Task, members: list[Task]) -> None:
+        limit = self._memory_limit
+        allowed_bytes = sum(limit.limit_bytes - member.allocated_bytes for member in members)
+        kept_bytes = limit.run_step(task.run_step, allowed_bytes, len(self._tasks))
+        for member in members:
+            member.allocated_bytes = max(member.allocated_bytes + kept_bytes // len(members), 0)
 
     def _update_task(self, task: Task) -> None:
         task.has_progressed = True

@@ -2,8 +2,10 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import resource
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -41,19 +43,52 @@ def set_process_name(name: str) -> None:
     _libc.prctl(_PR_SET_NAME, name.encode())
 
 
+@functools.cache
+def _open_memory_statistics(pid: int) -> int:
+    return os.open(f"/proc/{pid}/statm", os.O_RDONLY)
+
+
 def measure_data_bytes() -> int:
-    """Return the size of this process's private writable memory, which `limit_memory` limits."""
-    return int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+    """Return the size of this process's private writable memory, which `MemoryLimit` limits."""
+    statistics = os.pread(_open_memory_statistics(os.getpid()), 256, 0)
+    return int(statistics.split()[5]) * resource.getpagesize()
 
 
-def limit_memory(limit_bytes: int) -> None:
-    """Make allocations fail beyond `limit_bytes` more than this process has now."""
-    data_size = measure_data_bytes()
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_DATA)
-    with contextlib.suppress(ValueError):  # The hard limit is lower already.
-        resource.setrlimit(resource.RLIMIT_DATA, (data_size + limit_bytes, hard_limit))
+def raise_oom_score() -> None:
+    """Make the OOM killer prefer this process to an agent or etcd."""
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(str(_OOM_SCORE_ADJUSTMENT))
+
+
+class MemoryLimit:
+    """Gives each batch on a node `limit_bytes`, whatever the node holds for other batches."""
+
+    _SPARE_BATCH_COUNT = 2
+    """Room for loaded programs and a fragmented heap."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self.limit_bytes = limit_bytes
+        self._initial_bytes = measure_data_bytes()
+        self._inherited_limits = resource.getrlimit(resource.RLIMIT_DATA)
+        self._peak_batch_count = 0
+
+    def run_step(self, step: Callable[[], None], allowed_bytes: int, batch_count: int) -> int:
+        """Call `step`, whose allocations fail beyond `allowed_bytes`. Return the bytes it kept.
+
+        Args:
+            batch_count: the node's batches. With their peak it bounds what a plug-in can leak.
+        """
+        self._peak_batch_count = max(self._peak_batch_count, batch_count)
+        total_bytes = (self._peak_batch_count + self._SPARE_BATCH_COUNT) * self.limit_bytes
+        start_bytes = measure_data_bytes()
+        max_bytes = min(start_bytes + max(allowed_bytes, 0), self._initial_bytes + total_bytes)
+        with contextlib.suppress(ValueError):  # The hard limit is lower already.
+            resource.setrlimit(resource.RLIMIT_DATA, (max_bytes, self._inherited_limits[1]))
+        try:
+            step()
+        finally:
+            resource.setrlimit(resource.RLIMIT_DATA, self._inherited_limits)
+        return measure_data_bytes() - start_bytes
 
 
 def measure_overload() -> float:

@@ -30,6 +30,7 @@ class Task(ABC):
         results: what the node has yet to report. The last result of a finished task is final.
         costs: resource use since the last report.
         needs_admission: whether the first step has yet to wait in the node's `AdmissionQueue`.
+        allocated_bytes: the growth of the node's memory during this task's steps.
     """
 
     role: ClassVar[Role]
@@ -44,6 +45,7 @@ class Task(ABC):
         self.arrival_index = next(_arrival_counter)
         self.user_cpu_ns = 0
         self.program_cpu_ns = 0
+        self.allocated_bytes = 0
         self._transport = transport
 
     @abstractmethod
