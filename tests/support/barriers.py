@@ -79,11 +79,11 @@ class Barriers:
 
         sample_batch = LeaseRunner._sample_batch
 
-        async def sample_batch_after_barrier(runner, key, batches, program, index):
+        async def sample_batch_after_barrier(runner, key, batches, entry, index):
             shot_count = json.loads(runner.members[key].source.configuration_json)["shots"]
-            if (index + 1) * program.batch_size >= shot_count:
+            if (index + 1) * entry.program.batch_size >= shot_count:
                 while not self.last_batch.try_pass():
                     await asyncio.sleep(0.05)
-            return await sample_batch(runner, key, batches, program, index)
+            return await sample_batch(runner, key, batches, entry, index)
 
         LeaseRunner._sample_batch = sample_batch_after_barrier
