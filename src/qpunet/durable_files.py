@@ -30,16 +30,30 @@ def replace_durably(source: Path, target: Path) -> None:
     sync_path(target.parent)
 
 
+def copy_file_durably(source: Path, target: Path) -> None:
+    """Copy the contents of `source` to `target`, with mode 0600. The directory is not synced."""
+    target.touch(mode=0o600)
+    sync_path(shutil.copyfile(source, target))
+
+
 def copy_directory_durably(source: Path, target: Path) -> None:
     """Copy the contents of `source` into `target`, with modes 0700 and 0600."""
     create_private_directory(target)
     for path in source.iterdir():
-        if path.is_dir():
-            copy_directory_durably(path, target / path.name)
-        else:
-            (target / path.name).touch(mode=0o600)
-            sync_path(shutil.copyfile(path, target / path.name))
+        copy_path = copy_directory_durably if path.is_dir() else copy_file_durably
+        copy_path(path, target / path.name)
     sync_path(target)
+
+
+def delete_durably(path: Path) -> None:
+    """Delete the file or the directory tree at `path`, if it exists."""
+    if not os.path.lexists(path):
+        return
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path)
+    else:
+        path.unlink()
+    sync_path(path.parent)
 
 
 def write_durably(path: Path, data: bytes) -> None:

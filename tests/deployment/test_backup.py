@@ -8,7 +8,7 @@ from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.errors import InvalidInputError, UnavailableError
 from qpunet.network.compression import compute_digest
-from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 
 
@@ -56,3 +56,19 @@ async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
         with pytest.raises(InvalidInputError, match="corrupt"):
             await restore_backup(damaged, tmp_path / "unused")
         assert not list((tmp_path / "unused").iterdir())
+
+
+@run_async
+async def test_backup_takes_a_damaged_blob_from_another_host(tmp_path):
+    async with LedgerCluster(tmp_path / "old", 3) as cluster:
+        await cluster.start_configuration()
+        name = f"{compute_digest(cluster.circuit)}.zst"
+        paths = [host.ledger_directory / "blobs" / name for host in cluster.identities]
+        await wait_until(lambda: all(path.exists() for path in paths))
+        content = paths[0].read_bytes()
+        for path in paths[:2]:
+            path.write_bytes(content[:-1])
+        await back_up_cluster(cluster.directory, tmp_path / "backup")
+        with pytest.raises(InvalidInputError, match="deletes files in"):
+            await back_up_cluster(cluster.directory, cluster.directory / "cache" / "backup")
+    assert (tmp_path / "backup" / "blobs" / name).read_bytes() == content

@@ -10,7 +10,6 @@ import typer
 
 from qpunet.cli.cluster_options import DataDirectoryOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
-from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from qpunet.ledger.model import Position
@@ -31,15 +30,6 @@ def _run_and_print_position(
     print_message(f"ledger position {position}: {message}")
     if output_format == Format.JSON:
         print_json({"position": str(position)})
-
-
-def _list_host_names(data_directory: Path) -> list[str]:
-    from qpunet.network.identity import list_identities
-
-    names = [identity.name for identity in list_identities(data_directory)]
-    if not names:
-        raise InvalidInputError(f"--data-dir is {data_directory}, which holds no host")
-    return names
 
 
 @app.command("recover")
@@ -66,8 +56,9 @@ def drain_host(
     import asyncio
 
     from qpunet.deployment.administration import change_member
+    from qpunet.deployment.removal import list_host_names
 
-    name = host or _list_host_names(data_directory)[-1]
+    name = host or list_host_names(data_directory)[-1]
     asyncio.run(change_member(data_directory, "resume" if undo else "drain", name))
     print_message(f"{name} {'takes batches again' if undo else 'takes no new batches'}")
 
@@ -78,18 +69,9 @@ def remove_host(data_directory: DataDirectoryOption, host: _HostOption = None) -
 
     Of several hosts in one directory, only the last one can leave.
     """
-    import asyncio
+    from qpunet.deployment import removal
 
-    from qpunet.deployment.administration import change_member
-    from qpunet.deployment.launcher import delete_last_host
-
-    local_names = _list_host_names(data_directory)
-    name = host or local_names[-1]
-    if name in local_names[:-1]:
-        raise InvalidInputError(f"--host is {name}, but {local_names[-1]} must leave first")
-    asyncio.run(change_member(data_directory, "remove", name))
-    if name in local_names:
-        delete_last_host(data_directory)
+    name = removal.remove_host(data_directory, host)
     print_message(f"{name} has left the cluster")
 
 

@@ -2,14 +2,16 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from qpunet.deployment.backup import write_backup
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.deployment.hosts import is_host_running
+from qpunet.deployment.machine import DataDirectory
+from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.ledger.model import Position
-from qpunet.network.identity import list_identities
+from qpunet.network.identity import HostIdentity, list_identities
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
@@ -38,12 +40,18 @@ async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndp
             )
             for identity in identities
         )
-        reports = [report for poll in await asyncio.gather(*polls) for report in poll.values()]
+        # The host of a copy of this directory has the same address and certificate.
+        reports = [
+            poll[identity.name]
+            for identity, poll in zip(identities, await asyncio.gather(*polls), strict=True)
+            if poll and is_host_running(identity)
+        ]
         if not reports:
             raise QpunetError(
                 f"no host of {data_directory} is running; start it with `qpunet cluster up`"
             )
-        host = messages.find_highest_report(reports).member
+        connected_reports = [report for report in reports if report.leader_name]
+        host = messages.find_highest_report(connected_reports or reports).member
         yield endpoints[host.name], host
 
 
@@ -53,24 +61,59 @@ async def recover_cluster(data_directory: Path) -> Position:
         return await rpc.call(host, messages.RECOVER, None, _REQUEST_TIMEOUT_S)
 
 
+async def _is_revoked(identity: HostIdentity, members: Iterable[Member]) -> bool:
+    """Return whether a member refuses the certificate of `identity`, which proves its removal."""
+    rpc = RpcEndpoint(identity)
+    try:
+        await rpc.call_all(list(members), messages.REPORT, None, _POLL_TIMEOUT_S)
+    finally:
+        await rpc.close()
+    return rpc.is_refused
+
+
+async def _request_change(
+    rpc: RpcEndpoint, host: Member, action: MemberAction, member: Member
+) -> None:
+    change = MemberChange(action, member, secrets.token_hex(16))
+    for _ in range(_CHANGE_ATTEMPT_COUNT):
+        outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
+        if outcome.status != "rejected":
+            return
+    raise QpunetError(f"cannot {action} host {member.name}: {outcome.reason}")
+
+
 async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
-    """Drain, resume or remove the member `host_name`."""
+    """Drain, resume or remove the member `host_name`.
+
+    The removal of a host of `data_directory` also succeeds if it has been removed before.
+    """
     async with _connect_endpoint(data_directory) as (rpc, host):
         members = await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
-        if host_name not in members:
+        identity = {i.name: i for i in list_identities(data_directory)}.get(host_name)
+        if action == "remove" and identity:
+            if host_name not in members and await _is_revoked(identity, members.values()):
+                return
+            try:
+                await _request_change(rpc, host, action, identity.member)
+            except UnavailableError:
+                if not await _is_revoked(identity, members.values()):
+                    raise
+        elif host_name in members:
+            await _request_change(rpc, host, action, members[host_name])
+        else:
             raise InvalidInputError(
                 f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
             )
-        change = MemberChange(action, members[host_name], secrets.token_hex(16))
-        for _ in range(_CHANGE_ATTEMPT_COUNT):
-            outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
-            if outcome.status != "rejected":
-                return
-    raise QpunetError(f"cannot {action} host {host_name}: {outcome.reason}")
 
 
 async def back_up_cluster(data_directory: Path, target: Path) -> Position:
     """Write everything that was acknowledged before the call to the new directory `target`."""
+    deleted_directories = [DataDirectory(data_directory).cache_directory]
+    for identity in list_identities(data_directory):
+        deleted_directories += [identity.state_directory, identity.identity_directory]
+    for path in deleted_directories:
+        if target.resolve().is_relative_to(path.resolve()):
+            raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
     async with _connect_endpoint(data_directory) as (rpc, host):
         await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
         return await write_backup(rpc, host, target)

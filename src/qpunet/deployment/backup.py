@@ -3,31 +3,42 @@
 A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`.
 """
 
-import shutil
-from contextlib import closing
+import asyncio
+import logging
+from contextlib import closing, suppress
 from pathlib import Path
 
+from qpunet.deployment.administrator_files import move_credentials_aside
 from qpunet.deployment.bootstrap import (
     get_bootstrap_directory,
+    get_restore_directory,
     get_successor_file,
+    read_final_state,
     require_no_ledger,
 )
+from qpunet.deployment.hosts import is_host_running
+from qpunet.deployment.machine import DataDirectory, lock_directory
+from qpunet.deployment.removal import finish_removals
 from qpunet.durable_files import (
-    copy_directory_durably,
+    copy_file_durably,
+    create_private_directory,
+    delete_durably,
+    replace_durably,
     sync_path,
+    write_durably,
 )
-from qpunet.errors import InvalidInputError, UnavailableError
+from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
-from qpunet.ledger.database import Database
+from qpunet.ledger.database import Database, list_database_files
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
-from qpunet.ledger.transitions import apply_record
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
     JoinFile,
     Predecessor,
+    list_identities,
     read_document,
     write_document,
 )
@@ -42,26 +53,54 @@ _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 """Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
-def _read_final_state(database: Database) -> LedgerState:
-    """Return the state after the log's last record. Its resident tables outlive `database`."""
-    state = LedgerState(database, database.metadata.position)
-    for record in database.iterate_records(state.position.index + 1):
-        apply_record(state, record)
-    return state
+_CONCURRENT_DOWNLOAD_COUNT = 8
+
+_logger = logging.getLogger(__name__)
+
+
+async def _download_blobs(
+    rpc: RpcEndpoint, source: Member, state: LedgerState, blobs: BlobStore
+) -> None:
+    """Copy each blob of `state` from `source`, or else from any member that has a correct copy."""
+    sources = [source, *(member for member in state.members.values() if member.name != source.name)]
+    digests = list(state.blob_references.rows)
+
+    async def download_from_any_host(digest: str) -> None:
+        for member in list(sources):
+            try:
+                if await download_blob(rpc, member, digest, blobs):
+                    return
+            except UnavailableError:
+                sources.sort(key=member.__eq__)  # It becomes the last choice.
+        raise UnavailableError(f"no reachable host has a correct copy of blob {digest}")
+
+    async def download_remaining() -> None:
+        try:
+            while digests:
+                await download_from_any_host(digests.pop())
+        finally:
+            digests.clear()
+
+    # After an error the others finish their writes, so that the directory can be deleted.
+    downloads = (download_remaining() for _ in range(_CONCURRENT_DOWNLOAD_COUNT))
+    for error in filter(None, await asyncio.gather(*downloads, return_exceptions=True)):
+        raise error
 
 
 async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:
     """Copy the ledger of the running host `source` to the new directory `target`."""
     with create_directory_atomically(target) as directory:
         await download_snapshot(rpc, source, directory / DATABASE_NAME)
-        with closing(Database(directory / DATABASE_NAME)) as database:
-            state = _read_final_state(database)
-        sync_path(directory / DATABASE_NAME)
-        blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
-        for digest in state.blob_references.rows:
-            if not await download_blob(rpc, source, digest, blobs):
-                raise UnavailableError(f"host {source.name} lacks blob {digest}; try again")
+        state = await asyncio.to_thread(_read_snapshot, directory / DATABASE_NAME)
+        await _download_blobs(rpc, source, state, BlobStore(directory / BLOB_DIRECTORY_NAME))
     return state.position
+
+
+def _read_snapshot(path: Path) -> LedgerState:
+    with closing(Database(path)) as database:
+        state = read_final_state(database)
+    sync_path(path)
+    return state
 
 
 def _create_successor(join_file: Path, state: LedgerState) -> JoinFile:
@@ -81,6 +120,78 @@ def _create_successor(join_file: Path, state: LedgerState) -> JoinFile:
     return JoinFile(authority, [], (replaced, *previous.predecessors))
 
 
+def _require_restorable(backup: Path, data_directory: Path) -> None:
+    if not (backup / DATABASE_NAME).is_file():
+        raise InvalidInputError(f"{backup} is not a backup: it has no {DATABASE_NAME}")
+    if data_directory.resolve().is_relative_to(backup.resolve()):
+        raise InvalidInputError(f"--data-dir is {data_directory}, which is inside {backup}")
+    ledger = backup.resolve()
+    for host in list_identities(ledger.parent.parent):
+        if host.ledger_directory == ledger and is_host_running(host):
+            raise InvalidInputError(
+                f"host {host.name} is running, so {backup} would change during the copy; stop it "
+                "with `qpunet cluster down`, or use `qpunet cluster backup`"
+            )
+
+
+def _require_no_cluster(directory: DataDirectory) -> None:
+    if (directory.path / JOIN_FILE_NAME).exists() or directory.settings_file.exists():
+        raise InvalidInputError(f"{directory.path} already holds a cluster")
+    if (path := get_bootstrap_directory(directory.path)).exists():
+        raise InvalidInputError(
+            f"{directory.path} already holds the ledger {path}; start it with `qpunet cluster up` "
+            "or `qpunet cluster init`"
+        )
+    require_no_ledger(directory.path)
+
+
+def _copy_database(source_directory: Path, target_directory: Path) -> Path:
+    """Return a copy of a replica, since opening the original would change it."""
+    create_private_directory(target_directory)
+    for path in list_database_files(source_directory / DATABASE_NAME)[:2]:
+        if path.exists():
+            copy_file_durably(path, target_directory / path.name)
+    return target_directory / DATABASE_NAME
+
+
+async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
+    """Copy the replica and its blobs, verify the copies, and return the state."""
+    try:
+        with closing(Database(_copy_database(backup, directory))) as database:
+            state = read_final_state(database)
+            epoch = max(state.position.epoch, database.metadata.promised_epoch)
+            database.update_metadata(promised_epoch=epoch + _RESTORED_EPOCH_GAP)
+    except CorruptReplicaError as error:
+        raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
+    if state.position.index == 0:
+        raise InvalidInputError(f"backup {backup} is empty")
+    blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
+    for digest in state.blob_references.rows:
+        path = backup / BLOB_DIRECTORY_NAME / blobs.get_path(digest).name
+        if not (path.exists() and await blobs.put_compressed(digest, path.read_bytes())):
+            raise InvalidInputError(f"blob {digest} of backup {backup} is missing or corrupt")
+    return state
+
+
+def _list_former_directories(backup: Path, join_file: Path | None) -> list[DataDirectory]:
+    """Return the data directories that the arguments of a restore lie in."""
+    paths = [backup.resolve().parent.parent, *([join_file.resolve().parent] if join_file else [])]
+    directories = map(DataDirectory, dict.fromkeys(paths))
+    return [directory for directory in directories if directory.settings_file.exists()]
+
+
+def _retire_directory(former: DataDirectory, successor: JoinFile, restored: Path) -> None:
+    """Stop `former` for good, if it holds hosts of a cluster that `successor` replaces."""
+    authorities = {cluster.ca_certificate for cluster in successor.predecessors}
+    try:
+        hosts = list_identities(former.path)
+        if any(host.credentials.ca_path.read_text() in authorities for host in hosts):
+            write_durably(former.retirement_marker, bytes(restored))
+            former.stop_watchdog()
+    except (OSError, InvalidInputError) as error:
+        _logger.warning("Cannot retire %s, so never start it again: %s", former.path, error)
+
+
 async def restore_backup(
     backup: Path, data_directory: Path, join_file: Path | None = None
 ) -> Position:
@@ -88,28 +199,32 @@ async def restore_backup(
 
     With the former cluster's `join_file`, its client files stay valid and its hosts are retired.
     """
-    if not (backup / DATABASE_NAME).is_file():
-        raise InvalidInputError(f"{backup} is not a backup: it has no {DATABASE_NAME}")
-    if (data_directory / JOIN_FILE_NAME).exists():
-        raise InvalidInputError(f"{data_directory} already holds a cluster")
-    require_no_ledger(data_directory)
-    with create_directory_atomically(get_bootstrap_directory(data_directory)) as directory:
-        copy_directory_durably(backup, directory)
-        shutil.rmtree(directory / "snapshots", ignore_errors=True)
+    _require_restorable(backup, data_directory)
+    with lock_directory(data_directory) as directory:
+        finish_removals(directory)
+        _require_no_cluster(directory)
+        copy, successor_file = (
+            get_restore_directory(data_directory),
+            get_successor_file(data_directory),
+        )
         try:
-            with closing(Database(directory / DATABASE_NAME)) as database:
-                state = _read_final_state(database)
-                epoch = max(state.position.epoch, database.metadata.promised_epoch)
-                database.update_metadata(promised_epoch=epoch + _RESTORED_EPOCH_GAP)
-        except CorruptReplicaError as error:
-            raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
-        if state.position.index == 0:
-            raise InvalidInputError(f"backup {backup} is empty")
-        blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
-        for digest in state.blob_references.rows:
-            if await blobs.get(digest) is None:
-                raise InvalidInputError(f"blob {digest} of backup {backup} is missing or corrupt")
-        get_successor_file(data_directory).unlink(missing_ok=True)
-        if join_file:
-            write_document(get_successor_file(data_directory), _create_successor(join_file, state))
+            delete_durably(copy)
+            state = await _copy_backup(backup, copy)
+            successor = _create_successor(join_file, state) if join_file else None
+            move_credentials_aside(directory)
+            delete_durably(successor_file)
+            if successor:
+                write_document(successor_file, successor)
+                for former in _list_former_directories(backup, join_file):
+                    _retire_directory(former, successor, directory.path)
+            delete_durably(directory.left_marker)
+            replace_durably(copy, get_bootstrap_directory(data_directory))
+        except InvalidInputError:
+            delete_durably(copy)
+            raise
+        except OSError as error:
+            with suppress(OSError):  # The empty directory keeps an empty cluster from starting.
+                for path in copy.iterdir():
+                    delete_durably(path)
+            raise QpunetError(f"cannot restore {backup} to {data_directory}: {error}") from error
     return state.position

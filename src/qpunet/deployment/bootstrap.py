@@ -1,11 +1,15 @@
 """The ledger with which a new cluster starts: an empty one, or a restored backup."""
 
-import shutil
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from collections.abc import Iterable, Sequence
+from contextlib import closing
 from pathlib import Path
 
-from qpunet.durable_files import copy_directory_durably, create_private_directory
+from qpunet.durable_files import (
+    copy_directory_durably,
+    create_private_directory,
+    delete_durably,
+    replace_durably,
+)
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
 from qpunet.ledger.entries import AddUser, Entry, RevokeUser, SetMembers
@@ -22,6 +26,11 @@ def get_bootstrap_directory(data_directory: Path) -> Path:
     return data_directory / "founding-ledger"  # A stored name: `cluster restore` creates it.
 
 
+def get_restore_directory(data_directory: Path) -> Path:
+    """Return the directory that a restore fills, and then renames to the bootstrap directory."""
+    return get_bootstrap_directory(data_directory).with_suffix(".partial")
+
+
 def get_successor_file(data_directory: Path) -> Path:
     """Return the `JoinFile` without seeds that a restore leaves if it keeps client files valid."""
     return data_directory / "successor.json"
@@ -31,6 +40,31 @@ def require_no_ledger(data_directory: Path) -> None:
     """Raise if a host in `data_directory` has a replica."""
     for path in data_directory.glob(f"*/ledger/{DATABASE_NAME}"):
         raise InvalidInputError(f"{data_directory} already holds the ledger {path}")
+
+
+def require_no_partial_restore(data_directory: Path) -> None:
+    """Raise if a restore was interrupted, so that no empty cluster starts in its stead."""
+    has_ledger = get_bootstrap_directory(data_directory).exists()
+    if get_restore_directory(data_directory).exists() or (
+        get_successor_file(data_directory).exists() and not has_ledger
+    ):
+        raise InvalidInputError(
+            f"a restore into {data_directory} was interrupted; repeat `qpunet cluster restore`"
+        )
+
+
+def read_final_state(database: Database) -> LedgerState:
+    """Return the state after the log's last record. Its resident tables outlive `database`."""
+    state = LedgerState(database, database.metadata.position)
+    for record in database.iterate_records(state.position.index + 1):
+        apply_record(state, record)
+    return state
+
+
+def list_restored_user_names(data_directory: Path) -> set[str]:
+    """Return the names of all users in the bootstrap directory's ledger, revoked ones included."""
+    with closing(Database(get_bootstrap_directory(data_directory) / DATABASE_NAME)) as database:
+        return {user.name for user in read_final_state(database).users.rows.values()}
 
 
 def _list_revocations(state: LedgerState, entries: Sequence[Entry]) -> list[Entry]:
@@ -43,7 +77,7 @@ def _list_revocations(state: LedgerState, entries: Sequence[Entry]) -> list[Entr
     ]
 
 
-def _append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
+def append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
     """Append `entries` to the database at `path`, and checkpoint everything in its log."""
     with closing(Database(path)) as database:
         position = database.metadata.position
@@ -61,25 +95,34 @@ def _append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
         database.update_metadata(is_intact=True)
 
 
-@contextmanager
-def bootstrap_ledger(
-    data_directory: Path,
-    ledger_directories: list[Path],
-    members: dict[str, Member],
-    initial_entries: Sequence[Entry],
-) -> Iterator[None]:
-    """Write the same first ledger to all `ledger_directories`.
+def prepare_ledger(
+    data_directory: Path, members: dict[str, Member], initial_entries: Sequence[Entry]
+) -> None:
+    """Write the first ledger to the bootstrap directory. A repetition may have other `members`.
 
-    Until the block completes, the bootstrap directory remains and the call may be repeated.
     A user in `initial_entries` replaces the one of that name in a restored backup.
     """
     source = get_bootstrap_directory(data_directory)
-    if not source.exists():
-        require_no_ledger(data_directory)
+    require_no_ledger(data_directory)
+    require_no_partial_restore(data_directory)
     create_private_directory(source)
-    _append_bootstrap_record(source / DATABASE_NAME, [SetMembers(members), *initial_entries])
-    for directory in ledger_directories:
-        shutil.rmtree(directory, ignore_errors=True)
-        copy_directory_durably(source, directory)
-    yield
-    shutil.rmtree(source)
+    append_bootstrap_record(source / DATABASE_NAME, [SetMembers(members), *initial_entries])
+
+
+def distribute_ledger(data_directory: Path, ledger_directories: Iterable[Path]) -> None:
+    """Copy the prepared ledger to the `ledger_directories` that do not exist, and delete it.
+
+    Each directory appears and disappears by a rename, so a repetition never sees a part of one.
+    """
+    source = get_bootstrap_directory(data_directory)
+    used_source = source.with_suffix(".copied")
+    delete_durably(get_successor_file(data_directory))
+    if source.exists():
+        for directory in ledger_directories:
+            if not directory.exists():
+                copy = directory.with_suffix(".partial")
+                delete_durably(copy)
+                copy_directory_durably(source, copy)
+                replace_durably(copy, directory)
+        replace_durably(source, used_source)
+    delete_durably(used_source)

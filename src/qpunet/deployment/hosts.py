@@ -1,6 +1,7 @@
 """Creates the hosts of a new cluster, and those that join one."""
 
 import dataclasses
+import ipaddress
 import re
 import secrets
 import socket
@@ -10,12 +11,16 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from qpunet.deployment.bootstrap import (
-    bootstrap_ledger,
+    distribute_ledger,
     get_bootstrap_directory,
     get_successor_file,
+    prepare_ledger,
+    require_no_ledger,
+    require_no_partial_restore,
 )
+from qpunet.deployment.machine import RESERVED_NAMES
 from qpunet.durable_files import create_private_directory, write_durably
-from qpunet.errors import InvalidInputError
+from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.entries import Entry
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
@@ -25,6 +30,7 @@ from qpunet.network.identity import (
     JoinFile,
     list_identities,
     load_identity,
+    lock_identity,
     read_document,
     write_document,
 )
@@ -50,7 +56,7 @@ def _describe_host(data_directory: Path, address: str, port: int, name: str | No
     if resolved in ("0.0.0.0", "::"):
         raise InvalidInputError(f"address {address!r} is a wildcard, which no host can connect to")
     name = name or re.sub("[^a-z0-9]", "-", f"host-{resolved}-{port}")
-    if name == "identity" or not re.fullmatch("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", name):
+    if name in RESERVED_NAMES or not re.fullmatch("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", name):
         raise InvalidInputError(
             f"host name {name!r} is reserved, or is not 1 to 63 lowercase letters, digits and "
             "inner hyphens"
@@ -81,16 +87,40 @@ def read_successor_file(data_directory: Path) -> JoinFile | None:
     return read_document(path, JoinFile) if path.exists() else None
 
 
-def _create_cluster(hosts: list[HostIdentity], initial_entries: Sequence[Entry]) -> JoinFile:
-    """Write the ledgers of `hosts`, then the join file, which marks the cluster as created."""
+def is_host_running(host: HostIdentity) -> bool:
+    """Return whether a process acts as `host`, from these very files."""
+    try:
+        lock_identity(host, is_blocking=False).close()
+    except QpunetError:
+        return True
+    return False
+
+
+def require_unused_directory(path: Path) -> None:
+    """Raise if the state directory of a new host holds files, which its removal would delete."""
+    if path.exists() and not (path.is_dir() and not any(path.iterdir())):
+        raise InvalidInputError(f"{path} exists, so a new host cannot keep its state there")
+
+
+def _create_cluster(hosts: list[HostIdentity], initial_entries: Sequence[Entry]) -> None:
+    """Prepare the ledger, then write the join file, which makes `hosts` the initial members."""
     data_directory = hosts[0].data_directory
+    _require_no_identity(data_directory)
+    require_no_ledger(data_directory)
+    for host in hosts:
+        require_unused_directory(host.state_directory)
     members = {host.name: host.member for host in hosts}
     join_file = read_successor_file(data_directory) or JoinFile(create_authority(), [])
-    join_file = replace(join_file, seeds=list(members.values()))
-    ledger_directories = [host.ledger_directory for host in hosts]
-    with bootstrap_ledger(data_directory, ledger_directories, members, initial_entries):
-        write_document(data_directory / JOIN_FILE_NAME, join_file)
-    get_successor_file(data_directory).unlink(missing_ok=True)
+    prepare_ledger(data_directory, members, initial_entries)
+    write_document(data_directory / JOIN_FILE_NAME, replace(join_file, seeds=[*members.values()]))
+
+
+def _complete_cluster(data_directory: Path) -> JoinFile:
+    """Give the initial members their ledgers, unless that is done, and return the join file."""
+    join_file = read_document(data_directory / JOIN_FILE_NAME, JoinFile)
+    if not list_identities(data_directory):
+        hosts = (HostIdentity(data_directory, s.name, s.address, s.port) for s in join_file.seeds)
+        distribute_ledger(data_directory, (host.ledger_directory for host in hosts))
     return join_file
 
 
@@ -98,6 +128,40 @@ def _describe_local_host(data_directory: Path, index: int, address: str, port: i
     """Return host `index` of the local cluster whose first host has `address` and `port`."""
     port += PORTS_PER_HOST * index
     return HostIdentity(data_directory.absolute(), f"host-{index}", address, port)
+
+
+def count_local_hosts(data_directory: Path) -> int:
+    """Return the number of hosts of a one-machine cluster whose settings are not stored.
+
+    Raises:
+        InvalidInputError: the directory's join file is not of such a cluster.
+    """
+    path = data_directory / JOIN_FILE_NAME
+    if not path.exists():
+        return 0
+    seeds = read_document(path, JoinFile).seeds
+    hosts = [
+        _describe_local_host(data_directory, index, seeds[0].address, seeds[0].port)
+        for index in range(len(seeds))
+    ]
+    is_prepared = get_bootstrap_directory(data_directory).exists()
+    counts = [
+        index + 1
+        for index, host in enumerate(hosts)
+        if is_prepared or host.ledger_directory.exists() or host.identity_directory.exists()
+    ]
+    if (
+        not counts
+        or {(s.name, s.address, s.port) for s in seeds}
+        != {(host.name, host.address, host.port) for host in hosts}
+        or seeds[0].port not in _LOCAL_PORTS
+        or not ipaddress.ip_address(seeds[0].address).is_loopback
+    ):
+        raise InvalidInputError(
+            f"{data_directory} has the {JOIN_FILE_NAME} of a cluster of several machines, but no "
+            "machine.json; repeat `qpunet cluster init` or `qpunet cluster join`"
+        )
+    return counts[-1]
 
 
 def create_local_hosts(
@@ -117,8 +181,8 @@ def create_local_hosts(
         port = secrets.choice(_LOCAL_PORTS)
     hosts = [_describe_local_host(data_directory, i, address, port) for i in range(host_count)]
     if not path.exists():
-        _require_no_identity(data_directory)
-        join_file = _create_cluster(hosts, initial_entries)
+        _create_cluster(hosts, initial_entries)
+    join_file = _complete_cluster(data_directory)
     for host in hosts:
         if not (host.identity_directory / "host.json").exists():
             _write_identity(host, join_file, address)
@@ -152,7 +216,33 @@ def create_first_host(
     host = _describe_host(data_directory, address, port, name)
     if _is_created(host):
         return load_identity(data_directory, host.name)
-    return _write_identity(host, _create_cluster([host], initial_entries), address)
+    path = data_directory / JOIN_FILE_NAME
+    if not path.exists():
+        _create_cluster([host], initial_entries)
+    seeds = read_document(path, JoinFile).seeds
+    is_prepared = get_bootstrap_directory(data_directory).exists()
+    if seeds[:1] != [host.member] or not (is_prepared or host.ledger_directory.exists()):
+        names = ", ".join(f"{seed.name} at {seed.address} port {seed.port - 1}" for seed in seeds)
+        raise InvalidInputError(
+            f"{path} is of an existing cluster, with {names}; repeat the command that created "
+            f"{data_directory}, or use a new --data-dir"
+        )
+    return _write_identity(host, _complete_cluster(data_directory), address)
+
+
+def reissue_identity(data_directory: Path, address: str, port: int, name: str) -> None:
+    """Replace the lost identity of a host that `create_first_host` or a join has created."""
+    host = dataclasses.replace(_describe_host(data_directory, address, port, None), name=name)
+    _write_identity(host, read_document(data_directory / JOIN_FILE_NAME, JoinFile), address)
+
+
+def validate_host(data_directory: Path, address: str, port: int, name: str | None) -> None:
+    """Raise unless a directory without settings can get this host."""
+    host = _describe_host(data_directory, address, port, name)
+    if not _is_created(host) and not (data_directory / JOIN_FILE_NAME).exists():
+        require_no_partial_restore(data_directory)
+        if not host.ledger_directory.exists():
+            require_unused_directory(host.state_directory)
 
 
 def require_same_cluster(data_directory: Path, join_file: Path) -> None:
@@ -176,6 +266,8 @@ def create_joining_host(
     if _is_created(host):
         return load_identity(data_directory, host.name)
     contents = read_document(join_file, JoinFile)
+    if not host.ledger_directory.exists():
+        require_unused_directory(host.state_directory)
     create_private_directory(data_directory)
     # With a copy on every host, the CA survives the loss of any minority.
     write_document(data_directory / JOIN_FILE_NAME, contents)

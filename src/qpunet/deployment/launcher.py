@@ -17,22 +17,21 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-import psutil
 from msgspec.structs import asdict, replace
 
-from qpunet.deployment import provisioning
+from qpunet.deployment import provisioning, removal
+from qpunet.deployment.administrator_files import update_client_file
 from qpunet.deployment.client_file import ClientSettings
 from qpunet.deployment.machine import (
     LOADING_KERNELS,
     DataDirectory,
     MachineOptions,
     MachineSettings,
+    lock_directory,
 )
 from qpunet.deployment.ports import PortReservations
-from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
-from qpunet.network.identity import JOIN_FILE_NAME, delete_host, list_identities
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.resource_limits import append_limits, require_file_limit
@@ -43,6 +42,7 @@ _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
 _WARNING_DELAY_S = 10
 _NO_ANSWER = "it does not answer"
+_REVOKED = "its certificate is revoked"
 
 _logger = logging.getLogger(__name__)
 _usages: dict[Path, list[contextlib.ExitStack]] = {}
@@ -97,7 +97,8 @@ def start_local_cluster(
             calling process and its other users have ended, however they end.
     """
     with contextlib.ExitStack() as usage, contextlib.closing(PortReservations()) as reservations:
-        with _lock_directory(data_directory) as directory:
+        with lock_directory(data_directory) as directory:
+            _require_startable(directory)
             usage.enter_context(_register_user(directory))
             watchdog_pid = directory.get_watchdog_pid()
             settings, client = _prepare_directory(
@@ -128,11 +129,12 @@ def run_in_foreground(
 ) -> NoReturn:
     """Replace this process with the watchdog of `data_directory`, for a service manager."""
     with (
-        _lock_directory(data_directory) as directory,
+        lock_directory(data_directory) as directory,
         contextlib.closing(PortReservations()) as reservations,
     ):
         if directory.get_watchdog_pid():
             raise QpunetError(f"the cluster in {data_directory} is already running")
+        _require_startable(directory)
         directory.users_file.unlink(missing_ok=True)
         _prepare_directory(directory, size, port, etcd_path, reservations, is_running=False)
         os.execv(sys.executable, _get_watchdog_command(directory, reservations))
@@ -142,41 +144,14 @@ def create_member(
     data_directory: Path, address: str, port: int, name: str | None, join_file: Path | None
 ) -> None:
     """Prepare a directory for a cluster of several machines: see `provision_member`."""
-    with _lock_directory(data_directory) as directory:
+    with lock_directory(data_directory) as directory:
+        removal.finish_removals(directory)
         provisioning.provision_member(directory, address, port, name, join_file)
 
 
 def stop_local_cluster(data_directory: Path) -> None:
     """Return once every process of `data_directory` has ended. Its data stays."""
-    if (pid := DataDirectory(data_directory).get_watchdog_pid()) is None:
-        return
-    with contextlib.suppress(psutil.NoSuchProcess):
-        watchdog = psutil.Process(pid)
-        watchdog.terminate()
-        watchdog.resume()
-        while watchdog.status() != psutil.STATUS_ZOMBIE:
-            time.sleep(_POLL_INTERVAL_S)
-    with contextlib.suppress(ChildProcessError):
-        os.waitpid(pid, 0)
-
-
-def delete_last_host(data_directory: Path) -> None:
-    """Stop the directory's last host, which has left the cluster, and delete its files."""
-    with _lock_directory(data_directory) as directory:
-        settings = directory.read_settings()
-        host = list_identities(directory.path)[-1]
-        if settings and len(settings.ports) > 1:
-            settings = replace(settings, ports=dict(list(settings.ports.items())[:-1]))
-            directory.write_settings(settings)
-            client = provisioning.build_client_settings(directory, settings)
-            write_durably(directory.client_file, client.format_toml().encode())
-            if watchdog_pid := directory.get_watchdog_pid():
-                os.kill(watchdog_pid, signal.SIGHUP)
-        else:
-            stop_local_cluster(data_directory)
-            for path in (directory.settings_file, directory.path / JOIN_FILE_NAME):
-                path.unlink(missing_ok=True)
-        delete_host(host)
+    DataDirectory(data_directory).stop_watchdog()
 
 
 def is_local_cluster_running(data_directory: Path) -> bool:
@@ -202,19 +177,15 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
             fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
 
 
-@contextlib.contextmanager
-def _lock_directory(path: Path) -> Iterator[DataDirectory]:
-    """Create the directory, and exclude other launchers from it."""
-    directory = DataDirectory(Path(path).absolute())
+def _require_startable(directory: DataDirectory) -> None:
+    """Finish an interrupted `leave`. Raise if a start would use a wrong or an empty ledger."""
+    removal.finish_removals(directory)
+    directory.require_not_retired()
+    provisioning.require_cluster_or_new_directory(directory)
     try:
-        directory.path.mkdir(0o700, parents=True, exist_ok=True)
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
-        lock = open(os.open(directory.path / "launcher.lock", os.O_CREAT, 0o600))  # noqa: SIM115
     except OSError as error:
-        raise QpunetError(f"cannot use the data directory {path}: {error}") from error
-    with lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield directory
+        raise QpunetError(f"cannot use the data directory {directory.path}: {error}") from error
 
 
 def _prepare_directory(
@@ -229,24 +200,29 @@ def _prepare_directory(
     settings = directory.read_settings()
     if settings and is_running:
         _require_same_options(settings, size.get_options(), port)
+        options, etcd = settings.options, settings.etcd_path
+    else:
+        options, etcd = size.get_options(), str(find_etcd(etcd_path).absolute())
+    counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
+    require_file_limit(
+        sum(counts.to_dict().values()), provisioning.count_hosts(directory, size.hosts)
+    )
     if settings is None or settings.is_standalone:
         settings = provisioning.provision_standalone(
             directory, size.hosts, port, is_running, reservations
         )
     elif port not in (None, *settings.ports.values()):
         raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
-    if not is_running:
-        etcd = str(find_etcd(etcd_path).absolute())
-        settings = replace(settings, options=size.get_options(), etcd_path=etcd)
-    counts = NodeCounts.from_core_count(settings.options.cores, settings.options.qpu_nodes)
-    require_file_limit(sum(counts.to_dict().values()), len(settings.ports))
+    else:
+        provisioning.repair_member(directory, settings)
+    settings = replace(settings, options=options, etcd_path=etcd)
     directory.write_settings(settings)
+    directory.left_marker.unlink(missing_ok=True)
+    if not is_running:
+        directory.claim_cache()
     for name in settings.ports:
         directory.get_error_file(name).unlink(missing_ok=True)
-    client = provisioning.build_client_settings(directory, settings)
-    if client.token:
-        write_durably(directory.client_file, client.format_toml().encode())
-    return settings, client
+    return settings, update_client_file(directory, settings)
 
 
 def _require_same_options(
@@ -327,6 +303,9 @@ def _wait_until_ready(
         directory.raise_recent_failure()
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
+        *others, last_name = settings.ports
+        if others and _REVOKED in reasons.get(last_name, ""):
+            reasons[last_name] = f"{DEGRADED}: it was removed; `qpunet cluster leave` deletes it"
         if not (waiting := {n: r for n, r in reasons.items() if not r.startswith(DEGRADED)}):
             _logger.warning("%s is %s", *reasons.popitem())
             break

@@ -2,20 +2,33 @@
 
 import contextlib
 import fcntl
+import logging
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from qpunet.deployment.client_file import CLIENT_FILE_NAME
-from qpunet.durable_files import write_durably
+from qpunet.durable_files import sync_path, write_durably
 from qpunet.errors import QpunetError
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
 """The one reason for which an agent is not ready that may last minutes and needs no operator."""
 
+RESERVED_NAMES = ("identity", "cache", "logs", "sockets", "founding-ledger")
+"""The entries of a data directory that have the form of a host's name."""
+
 _FORMAT_VERSION = 1
+_STOP_POLL_INTERVAL_S = 0.02
+
+_logger = logging.getLogger(__name__)
 
 
 class MachineOptions(msgspec.Struct, frozen=True):
@@ -79,13 +92,29 @@ class DataDirectory:
 
     @property
     def token_file(self) -> Path:
-        """The administrator's token, from which `client_file` is rewritten at each start."""
+        """The administrator's token, from which a lost `client_file` is rewritten."""
         return self.path / "administrator.token"
 
     @property
     def cache_directory(self) -> Path:
         """Compiled programs and stages. Every start and stop deletes it."""
-        return self.path / "cache"
+        has_host_named_cache = (self.path / "identity" / "cache").exists()  # Up to version 0.3.
+        return self.path / ("cache.d" if has_host_named_cache else "cache")
+
+    @property
+    def cache_marker(self) -> Path:
+        """Exists while `cache_directory` holds only what qpunet has put there."""
+        return self.path / "cache.owned"
+
+    @property
+    def left_marker(self) -> Path:
+        """Exists once the directory's only host has left its cluster."""
+        return self.path / "left-cluster"
+
+    @property
+    def retirement_marker(self) -> Path:
+        """Names the restored cluster that has replaced the directory's hosts."""
+        return self.path / "replaced-by"
 
     @property
     def socket_directory(self) -> Path:
@@ -122,6 +151,15 @@ class DataDirectory:
             if cause := self.read_failure(name):
                 raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
 
+    def require_not_retired(self) -> None:
+        """Raise if a restored cluster has retired the directory's hosts."""
+        if self.retirement_marker.exists():
+            raise QpunetError(
+                f"the restored cluster at {self.retirement_marker.read_text()} has replaced the "
+                f"one in {self.path}; run `qpunet cluster join` with its join.json and a new "
+                "--data-dir"
+            )
+
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""
         path = self.settings_file
@@ -150,3 +188,56 @@ class DataDirectory:
             except BlockingIOError:
                 return int(file.read())
         return None
+
+    def stop_watchdog(self) -> None:
+        """Return once the watchdog, and so every process of the directory, has ended."""
+        if (pid := self.get_watchdog_pid()) is None:
+            return
+        with contextlib.suppress(psutil.NoSuchProcess):
+            watchdog = psutil.Process(pid)
+            watchdog.terminate()
+            watchdog.resume()
+            while watchdog.status() != psutil.STATUS_ZOMBIE:
+                time.sleep(_STOP_POLL_INTERVAL_S)
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(pid, 0)
+
+    def has_foreign_cache(self) -> bool:
+        """Return whether `cache_directory` holds anything that qpunet may not have put there."""
+        path = self.cache_directory
+        is_empty = not any(path.iterdir()) if path.is_dir() else not os.path.lexists(path)
+        return not (is_empty or self.cache_marker.exists())
+
+    def claim_cache(self) -> None:
+        """Allow `delete_cache`, after moving contents of unknown origin out of its way."""
+        if self.has_foreign_cache():
+            self.move_aside(self.cache_directory)
+        write_durably(self.cache_marker, b"")
+
+    def delete_cache(self) -> None:
+        """Delete `cache_directory`, if `claim_cache` has allowed that."""
+        if self.cache_marker.exists():
+            shutil.rmtree(self.cache_directory, ignore_errors=True)
+
+    def move_aside(self, path: Path) -> None:
+        """Rename `path`, if it exists, to a name that qpunet never reads, replaces or deletes."""
+        if os.path.lexists(path):
+            target = path.rename(path.with_name(f"{path.name}.former-{secrets.token_hex(4)}"))
+            sync_path(path.parent)
+            _logger.warning("Moved %s to %s; delete it if you do not need it", path, target.name)
+
+
+@contextlib.contextmanager
+def lock_directory(path: Path) -> Iterator[DataDirectory]:
+    """Create the data directory, and exclude the other commands that change it."""
+    directory = DataDirectory(Path(path).absolute())
+    with contextlib.ExitStack() as cleanup:
+        try:
+            directory.path.mkdir(0o700, parents=True, exist_ok=True)
+            descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
+        except OSError as error:
+            raise QpunetError(f"cannot use the data directory {path}: {error}") from error
+        cleanup.callback(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child would keep it.
+        yield directory

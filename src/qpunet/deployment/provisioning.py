@@ -1,18 +1,33 @@
 """Creates and updates the contents of a data directory. Nothing here starts a process."""
 
 import contextlib
+import itertools
 import secrets
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.deployment.administrator_files import (
+    ensure_token,
+    move_credentials_aside,
+    read_own_client_file,
+)
+from qpunet.deployment.bootstrap import (
+    get_bootstrap_directory,
+    list_restored_user_names,
+    require_no_ledger,
+    require_no_partial_restore,
+)
 from qpunet.deployment.hosts import (
+    count_local_hosts,
     create_first_host,
     create_joining_host,
     create_local_hosts,
     read_successor_file,
+    reissue_identity,
     require_same_cluster,
+    require_unused_directory,
+    validate_host,
 )
 from qpunet.deployment.machine import (
     LOOPBACK_ADDRESS,
@@ -20,7 +35,6 @@ from qpunet.deployment.machine import (
     MachineSettings,
 )
 from qpunet.deployment.ports import PORT_COUNT, PortReservations
-from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
 from qpunet.ledger.model import hash_token
@@ -30,14 +44,64 @@ ADMINISTRATOR_NAME = "admin"
 _DEFAULT_HOST_COUNT = 3
 
 
+def _has_join_file(directory: DataDirectory) -> bool:
+    return (directory.path / identity.JOIN_FILE_NAME).exists()
+
+
 def _add_administrator(directory: DataDirectory) -> list[AddUser]:
-    """Return a new ledger's first entries. The token is stored first, so that it cannot be lost."""
-    if not directory.token_file.exists():
-        write_durably(directory.token_file, secrets.token_urlsafe(32).encode())
+    """Return a new ledger's first entries, or none if the directory's cluster exists."""
+    if _has_join_file(directory):
+        return []
+    require_no_ledger(directory.path)
     name = ADMINISTRATOR_NAME
-    if successor := read_successor_file(directory.path):  # The former token stays valid.
-        name += f"-{len(successor.predecessors) + 1}"
-    return [AddUser(name, hash_token(directory.token_file.read_text()), True)]
+    if read_successor_file(directory.path):  # Every former token stays valid.
+        used_names = list_restored_user_names(directory.path)
+        names = (f"{ADMINISTRATOR_NAME}-{number}" for number in itertools.count(2))
+        name = next(name for name in names if name not in used_names)
+    return [AddUser(name, hash_token(ensure_token(directory)), True)]
+
+
+def _require_no_foreign_files(directory: DataDirectory) -> None:
+    """Raise if a directory without a cluster has files where a cluster deletes its own."""
+    if directory.has_foreign_cache() and not _has_join_file(directory):
+        raise InvalidInputError(
+            f"{directory.cache_directory} is not empty, and a cluster deletes it at every start; "
+            "move it, or use another data directory"
+        )
+
+
+def require_cluster_or_new_directory(directory: DataDirectory) -> None:
+    """Raise if a start would create an empty cluster where another one is expected."""
+    if _has_join_file(directory):
+        return
+    if directory.read_settings():
+        if identity.list_identities(directory.path):
+            return
+        raise InvalidInputError(
+            f"{directory.path} has lost both identity/ and {identity.JOIN_FILE_NAME}; copy "
+            f"another host's {identity.JOIN_FILE_NAME} there, or restore into a new directory"
+        )
+    require_no_partial_restore(directory.path)
+    _require_no_foreign_files(directory)
+    if directory.left_marker.exists():
+        raise InvalidInputError(
+            f"the host of {directory.path} has left its cluster; run `qpunet cluster join`, "
+            "`init` or `restore` there, or use a new data directory"
+        )
+    if directory.client_file.exists():
+        raise InvalidInputError(
+            f"{directory.path} holds no cluster, and a new one would replace "
+            f"{directory.client_file}; move that file, or use another data directory"
+        )
+
+
+def count_hosts(directory: DataDirectory, requested_count: int | None) -> int:
+    """Return the number of hosts that a start with `requested_count` runs on this machine."""
+    settings = directory.read_settings()
+    if settings and not settings.is_standalone:
+        return len(settings.ports)
+    existing_count = len(settings.ports) if settings else count_local_hosts(directory.path)
+    return max(requested_count or 0, existing_count) or _DEFAULT_HOST_COUNT
 
 
 def provision_standalone(
@@ -54,20 +118,20 @@ def provision_standalone(
     """
     settings = directory.read_settings()
     settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
-    host_count = max(host_count or 0, len(settings.ports)) or _DEFAULT_HOST_COUNT
-    hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
-    ports = dict(settings.ports) if is_running else {}
-    for index, host in enumerate(hosts):
-        if host.name in ports:
-            continue
-        preferred = (
-            (first_port + index) % PORT_COUNT if first_port else settings.ports.get(host.name)
-        )
+    host_count = count_hosts(directory, host_count)
+    for index in range(len(settings.ports), host_count) if settings.ports else ():
+        if not (directory.path / "identity" / f"host-{index}").exists():
+            require_unused_directory(directory.path / f"host-{index}")
+    ports = list(settings.ports.values()) if is_running else []
+    previous_ports = dict(enumerate(settings.ports.values()))
+    for index in range(len(ports), host_count):
+        preferred = (first_port + index) % PORT_COUNT if first_port else previous_ports.get(index)
         if first_port is not None and index == 0:
-            ports[host.name] = reservations.require_port(LOOPBACK_ADDRESS, first_port)
+            ports.append(reservations.require_port(LOOPBACK_ADDRESS, first_port))
         else:
-            ports[host.name] = reservations.choose_port(LOOPBACK_ADDRESS, preferred)
-    return replace(settings, ports=ports)
+            ports.append(reservations.choose_port(LOOPBACK_ADDRESS, preferred))
+    hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
+    return replace(settings, ports={h.name: port for h, port in zip(hosts, ports, strict=True)})
 
 
 def provision_member(
@@ -86,24 +150,29 @@ def provision_member(
             f"{directory.path} already holds a cluster with another address or port; "
             "start it with `qpunet cluster up`"
         )
+    validate_host(directory.path, address, port + 1, name)
+    _require_no_foreign_files(directory)
     with contextlib.closing(PortReservations()) as reservations:
         for offset in range(1 + identity.PORTS_PER_HOST):
             reservations.require_port(address, port + offset)
     if join_file is None:
+        if not (_has_join_file(directory) or get_bootstrap_directory(directory.path).exists()):
+            require_no_ledger(directory.path)
+            move_credentials_aside(directory)
         entries = _add_administrator(directory)
         host = create_first_host(directory.path, address, port + 1, name, entries)
     else:
+        authority = identity.read_document(join_file, identity.JoinFile).authority.certificate
+        if not (_has_join_file(directory) or read_own_client_file(directory, authority)):
+            move_credentials_aside(directory)
         host = create_joining_host(directory.path, join_file, address, port + 1, name)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
     )
 
 
-def build_client_settings(directory: DataDirectory, settings: MachineSettings) -> ClientSettings:
-    """Return the administrator's settings. The token is empty on a machine that joined."""
-    host = identity.load_identity(directory.path, next(iter(settings.ports)))
-    return ClientSettings(
-        tuple(map(settings.get_endpoint, settings.ports)),
-        directory.token_file.read_text() if directory.token_file.exists() else "",
-        host.credentials.ca_path.read_text() if settings.uses_tls else None,
-    )
+def repair_member(directory: DataDirectory, settings: MachineSettings) -> None:
+    """Issue a new certificate from the join file, if the host has lost its identity."""
+    if not identity.list_identities(directory.path):
+        [(name, port)] = settings.ports.items()
+        reissue_identity(directory.path, settings.address, port + 1, name)

@@ -15,7 +15,7 @@ from types import NoneType
 
 from qpunet.deployment.machine import DataDirectory
 from qpunet.durable_files import write_durably
-from qpunet.errors import QpunetError, UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.network.identity import HostIdentity
 from qpunet.network.members import Member
 from qpunet.network.methods import Method
@@ -25,7 +25,6 @@ from qpunet.replication.host import LedgerHost
 _RETIRE = Method("retire", str, NoneType)
 """The request is the caller's address."""
 
-_MARKER_NAME = "replaced-by"
 _CALL_INTERVAL_S = 0.5
 _CALL_TIMEOUT_S = 2.0
 
@@ -44,11 +43,7 @@ class _PredecessorEndpoint(RpcEndpoint):
 
 def require_not_retired(data_directory: Path) -> None:
     """Raise if a restored cluster has retired the hosts of `data_directory`."""
-    if (marker := data_directory / _MARKER_NAME).exists():
-        raise QpunetError(
-            f"the restored cluster at {marker.read_text()} has replaced the one in "
-            f"{data_directory}; run `qpunet cluster join` with its join.json and a new --data-dir"
-        )
+    DataDirectory(data_directory).require_not_retired()
 
 
 def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
@@ -56,7 +51,7 @@ def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
 
     async def retire_hosts(address: str) -> None:
         _logger.error("stopping: the restored cluster at %s has replaced this one", address)
-        write_durably(directory.path / _MARKER_NAME, address.encode())
+        write_durably(directory.retirement_marker, address.encode())
         if watchdog_pid := directory.get_watchdog_pid():
             os.kill(watchdog_pid, signal.SIGTERM)
 
@@ -64,17 +59,21 @@ def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
 
 
 async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
-    """Call each replaced host while `host` leads, until it has answered once."""
+    """Call each replaced host until it has answered once.
+
+    A machine that starts its former directory takes the address of a current member, and may take
+    the restored cluster's majority with it. So every host calls, and at members' addresses too:
+    a current host fails the TLS handshake.
+    """
 
     async def retire_member(member: Member) -> None:
         while True:
-            used_ports = {(other.address, other.port) for other in host.state.members.values()}
-            if host.is_leader and (member.address, member.port) not in used_ports:
-                with suppress(UnavailableError):
-                    return await rpc.call(member, _RETIRE, identity.address, _CALL_TIMEOUT_S)
+            with suppress(UnavailableError):
+                return await rpc.call(member, _RETIRE, identity.address, _CALL_TIMEOUT_S)
             await asyncio.sleep(_CALL_INTERVAL_S)
 
-    if members := {member for cluster in identity.predecessors for member in cluster.members}:
+    members = {member for cluster in identity.predecessors for member in cluster.members}
+    if members := {m for m in members if (m.address, m.port) != (identity.address, identity.port)}:
         rpc = _PredecessorEndpoint(identity)
         try:
             await asyncio.gather(*map(retire_member, members))

@@ -178,12 +178,14 @@ class Watchdog:
 
 async def _run_watchdog(directory: DataDirectory) -> None:
     watchdog = Watchdog(directory)
-    shutil.rmtree(directory.cache_directory, ignore_errors=True)
+    directory.delete_cache()
     try:
         await watchdog.run()
     finally:
         await watchdog.stop()
-        shutil.rmtree(directory.cache_directory, ignore_errors=True)
+        directory.delete_cache()
+        if not directory.cache_directory.exists():
+            directory.cache_marker.unlink(missing_ok=True)
 
 
 def main() -> None:

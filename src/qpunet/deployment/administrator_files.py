@@ -1,0 +1,55 @@
+"""The administrator's token and client file in a data directory. No token is ever overwritten."""
+
+import contextlib
+import secrets
+
+from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.deployment.machine import DataDirectory, MachineSettings
+from qpunet.durable_files import write_durably
+from qpunet.errors import InvalidInputError
+from qpunet.network.identity import load_identity
+
+
+def ensure_token(directory: DataDirectory) -> str:
+    """Return the token for a new ledger. It is stored first, so that it cannot be lost."""
+    if not _read_token(directory):
+        write_durably(directory.token_file, secrets.token_urlsafe(32).encode())
+    return _read_token(directory)
+
+
+def move_credentials_aside(directory: DataDirectory) -> None:
+    """Keep a former cluster's token out of the directory's next cluster."""
+    directory.move_aside(directory.token_file)
+    directory.move_aside(directory.client_file)
+
+
+def read_own_client_file(directory: DataDirectory, authority: str | None) -> ClientSettings | None:
+    """Return the directory's client file, if it is valid and trusts `authority`."""
+    with contextlib.suppress(InvalidInputError):
+        client = read_client_file(directory.client_file)
+        return client if client.ca_certificate == authority else None
+    return None
+
+
+def update_client_file(directory: DataDirectory, settings: MachineSettings) -> ClientSettings:
+    """Bring the client file's endpoints up to date, and return those of this machine.
+
+    The file's token stays, since the administrator may have replaced the first one. The result has
+    an empty token on a machine without one.
+    """
+    host = load_identity(directory.path, next(iter(settings.ports)))
+    authority = host.credentials.ca_path.read_text() if settings.uses_tls else None
+    endpoints = tuple(map(settings.get_endpoint, settings.ports))
+    stored = read_own_client_file(directory, authority)
+    token = stored.token if stored else _read_token(directory)
+    kept_endpoints = stored.endpoints if stored and not settings.is_standalone else ()
+    updated = ClientSettings(tuple(dict.fromkeys(endpoints + kept_endpoints)), token, authority)
+    if token and updated != stored:
+        if stored is None:
+            directory.move_aside(directory.client_file)
+        write_durably(directory.client_file, updated.format_toml().encode())
+    return ClientSettings(endpoints, token, authority)
+
+
+def _read_token(directory: DataDirectory) -> str:
+    return directory.token_file.read_text().strip() if directory.token_file.exists() else ""
