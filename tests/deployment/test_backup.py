@@ -4,10 +4,13 @@ import shutil
 
 import pytest
 
+from qpunet.deployment import backup as backup_module
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.errors import InvalidInputError, UnavailableError
+from qpunet.ledger.entries import EndConfiguration
 from qpunet.network.compression import compute_digest
+from qpunet.network.rpc import RpcEndpoint
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 
@@ -72,3 +75,24 @@ async def test_backup_takes_a_damaged_blob_from_another_host(tmp_path):
         with pytest.raises(InvalidInputError, match="deletes files in"):
             await back_up_cluster(cluster.directory, cluster.directory / "cache" / "backup")
     assert (tmp_path / "backup" / "blobs" / name).read_bytes() == content
+
+
+@run_async
+async def test_slow_backup_gets_the_blobs_of_configurations_that_end(tmp_path, monkeypatch):
+    async def download_slowly(*arguments):
+        await download_snapshot(*arguments)
+        await cluster.append(0, EndConfiguration(key, "failed", "a test ends it"))
+        await wait_until(lambda: not paths[1].exists() and not paths[2].exists())
+        await asyncio.sleep(3)  # The source's own collection would have run by then.
+
+    download_snapshot = backup_module.download_snapshot
+    monkeypatch.setattr(backup_module, "download_snapshot", download_slowly)
+    async with LedgerCluster(tmp_path / "old", 3, blob_retention_s=8) as cluster:
+        key, name = await cluster.start_configuration(), f"{compute_digest(b'model')}.zst"
+        paths = [host.ledger_directory / "blobs" / name for host in cluster.identities]
+        await wait_until(lambda: all(path.exists() for path in paths))
+        await cluster.read(0)
+        rpc = RpcEndpoint(cluster.identities[0])
+        await backup_module.write_backup(rpc, cluster.identities[0].member, tmp_path / "backup")
+        await rpc.close()
+    assert (tmp_path / "backup" / "blobs" / name).exists()

@@ -7,6 +7,7 @@ import asyncio
 import logging
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import NoReturn
 
 from qpunet.deployment.administrator_files import move_credentials_aside
 from qpunet.deployment.bootstrap import (
@@ -34,6 +35,7 @@ from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
+from qpunet.network.concurrency import run_first
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
     JoinFile,
@@ -46,6 +48,7 @@ from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.tls import create_authority, cross_sign_authority
 from qpunet.replication.file_transfer import download_blob, download_snapshot
+from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.generations import EPOCHS_PER_GENERATION
 from qpunet.replication.replica_copy import create_directory_atomically
 
@@ -54,6 +57,8 @@ _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 
 
 _CONCURRENT_DOWNLOAD_COUNT = 8
+_RETENTION_INTERVAL_S = 0.5
+_RETENTION_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -87,13 +92,25 @@ async def _download_blobs(
         raise error
 
 
+async def _retain_blobs(rpc: RpcEndpoint, host: Member) -> NoReturn:
+    """Keep `host` from deleting the blobs of configurations that end during the backup."""
+    while True:
+        with suppress(UnavailableError):
+            await rpc.call(host, messages.RETAIN_BLOBS, None, _RETENTION_TIMEOUT_S)
+        await asyncio.sleep(_RETENTION_INTERVAL_S)
+
+
 async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:
     """Copy the ledger of the running host `source` to the new directory `target`."""
-    with create_directory_atomically(target) as directory:
+
+    async def copy_ledger(directory: Path) -> Position:
         await download_snapshot(rpc, source, directory / DATABASE_NAME)
         state = await asyncio.to_thread(_read_snapshot, directory / DATABASE_NAME)
         await _download_blobs(rpc, source, state, BlobStore(directory / BLOB_DIRECTORY_NAME))
-    return state.position
+        return state.position
+
+    with create_directory_atomically(target) as directory:
+        return await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
 
 
 def _read_snapshot(path: Path) -> LedgerState:
