@@ -58,7 +58,7 @@ def build_readout(
     arrays = create_bundle(
         qpu_count=np.array([qpu_count]),
         detector_qpus=_find_detector_qpus(detectors, record_qpus),
-        postselected_detectors=_resolve_postselection(postselected_detectors, detectors.set_count),
+        postselected_detectors=resolve_postselection(postselected_detectors, detectors.set_count),
     )
     if not observables.set_count:
         # Imported here because it loads Stim, which decoder nodes do not need.
@@ -79,7 +79,8 @@ def _find_detector_qpus(detectors: SetTable, record_qpus: Array) -> Array:
     return np.append(record_qpus, 0).astype(np.int32)[last_records]
 
 
-def _resolve_postselection(detectors: Sequence[int] | str, detector_count: int) -> Array:
+def resolve_postselection(detectors: Sequence[int] | str, detector_count: int) -> Array:
+    """Return the postselected detectors, or raise InvalidInputError if one does not exist."""
     if isinstance(detectors, str):
         return np.arange(detector_count, dtype=np.int32)
     for detector in detectors:
