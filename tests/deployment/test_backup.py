@@ -92,7 +92,7 @@ async def test_slow_backup_gets_the_blobs_of_configurations_that_end(tmp_path, m
         paths = [host.ledger_directory / "blobs" / name for host in cluster.identities]
         await wait_until(lambda: all(path.exists() for path in paths))
         await cluster.read(0)
-        rpc = RpcEndpoint(cluster.identities[0])
-        await backup_module.write_backup(rpc, cluster.identities[0].member, tmp_path / "backup")
+        rpc = RpcEndpoint(host := cluster.identities[0])
+        await backup_module.write_backup(rpc, host.member, cluster.directory, tmp_path / "backup")
         await rpc.close()
     assert (tmp_path / "backup" / "blobs" / name).exists()

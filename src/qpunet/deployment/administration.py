@@ -116,4 +116,4 @@ async def back_up_cluster(data_directory: Path, target: Path) -> Position:
             raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
     async with _connect_endpoint(data_directory) as (rpc, host):
         await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
-        return await write_backup(rpc, host, target)
+        return await write_backup(rpc, host, data_directory, target)

@@ -1,19 +1,23 @@
 """Online backup, and restoration into a new cluster.
 
-A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`.
+A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`. Its `source`
+holds the path of the data directory from which it was taken.
 """
 
 import asyncio
 import logging
+import os
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
 from qpunet.deployment.administrator_files import move_credentials_aside
 from qpunet.deployment.bootstrap import (
+    append_bootstrap_record,
     get_bootstrap_directory,
     get_restore_directory,
     get_successor_file,
+    list_token_revocations,
     read_final_state,
     require_no_ledger,
 )
@@ -48,6 +52,7 @@ from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.network.tls import create_authority, cross_sign_authority
 from qpunet.replication.file_transfer import download_blob, download_snapshot
+from qpunet.replication.join_file import list_revoked_tokens
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.generations import EPOCHS_PER_GENERATION
 from qpunet.replication.replica_copy import create_directory_atomically
@@ -56,6 +61,7 @@ _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 """Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
+_SOURCE_FILE_NAME = "source"
 _CONCURRENT_DOWNLOAD_COUNT = 8
 _RETENTION_INTERVAL_S = 0.5
 _RETENTION_TIMEOUT_S = 5.0
@@ -100,8 +106,10 @@ async def _retain_blobs(rpc: RpcEndpoint, host: Member) -> NoReturn:
         await asyncio.sleep(_RETENTION_INTERVAL_S)
 
 
-async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:
-    """Copy the ledger of the running host `source` to the new directory `target`."""
+async def write_backup(
+    rpc: RpcEndpoint, source: Member, data_directory: Path, target: Path
+) -> Position:
+    """Copy the ledger of `source`, a running host of `data_directory`, to the new `target`."""
 
     async def copy_ledger(directory: Path) -> Position:
         await download_snapshot(rpc, source, directory / DATABASE_NAME)
@@ -110,6 +118,7 @@ async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Positi
         return state.position
 
     with create_directory_atomically(target) as directory:
+        write_durably(directory / _SOURCE_FILE_NAME, bytes(data_directory.resolve()))
         return await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
 
 
@@ -191,10 +200,39 @@ async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
 
 
 def _list_former_directories(backup: Path, join_file: Path | None) -> list[DataDirectory]:
-    """Return the data directories that the arguments of a restore lie in."""
+    """Return the data directories that the arguments of a restore lie in or were copied from."""
     paths = [backup.resolve().parent.parent, *([join_file.resolve().parent] if join_file else [])]
+    with suppress(OSError, ValueError):
+        paths.append(Path(os.fsdecode((backup / _SOURCE_FILE_NAME).read_bytes())))
     directories = map(DataDirectory, dict.fromkeys(paths))
-    return [directory for directory in directories if directory.settings_file.exists()]
+    return [directory for directory in directories if os.path.exists(directory.settings_file)]
+
+
+def _read_revoked_tokens(former: DataDirectory, temporary_directory: Path) -> set[str]:
+    """Return the tokens that the readable files of `former` know to be revoked."""
+    tokens: set[str] = set()
+    with suppress(InvalidInputError):
+        tokens |= read_document(former.path / JOIN_FILE_NAME, JoinFile).revoked_tokens
+    # The join file is up to a heartbeat behind, and version 0.3 has no revocations in it.
+    for path in former.path.glob(f"*/ledger/{DATABASE_NAME}"):
+        try:
+            with closing(Database(_copy_database(path.parent, temporary_directory))) as database:
+                tokens |= list_revoked_tokens(read_final_state(database))
+        except (OSError, QpunetError) as error:
+            _logger.warning("Cannot read the revocations in %s: %s", path, error)
+        delete_durably(temporary_directory)
+    return tokens
+
+
+def _repeat_revocations(
+    directory: Path, state: LedgerState, formers: list[DataDirectory], join_file: Path | None
+) -> None:
+    """Revoke in the copied ledger what the former cluster is known to have revoked since."""
+    tokens = set(read_document(join_file, JoinFile).revoked_tokens if join_file else ())
+    for former in formers:
+        tokens |= _read_revoked_tokens(former, directory / "former")
+    if entries := list_token_revocations(state, tokens):
+        append_bootstrap_record(directory / DATABASE_NAME, entries)
 
 
 def _retire_directory(former: DataDirectory, successor: JoinFile, restored: Path) -> None:
@@ -228,11 +266,13 @@ async def restore_backup(
             delete_durably(copy)
             state = await _copy_backup(backup, copy)
             successor = _create_successor(join_file, state) if join_file else None
+            formers = _list_former_directories(backup, join_file)
+            _repeat_revocations(copy, state, formers, join_file)
             move_credentials_aside(directory)
             delete_durably(successor_file)
             if successor:
                 write_document(successor_file, successor)
-                for former in _list_former_directories(backup, join_file):
+                for former in formers:
                     _retire_directory(former, successor, directory.path)
             delete_durably(directory.left_marker)
             replace_durably(copy, get_bootstrap_directory(data_directory))

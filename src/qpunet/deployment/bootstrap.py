@@ -1,6 +1,6 @@
 """The ledger with which a new cluster starts: an empty one, or a restored backup."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from contextlib import closing
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from qpunet.durable_files import (
 )
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
-from qpunet.ledger.entries import AddUser, Entry, RevokeUser, SetMembers
+from qpunet.ledger.entries import AddUser, Entry, RevokeUser, RevokeWorkerCredential, SetMembers
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
@@ -59,6 +59,20 @@ def read_final_state(database: Database) -> LedgerState:
     for record in database.iterate_records(state.position.index + 1):
         apply_record(state, record)
     return state
+
+
+def list_token_revocations(state: LedgerState, token_hashes: Set[str]) -> list[Entry]:
+    """Return the entries that revoke the valid users and worker files among `token_hashes`."""
+    users = [user for user in state.list_users() if user.token_hash in token_hashes]
+    credentials = state.worker_credentials.rows.values()
+    return [
+        *(RevokeUser(user.name, user.token_hash) for user in users),
+        *(
+            RevokeWorkerCredential(credential.token_hash)
+            for credential in credentials
+            if credential.token_hash in token_hashes and not credential.is_revoked
+        ),
+    ]
 
 
 def list_restored_user_names(data_directory: Path) -> set[str]:

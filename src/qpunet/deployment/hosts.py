@@ -32,6 +32,7 @@ from qpunet.network.identity import (
     load_identity,
     lock_identity,
     read_document,
+    update_join_file,
     write_document,
 )
 from qpunet.network.tls import (
@@ -256,6 +257,24 @@ def require_same_cluster(data_directory: Path, join_file: Path) -> None:
             f"--data-dir is {data_directory}, which belongs to another cluster than {join_file}; "
             "join with a new or empty directory"
         )
+
+
+def adopt_join_secret(data_directory: Path, join_file: Path) -> None:
+    """Let a host that was refused try again with the secret of a newer `join_file`."""
+    source = read_document(join_file, JoinFile)
+
+    def copy_secret(own: JoinFile) -> JoinFile:
+        if source.revocation_count < own.revocation_count:
+            return own
+        own = own.add_seeds(source.seeds)
+        return replace(
+            own, join_secret=source.join_secret, revocation_count=source.revocation_count
+        )
+
+    if not (data_directory / JOIN_FILE_NAME).exists():
+        write_document(data_directory / JOIN_FILE_NAME, source)
+    elif list_identities(data_directory):
+        update_join_file(data_directory, copy_secret)
 
 
 def create_joining_host(

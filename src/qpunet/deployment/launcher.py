@@ -34,12 +34,15 @@ from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
+from qpunet.replication.join_file import OUTDATED_JOIN_FILE
 from qpunet.resource_limits import append_limits, require_file_limit
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
+_JOIN_REFUSAL_TIMEOUT_S = 20
+"""A joining host asks the members in turn, and only one of them may know its secret."""
 _WARNING_DELAY_S = 10
 _NO_ANSWER = "it does not answer"
 _REVOKED = "its certificate is revoked"
@@ -327,6 +330,8 @@ def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float
     others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
     if not others:
         return _KERNEL_TIMEOUT_S, next(iter(reasons))
+    if not is_standalone and OUTDATED_JOIN_FILE in next(iter(others.values())):
+        return _JOIN_REFUSAL_TIMEOUT_S, next(iter(others))
     if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
         for name, reason in others.items():
             if "cluster recover" in reason or ETCD_FAILURE in reason:

@@ -19,6 +19,7 @@ from qpunet.deployment.bootstrap import (
     require_no_partial_restore,
 )
 from qpunet.deployment.hosts import (
+    adopt_join_secret,
     count_local_hosts,
     create_first_host,
     create_joining_host,
@@ -145,6 +146,8 @@ def provision_member(
         require_same_cluster(directory.path, join_file)
     if settings := directory.read_settings():
         if (settings.address, [*settings.ports.values()]) == (address, [port]):
+            if join_file:
+                adopt_join_secret(directory.path, join_file)
             return
         raise InvalidInputError(
             f"{directory.path} already holds a cluster with another address or port; "

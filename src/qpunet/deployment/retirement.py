@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import NoneType
 
+from qpunet.deployment.bootstrap import list_token_revocations
 from qpunet.deployment.machine import DataDirectory
 from qpunet.durable_files import write_durably
 from qpunet.errors import UnavailableError
@@ -21,9 +22,12 @@ from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.host import LedgerHost
+from qpunet.replication.join_file import list_revoked_tokens
 
 _RETIRE = Method("retire", str, NoneType)
 """The request is the caller's address."""
+
+_LIST_REVOKED_TOKENS = Method("list_revoked_tokens", NoneType, frozenset[str])
 
 _CALL_INTERVAL_S = 0.5
 _CALL_TIMEOUT_S = 2.0
@@ -55,19 +59,35 @@ def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
         if watchdog_pid := directory.get_watchdog_pid():
             os.kill(watchdog_pid, signal.SIGTERM)
 
+    async def serve_revoked_tokens(_: None) -> frozenset[str]:
+        return list_revoked_tokens(host.state)
+
     host.register(_RETIRE, retire_hosts)
+    host.register(_LIST_REVOKED_TOKENS, serve_revoked_tokens)
 
 
 async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
-    """Call each replaced host until it has answered once.
+    """Call each replaced host until it has answered once, and repeat its revocations.
 
     A machine that starts its former directory takes the address of a current member, and may take
     the restored cluster's majority with it. So every host calls, and at members' addresses too:
     a current host fails the TLS handshake.
     """
 
+    async def repeat_revocations(tokens: frozenset[str]) -> None:
+        while True:
+            with suppress(UnavailableError):
+                await host.synchronize()
+                for entry in list_token_revocations(host.state, tokens):
+                    await host.append(entry)
+                return
+            await asyncio.sleep(_CALL_INTERVAL_S)
+
     async def retire_member(member: Member) -> None:
         while True:
+            with suppress(UnavailableError):
+                tokens = await rpc.call(member, _LIST_REVOKED_TOKENS, None, _CALL_TIMEOUT_S)
+                tasks.create_task(repeat_revocations(tokens))
             with suppress(UnavailableError):
                 return await rpc.call(member, _RETIRE, identity.address, _CALL_TIMEOUT_S)
             await asyncio.sleep(_CALL_INTERVAL_S)
@@ -76,6 +96,8 @@ async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
     if members := {m for m in members if (m.address, m.port) != (identity.address, identity.port)}:
         rpc = _PredecessorEndpoint(identity)
         try:
-            await asyncio.gather(*map(retire_member, members))
+            async with asyncio.TaskGroup() as tasks:
+                for member in members:
+                    tasks.create_task(retire_member(member))
         finally:
             await rpc.close()

@@ -9,7 +9,9 @@ DATA_DIRECTORY/
 """
 
 import fcntl
+import os
 import shutil
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -27,6 +29,7 @@ from qpunet.network.tls import (
 Document = TypeVar("Document")
 
 JOIN_FILE_NAME = "join.json"
+_JOIN_FILE_VERSION = 2
 _MEMBERSHIP_FILE_NAME = "membership.json"
 PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
@@ -45,10 +48,26 @@ class Predecessor(msgspec.Struct, frozen=True):
 
 
 class JoinFile(msgspec.Struct, frozen=True):
+    """What a host needs to join a cluster, and a restore to replace one.
+
+    Attributes:
+        join_secret: admits new hosts until the ledger has over `revocation_count` revoked
+            certificates. It is None until the first removal.
+        revoked_tokens: the hashes of revoked users' and worker files' tokens.
+    """
+
     authority: KeyPair
     seeds: list[Member]
     predecessors: tuple[Predecessor, ...] = ()
-    version: int = 1
+    join_secret: str | None = None
+    revocation_count: int = 0
+    revoked_tokens: frozenset[str] = frozenset()
+    version: int = _JOIN_FILE_VERSION
+
+    def add_seeds(self, members: Iterable[Member]) -> "JoinFile":
+        """Return a copy in which `members` are seeds, instead of any with their names."""
+        seeds = {member.name: member for member in [*self.seeds, *members]}
+        return msgspec.structs.replace(self, seeds=list(seeds.values()))
 
 
 class HostFile(msgspec.Struct, frozen=True):
@@ -180,9 +199,21 @@ def write_known_membership(host: HostIdentity, membership: KnownMembership) -> N
     write_document(host.identity_directory / _MEMBERSHIP_FILE_NAME, membership)
 
 
+def update_join_file(data_directory: Path, update: Callable[[JoinFile], JoinFile]) -> JoinFile:
+    """Apply `update` to the join file, which all hosts of `data_directory` share, and return it."""
+    path = data_directory / JOIN_FILE_NAME
+    descriptor = os.open(data_directory / "identity", os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        stored = read_document(path, JoinFile)
+        if (updated := update(stored)) != stored:
+            write_document(path, msgspec.structs.replace(updated, version=_JOIN_FILE_VERSION))
+        return updated
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
+
+
 def update_seeds(host: HostIdentity, members: list[Member]) -> None:
     """Store the current `members` in the join file, so that it outlives the initial members."""
-    path = host.data_directory / JOIN_FILE_NAME
-    join_file = read_document(path, JoinFile)
-    seeds = {member.name: member for member in [*join_file.seeds, *members]}
-    write_document(path, msgspec.structs.replace(join_file, seeds=list(seeds.values())))
+    update_join_file(host.data_directory, lambda join_file: join_file.add_seeds(members))

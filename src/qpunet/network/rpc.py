@@ -66,6 +66,7 @@ class _Connection:
 
     def __init__(self, stream: MessageStream, sent_bytes: Counter[str]) -> None:
         self.stream = stream
+        self.peer_serial: str = stream.writer.get_extra_info("peercert")["serialNumber"]
         self._sent_bytes = sent_bytes
         self._call_ids = itertools.count()
         self._responses: dict[int, asyncio.Future[_Frame | None]] = {}
@@ -105,7 +106,7 @@ class RpcEndpoint:
 
     Attributes:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
-        is_revoked: says whether to refuse the calls of the certificate with a serial number.
+        is_revoked: says whether to refuse calls from and to the certificate with a serial number.
         is_refused: a peer has refused this endpoint's certificate as revoked.
         handle_disconnection: called when a peer has closed its connection to this endpoint.
     """
@@ -238,6 +239,11 @@ class RpcEndpoint:
                     response: Response = await self._invoke_handler(method.name, request)
                     return response
                 connection = await self._get_connection(peer)
+                if self.is_revoked(connection.peer_serial):
+                    connection.stream.close()
+                    raise UnavailableError(
+                        f"host {peer.name} has revoked certificate {connection.peer_serial}"
+                    )
                 frame = await connection.call(
                     method.name, request, self._fence.get_epoch() if self._fence else 0
                 )

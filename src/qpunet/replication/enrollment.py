@@ -1,6 +1,7 @@
 """A host's own side of membership: it asks to join, and records the members beside its identity."""
 
 import asyncio
+import itertools
 import logging
 import random
 from contextlib import suppress
@@ -15,11 +16,11 @@ from qpunet.network.identity import (
 )
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.driver import Driver
+from qpunet.replication.join_file import read_join_request
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
-    MemberChange,
     get_voter_names,
 )
 
@@ -40,12 +41,14 @@ class Enrollment:
         if self._identity.name in self._membership.names:
             return  # The leader calls a member, and a seed might be a split brain that admits it.
         driver = self._driver
-        seeds = [seed for seed in self._identity.seeds if seed.name != self._identity.name]
-        change = MemberChange("join", self._identity.member)
-        while seeds and not driver.replica.is_intact:
+        first_index = random.getrandbits(32)
+        for seed_index in itertools.count(first_index):
+            seeds, change = await asyncio.to_thread(read_join_request, self._identity)
+            if not seeds or driver.replica.is_intact:
+                return
             if driver.leader is None:
                 with suppress(UnavailableError):
-                    seed = random.choice(seeds)
+                    seed = seeds[seed_index % len(seeds)]
                     outcome = await driver.rpc.call(
                         seed, messages.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
                     )

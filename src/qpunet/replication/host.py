@@ -28,6 +28,7 @@ from qpunet.replication.driver import Driver, Subscriber
 from qpunet.replication.enrollment import Enrollment
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
+from qpunet.replication.join_file import JoinFileUpdater
 from qpunet.replication.protocol import events, messages, peer_confirmation
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
@@ -75,12 +76,13 @@ class LedgerHost:
         driver = self._driver = Driver(identity, etcd_path, self._settings)
         self._enrollment = Enrollment(driver, identity)
         self._revocations = Revocations(driver, identity)
+        self._join_file = JoinFileUpdater(driver.replica, identity)
         self._host_state = driver.machine.host
         self._election = driver.machine.election
         self._changed = driver.changed
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.APPEND_BATCH, self._serve_append)
-        self.register(messages.CHANGE_MEMBER, self.change_member)
+        self.register(messages.CHANGE_MEMBER, self._serve_change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
         self.register(messages.RECOVER, lambda _: self.recover())
 
@@ -99,6 +101,7 @@ class LedgerHost:
             self._enrollment.join_cluster,
             self._enrollment.record_seeds,
             self._enrollment.record_membership,
+            self._join_file.run_periodically,
         ):
             driver.tasks.start(loop())
 
@@ -355,6 +358,13 @@ class LedgerHost:
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
         if not is_stored:
             raise UnavailableError(f"the blob does not have the digest {digest:.64}")
+
+    async def _serve_change_member(self, change: MemberChange) -> Outcome:
+        if change.action == "join":
+            await self._confirm_with_leader()  # An older state may lack the last removal.
+            if reason := await self._join_file.check_join(change):
+                return Outcome("rejected", reason)
+        return await self.change_member(msgspec.structs.replace(change, join_secret=None))
 
     async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
         """Join, drain, resume or remove a host."""

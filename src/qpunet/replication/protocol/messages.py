@@ -225,11 +225,13 @@ class MemberChange(msgspec.Struct, frozen=True):
 
     Attributes:
         request_id: only one change with this ID takes effect.
+        join_secret: of the joining host's `JoinFile`.
     """
 
     action: MemberAction
     member: Member
     request_id: str | None = None
+    join_secret: str | None = None
 
 
 REPORT = Method("ledger.report", NoneType, ReplicaReport)

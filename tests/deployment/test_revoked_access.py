@@ -1,0 +1,106 @@
+"""Removed hosts, and revoked users and worker files, stay out after a join or a restore."""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+
+import pytest
+
+from qpunet import Client, QpunetError
+from qpunet.deployment import launcher
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.errors import UnavailableError
+from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication.protocol import messages
+from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
+from tests.support.cluster import RunningCluster, wait_until
+from tests.support.ledger_cluster import run_async
+
+ADDRESS = f"127.81.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+
+
+@pytest.fixture(autouse=True)
+def stop_clusters(tmp_path):
+    yield
+    for path in tmp_path.glob("*/machine.json"):
+        launcher.stop_local_cluster(path.parent)
+
+
+def start_member(directory, port, *join_file, expected_code=0):
+    options = ("--address", ADDRESS, "--port", port, "--name", f"h{port}", "--cores", 0, *join_file)
+    command = "join" if join_file else "init"
+    return run_cluster_command(command, directory, *options, expected_code=expected_code)
+
+
+def read_join_file(directory):
+    return json.loads((directory / "join.json").read_text())
+
+
+def test_join_file_from_before_a_removal_admits_no_host(tmp_path):
+    first, removed, again = (tmp_path / name for name in ("first", "removed", "again"))
+    start_member(first, 7420)
+    start_member(removed, 7430, first / "join.json")
+    copy = shutil.copy(removed / "join.json", tmp_path)
+    run_cluster_command("leave", removed)
+    assert "a host was removed since" in start_member(again, 7430, copy, expected_code=1)
+    with Client(first / "client.toml") as client:
+        assert [host["host"] for host in client.get_cluster_status()["hosts"]] == ["h7420"]
+        start_member(again, 7430, first / "join.json")
+        assert len(client.get_cluster_status()["hosts"]) == 2
+
+
+@run_async
+async def test_caller_refuses_a_revoked_callee(tmp_path):
+    async def count_call(_):
+        calls.append(None)
+
+    hosts, calls = create_local_hosts(tmp_path, 2), []
+    caller, callee = map(RpcEndpoint, hosts)
+    callee.register(messages.REQUIRE_SPACE, count_call)
+    await callee.listen()
+    await caller.call(hosts[1].member, messages.REQUIRE_SPACE, None, 60)
+    caller.is_revoked = hosts[1].credentials.read_serial().__eq__
+    with pytest.raises(UnavailableError, match="revoked certificate"):
+        await caller.call(hosts[1].member, messages.REQUIRE_SPACE, None, 60)
+    await asyncio.gather(caller.close(), callee.close())
+    assert len(calls) == 1
+
+
+@pytest.mark.parametrize("remaining_source", ["ledger", "join file", "returning host"])
+def test_restore_repeats_later_revocations(tmp_path, remaining_source):
+    def list_statuses():
+        return [cluster.open_session(token=t).get("/v1/account").status_code for t in tokens]
+
+    former, restored, moved = (tmp_path / name for name in ("former", "restored", "moved"))
+    with RunningCluster(former, IDLE_SIZE) as cluster:
+        tokens = [cluster.add_user(name)[1].settings.token for name in ("kept", "revoked")]
+        cluster.client.create_worker_file(tmp_path / "worker.toml")
+        [credential] = cluster.client.request("GET", "/v1/worker-files").json()["worker_files"]
+        run_cluster_command("backup", former, "--output", tmp_path / "backup")
+        join_file = shutil.copy(former / "join.json", tmp_path)
+        cluster.client.request("DELETE", "/v1/users/revoked")
+        cluster.client.request("DELETE", f"/v1/worker-files/{credential['id']}")
+        wait_until(lambda: len(read_join_file(former)["revoked_tokens"]) == 2)
+    options = ("--keep-authority", join_file)
+    if remaining_source == "ledger":
+        (former / "join.json").unlink()
+        options = ()
+    else:
+        former.rename(moved)
+    if remaining_source == "join file":
+        shutil.copy(moved / "join.json", join_file)
+    run_cluster_command("restore", restored, tmp_path / "backup", *options)
+    with RunningCluster(restored, IDLE_SIZE) as cluster:
+
+        def count_valid_worker_files():
+            rows = cluster.client.request("GET", "/v1/worker-files").json()["worker_files"]
+            return sum(row["state"] != "revoked" for row in rows)
+
+        if remaining_source == "returning host":
+            assert (list_statuses(), count_valid_worker_files()) == ([200, 200], 1)
+            with contextlib.suppress(QpunetError):  # It may be retired before it is ready.
+                launcher.start_local_cluster(moved, IDLE_SIZE, detach=True)
+            wait_until(lambda: not count_valid_worker_files())
+        assert (list_statuses(), count_valid_worker_files()) == ([200, 401], 0)
