@@ -117,7 +117,12 @@ class ProgramBuilder:
     ) -> ProgramDirectory:
         """Return the files that a `SampleTask` needs, from the cache or rebuilt."""
         names = list_directory_names(programs.plan)
-        name = names.with_reference_sample if with_reference_sample else names.plain
+        name, source = names.plain, programs.source
+        if with_reference_sample:  # It depends on Pauli gates, which leave no trace in programs.
+            circuit_key = source.circuit_digest or compute_digest(
+                source.configuration_json.encode()
+            )
+            name = f"{names.with_reference_sample}-{circuit_key}"
         files: list[ExtraFile] = ["reference_sample"] if with_reference_sample else []
         return await self._open_intact_directory(name) or await self._rebuild_programs(
             programs, name, files, fetch_file, CpuAccount(), None
