@@ -40,9 +40,11 @@ _MAX_LIST_WIDTH = 100
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
     from qpunet.client.connection import find_client_file
+    from qpunet.deployment.temporary_keys import enable_temporary_keys
 
     client_file = find_client_file()
     if client_file is None:
+        enable_temporary_keys(data_directory)  # People publish the output directory.
         print_message(f"Starting a local cluster in {data_directory}")
         os.environ[PLAN_CACHE_VARIABLE] = str(get_plan_cache_directory())
         with qpunet.LocalCluster(data_directory, **options) as cluster:

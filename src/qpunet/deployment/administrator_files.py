@@ -9,12 +9,14 @@ from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.network.identity import load_identity
 
+ADMINISTRATOR_NAME = "admin"
+
 
 def ensure_token(directory: DataDirectory) -> str:
     """Return the token for a new ledger. It is stored first, so that it cannot be lost."""
-    if not _read_token(directory):
+    if not read_token(directory):
         write_durably(directory.token_file, secrets.token_urlsafe(32).encode())
-    return _read_token(directory)
+    return read_token(directory)
 
 
 def move_credentials_aside(directory: DataDirectory) -> None:
@@ -41,7 +43,7 @@ def update_client_file(directory: DataDirectory, settings: MachineSettings) -> C
     authority = host.credentials.ca_path.read_text() if settings.uses_tls else None
     endpoints = tuple(map(settings.get_endpoint, settings.ports))
     stored = read_own_client_file(directory, authority)
-    token = stored.token if stored else _read_token(directory)
+    token = stored.token if stored else read_token(directory)
     kept_endpoints = stored.endpoints if stored and not settings.is_standalone else ()
     updated = ClientSettings(tuple(dict.fromkeys(endpoints + kept_endpoints)), token, authority)
     if token and updated != stored:
@@ -51,5 +53,6 @@ def update_client_file(directory: DataDirectory, settings: MachineSettings) -> C
     return ClientSettings(endpoints, token, authority)
 
 
-def _read_token(directory: DataDirectory) -> str:
+def read_token(directory: DataDirectory) -> str:
+    """Return the contents of the token file, or an empty string if there is none."""
     return directory.token_file.read_text().strip() if directory.token_file.exists() else ""

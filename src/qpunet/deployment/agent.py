@@ -10,13 +10,18 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from qpunet.deployment.administrator_files import ADMINISTRATOR_NAME, read_token
+from qpunet.deployment.heartbeat import send_heartbeats
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
 from qpunet.deployment.replay import verify_batch
+from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool, NodeProcess
+from qpunet.ledger.entries import AddUser, RevokeUser
+from qpunet.ledger.model import hash_token
 from qpunet.network.identity import load_identity
 from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
@@ -62,6 +67,8 @@ class Agent:
             raise QpunetError(f"{directory.path} holds no cluster")
         options, host_count = settings.options, len(settings.ports)
         self.settings = settings
+        token = read_token(directory) if has_temporary_keys(directory) else None
+        self._new_token_hash = hash_token(token) if token else None
         self.identity = load_identity(directory.path, name)
         self.host = LedgerHost(self.identity, Path(settings.etcd_path))
         counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
@@ -106,6 +113,8 @@ class Agent:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.runtime.serve())
                 await self.host.start()
+                tasks.create_task(send_heartbeats())
+                tasks.create_task(self._register_token())
                 tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
                 tasks.create_task(self._gateway.serve())
@@ -114,6 +123,20 @@ class Agent:
                 tasks.create_task(self._history.watch_processes(self._list_processes))
         finally:
             await self.host.stop()
+
+    async def _register_token(self) -> None:
+        """Give the administrator the token of this start, if the directory has temporary keys."""
+        while token_hash := self._new_token_hash:
+            with contextlib.suppress(UnavailableError):
+                await self.host.synchronize()
+                if self.host.state.users.get(token_hash):
+                    self._new_token_hash = None
+                    return
+                for user in self.host.state.list_users():
+                    if user.name == ADMINISTRATOR_NAME:
+                        await self.host.append(RevokeUser(user.name, user.token_hash))
+                await self.host.append(AddUser(ADMINISTRATOR_NAME, token_hash, True))
+            await asyncio.sleep(_SESSION_RETRY_DELAY_S)
 
     async def _run_executor(self) -> None:
         executor = self.runtime.executor
@@ -129,6 +152,8 @@ class Agent:
             return status.reason or "the ledger is starting"
         if not self.runtime.is_ready:
             return LOADING_KERNELS
+        if self._new_token_hash and not self.host.state.users.get(self._new_token_hash):
+            return "the administrator's new token is not in the ledger yet"
         return status.reason
 
     def get_status(self) -> AgentStatus:

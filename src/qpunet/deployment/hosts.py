@@ -190,6 +190,19 @@ def create_local_hosts(
     return [load_identity(data_directory, host.name) for host in hosts]
 
 
+def replace_local_authority(data_directory: Path) -> None:
+    """Give the stopped hosts of a one-machine cluster a new authority, and then its join file."""
+    hosts = list_identities(data_directory)
+    address = hosts[0].address
+    port = hosts[0].port - PORTS_PER_HOST * int(hosts[0].name.removeprefix("host-"))
+    first_host = _describe_local_host(data_directory, 0, address, port)
+    seeds = list(dict.fromkeys(host.member for host in [first_host, *hosts]))
+    join_file = JoinFile(create_authority(), seeds)
+    for host in hosts:
+        _write_identity(host, replace(join_file, seeds=list(host.seeds)), address)
+    write_document(data_directory / JOIN_FILE_NAME, join_file)
+
+
 def _require_no_identity(data_directory: Path) -> None:
     if existing := list_identities(data_directory):
         host = existing[0]

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from qpunet.deployment.administrator_files import (
+    ADMINISTRATOR_NAME,
     ensure_token,
     move_credentials_aside,
     read_own_client_file,
@@ -26,6 +27,7 @@ from qpunet.deployment.hosts import (
     create_local_hosts,
     read_successor_file,
     reissue_identity,
+    replace_local_authority,
     require_same_cluster,
     require_unused_directory,
     validate_host,
@@ -36,12 +38,12 @@ from qpunet.deployment.machine import (
     MachineSettings,
 )
 from qpunet.deployment.ports import PORT_COUNT, PortReservations
+from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
 from qpunet.ledger.model import hash_token
 from qpunet.network import identity
 
-ADMINISTRATOR_NAME = "admin"
 _DEFAULT_HOST_COUNT = 3
 
 
@@ -131,6 +133,11 @@ def provision_standalone(
             ports.append(reservations.require_port(LOOPBACK_ADDRESS, first_port))
         else:
             ports.append(reservations.choose_port(LOOPBACK_ADDRESS, preferred))
+    if has_temporary_keys(directory) and not is_running:
+        if not directory.client_file.exists():
+            ensure_token(directory)
+        if not _has_join_file(directory):
+            replace_local_authority(directory.path)
     hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
     return replace(settings, ports={h.name: port for h, port in zip(hosts, ports, strict=True)})
 

@@ -1,4 +1,4 @@
-"""The parent of a machine's agents. It restarts them, and ends every descendant when it stops.
+"""The parent of a machine's agents. It restarts dead and hung ones, and ends every descendant.
 
 Usage: `python -m qpunet.deployment.watchdog DATA_DIRECTORY [DESCRIPTOR...]`, where the descriptors
 are its port reservations. It stops on SIGTERM or SIGINT, or when the directory has a `users_file`
@@ -23,7 +23,9 @@ from pathlib import Path
 import psutil
 
 from qpunet.deployment.exit_causes import describe_failure
+from qpunet.deployment.heartbeat import HANG_TIMEOUT_S, HEARTBEAT_VARIABLE, HangDetector
 from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.temporary_keys import delete_temporary_keys
 from qpunet.durable_files import write_durably
 from qpunet.logs import configure_logging
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
@@ -35,6 +37,8 @@ _logger = logging.getLogger("qpunet.deployment.watchdog")
 _RESTART_DELAY_S = 2.0
 _STOP_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 0.2
+_HANG_CHECK_INTERVAL_S = 1.0
+_HANG_MEMORY_S = 3600.0
 _MAX_LOG_BYTES = 64 << 20
 _LOG_TAIL_BYTES = 64 << 10
 _FAILURE_RETENTION_S = 60.0
@@ -54,6 +58,7 @@ class Watchdog:
         self._log_offsets: dict[str, int] = {}
         """The size of each host's log when its agent started."""
         self._failure_times: dict[str, float] = {}
+        self._hang_times: dict[str, list[float]] = {}
         self._environment = os.environ | SINGLE_THREAD_ENVIRONMENT
 
     async def run(self) -> None:
@@ -118,12 +123,26 @@ class Watchdog:
             )
 
     async def _run_agent(self, name: str) -> None:
-        try:
-            self._agent_pids[name] = self._start_agent(name)
-        except OSError as error:
-            _logger.error("cannot start an agent", extra={"host": name, "error": str(error)})
-            return
-        exit_code, _ = await self._reaper.watch_child(self._agent_pids[name])
+        # Each recent hang doubles the timeout, so that a long but finite step ends eventually.
+        now = time.monotonic()
+        hang_times = [t for t in self._hang_times.get(name, ()) if now - t < _HANG_MEMORY_S]
+        self._hang_times[name] = hang_times
+        with contextlib.ExitStack() as cleanup:
+            try:
+                detector = HangDetector(HANG_TIMEOUT_S * 2 ** len(hang_times))
+                cleanup.callback(detector.close)
+                pid = self._agent_pids[name] = self._start_agent(name, detector.write_descriptor)
+            except OSError as error:
+                _logger.error("cannot start an agent", extra={"host": name, "error": str(error)})
+                return
+            child_exit = self._reaper.watch_child(pid)
+            while not (await asyncio.wait([child_exit], timeout=_HANG_CHECK_INTERVAL_S))[0]:
+                if detector.is_hung(pid):
+                    _logger.error("killing an agent that hangs", extra={"host": name})
+                    hang_times.append(time.monotonic())
+                    os.kill(pid, signal.SIGKILL)
+                    break
+            exit_code, _ = await child_exit
         del self._agent_pids[name]
         _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
         with contextlib.suppress(OSError):
@@ -147,7 +166,7 @@ class Watchdog:
                 with contextlib.suppress(OSError):
                     self._directory.get_error_file(name).unlink()
 
-    def _start_agent(self, name: str) -> int:
+    def _start_agent(self, name: str, heartbeat_descriptor: int) -> int:
         """Linux shares the CPU between sessions first, so the agent and its fork servers each get
         their own. Among its nodes, an agent waits for a core three times as long as it runs.
         """
@@ -161,7 +180,8 @@ class Watchdog:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=self._environment,
+                env=self._environment | {HEARTBEAT_VARIABLE: str(heartbeat_descriptor)},
+                pass_fds=[heartbeat_descriptor],
                 start_new_session=True,
             )
         agent.returncode = 0  # Otherwise `subprocess` would compete with the reaper for the exit.
@@ -183,6 +203,7 @@ async def _run_watchdog(directory: DataDirectory) -> None:
         await watchdog.run()
     finally:
         await watchdog.stop()
+        delete_temporary_keys(directory)
         directory.delete_cache()
         if not directory.cache_directory.exists():
             directory.cache_marker.unlink(missing_ok=True)

@@ -1,0 +1,53 @@
+"""The output directory of `run` holds no secret once the command has ended."""
+
+import shutil
+
+from qpunet import Results
+from qpunet.deployment.client_file import read_client_file
+from qpunet.deployment.temporary_keys import enable_temporary_keys
+from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
+from tests.support.cluster import RunningCluster, get_outcomes, run_command
+
+SWEEP_FILE = """
+circuit = { generator = "repetition_code:memory", distance = 3, rounds = 2, noise = 0.01 }
+shots = 1000
+network.qpu_count = 2
+"""
+
+
+def list_secret_files(directory, *tokens):
+    secrets = [b"PRIVATE KEY", *(token.encode() for token in tokens)]
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return [path for path in paths if any(map(path.read_bytes().__contains__, secrets))]
+
+
+def test_output_directory_has_no_keys_and_its_copy_opens(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    (tmp_path / "sweep.toml").write_text(SWEEP_FILE)
+    run_cluster_command("up", tmp_path / "out" / "cluster", "--cores=0")  # It keeps its keys.
+    run_cluster_command("down", tmp_path / "out" / "cluster")
+    earlier = read_client_file(tmp_path / "out" / "cluster" / "client.toml")
+    assert list_secret_files(tmp_path / "out")
+    process = run_command("run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--cores=1")
+    assert process.returncode == 0, process.stderr
+    assert list_secret_files(tmp_path / "out", earlier.token) == []
+
+    results, copy = Results.from_file(tmp_path / "out"), tmp_path / "copy"
+    shutil.copytree(tmp_path / "out" / "cluster", copy, ignore=shutil.ignore_patterns("sockets"))
+    with RunningCluster(copy, IDLE_SIZE) as cluster:
+        assert get_outcomes(cluster.client.get_results(results.sweep_id)) == get_outcomes(results)
+        assert cluster.open_session(2).get("/v1/account").json()["name"] == "admin"
+        assert cluster.open_session(token=earlier.token).get("/v1/users").status_code == 401
+    assert list_secret_files(copy, cluster.settings.token) == []
+
+
+def test_start_repairs_an_interrupted_deletion(tmp_path):
+    with RunningCluster(tmp_path, IDLE_SIZE):
+        pass
+    for names in (["client.toml"], ["client.toml", "administrator.token"], ["join.json"]):
+        for name in names:
+            (tmp_path / name).unlink()
+        enable_temporary_keys(tmp_path)
+        with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
+            assert cluster.client.list_sweeps() == []
+            (tmp_path / "temporary-keys").unlink()
