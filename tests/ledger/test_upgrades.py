@@ -1,6 +1,13 @@
 """The test plans have engine version 1."""
 
-from qpunet.ledger.entries import SetEngineVersion
+import pytest
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, SetEngineVersion
+from qpunet.ledger.state import format_row_key
+from qpunet.ledger.upgrades import has_other_engine
+from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import create_batch, create_plan
 
 
@@ -21,7 +28,7 @@ def test_a_configuration_without_shots_is_planned_again(ledger):
     assert ledger.state.get_phase(key) == "estimate"
 
 
-def test_committed_shots_are_kept_and_never_continued(ledger):
+def test_a_stored_entry_of_an_earlier_release_still_fails_unfinished_work(ledger):
     half_run = ledger.start_configuration("half-run")
     sampled = ledger.start_configuration("sampled", shots=100, estimate_precision=1.3)
     for key in (half_run, sampled):
@@ -34,3 +41,53 @@ def test_committed_shots_are_kept_and_never_continued(ledger):
     assert (ledger.state.get_status(sampled).state, estimate.state) == ("completed", "failed")
     assert f"qpunet rerun {half_run.sweep_id}" in status.reason
     assert f"qpunet rerun {sampled.sweep_id}" in estimate.reason
+
+
+def plan_replacement(ledger, key):
+    """Commit a plan of engine 4 for the replacement of `key`, and return the replacement's key."""
+    entry = create_plan(ledger.state.replacements[format_row_key(key)].key, decoder=b"new model")
+    ledger.apply(replace(entry, plan=replace(entry.plan, engine_version=4)))
+    return entry.key
+
+
+def test_a_half_run_configuration_gets_only_the_new_engines_shots(ledger):
+    key = ledger.start_configuration(shots=200, decoder=b"model", estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=50))
+    ledger.apply(SetEngineVersion(4))
+    assert ledger.apply(create_batch(key, 1, errors=50)).status == "rejected"
+    hidden_key = plan_replacement(ledger, key)
+    for index in range(2):
+        ledger.reload()
+        assert ledger.state.get_sweep(key.sweep_id).state_counts == {"running": 1}
+        assert ledger.state.get_totals(key).tally.errors == 50
+        ledger.apply(create_batch(hidden_key, index))
+    status = ledger.state.get_status(key)
+    assert (status.state, status.reason, status.committed_shots) == ("completed", None, 200)
+    assert ledger.state.get_totals(key).tally.errors == 2
+    assert ledger.state.get_plan(key).engine_version == 4
+    assert ledger.state.get_phase(key) == "estimate"
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_an_unfinished_estimate_runs_on_the_new_engine(ledger, is_cancelled):
+    key = ledger.start_configuration(shots=100, decoder=b"model", estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=50))
+    ledger.apply(SetEngineVersion(4))
+    ledger.apply(create_batch(hidden_key := plan_replacement(ledger, key), 0, errors=0))
+    ledger.reload()
+    ledger.apply(publication := build_publication(ledger.state, hidden_key))
+    if is_cancelled:
+        ledger.apply(CancelSweep(key.sweep_id))
+    else:
+        for index in range(12):
+            run = RunResult(1e-9, 0, 0, 1)
+            ledger.apply(CommitEstimateRun(hidden_key, publication.runs_key, index, run))
+        ledger.apply(build_publication(ledger.state, hidden_key))
+        assert "counts are those of version 1" in ledger.state.get_estimate(key).reason
+    estimate = ledger.state.get_estimate(key)
+    expected = ("cancelled", 0) if is_cancelled else ("completed", 12)
+    assert (estimate.state, estimate.run_count) == expected
+    assert ledger.state.get_totals(key).tally.errors == 50
+    assert has_other_engine(ledger.state, key, 4)
+    assert not (ledger.state.active_estimates or ledger.state.sweeps.active)
+    assert not ledger.state.blob_references.rows

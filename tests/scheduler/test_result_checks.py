@@ -1,16 +1,23 @@
 """What a host and the ledger do with a worker's results and plans."""
 
+import json
 import math
 
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CommitResults, DiscardPlan
+from qpunet.ledger.entries import CommitEstimateRun, CommitResults, DiscardPlan
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.reuse import find_batch
-from qpunet.scheduler.result_checks import check_batch, check_run
+from qpunet.pipeline.compilation import compile_configuration
+from qpunet.scheduler.estimate_publisher import build_judgement
+from qpunet.scheduler.ledger_feed import LedgerFeed
+from qpunet.scheduler.result_checks import check_batch, check_run, check_worker_plan
+from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 from qpunet.spec.estimates import RunResult
+from qpunet.worker.subprocess_operations import build_ledger_plan
+from tests.support.cluster import create_sweep as create_cluster_sweep
 from tests.support.ledger_entries import (
     BATCH_SIZE,
     create_batch,
@@ -38,6 +45,10 @@ def start_configuration(ledger, name="sweep"):
         ({"qpu_records": []}, "QPU record count"),
         ({"qpu_records": [QpuRecord("0" * 65, BATCH_SIZE, 0)] * 2}, "digest"),
         ({"costs": {"other": 1}}, "unknown key"),
+        ({"costs": {"qpu_cpu_ns": 1 << 63}}, "highest cost"),
+        ({"qpu_records": [QpuRecord("0", BATCH_SIZE, -1)] * 2}, "lowest count"),
+        ({"tally": Tally(BATCH_SIZE, outcome_counts={-1: 1})}, "lowest count"),
+        ({"tally": Tally(BATCH_SIZE, outcome_counts={1: 1})}, "length of an outcome"),
         ({"reused_digest": "0"}, "reused_digest"),
     ],
 )
@@ -53,6 +64,61 @@ def test_a_malformed_batch_is_rejected(ledger, fields, message):
 def test_a_run_with_an_impossible_rate_is_rejected(rate):
     with pytest.raises(RejectionError, match="rate"):
         check_run(RunResult(rate, 0, 0, 1))
+
+
+@pytest.mark.parametrize("value", [math.nan, -math.inf, 1e308])
+@pytest.mark.parametrize("name", ["path_rate", "variance", "late_rate", "path_missed_rates"])
+def test_every_value_of_a_run_is_bounded(name, value):
+    fields = {name: (0.0, value) if name == "path_missed_rates" else value}
+    with pytest.raises(RejectionError, match=name):
+        check_run(replace(RunResult(0, 0, 0, 1), **fields))
+
+
+@pytest.fixture(scope="module")
+def compiled_plan():
+    [configuration] = create_cluster_sweep().configurations
+    return build_ledger_plan(compile_configuration(configuration, None), "decoder")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"predicted_error_rate": "low"},
+        {"sum_unit_s": 0},
+        {"tick_s": None},
+        {"qpus": []},
+        {"links": [1]},
+        {"observable_count": -1},
+    ],
+)
+def test_a_workers_malformed_summary_is_rejected(compiled_plan, change):
+    check_worker_plan(compiled_plan)
+    summary_json = json.dumps(json.loads(compiled_plan.summary_json) | change)
+    with pytest.raises(RejectionError, match=next(iter(change))):
+        check_worker_plan(replace(compiled_plan, summary_json=summary_json))
+
+
+def test_runs_that_cannot_be_judged_fail_only_their_estimate(ledger):
+    key = ledger.start_configuration(shots=BATCH_SIZE, estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=0))
+    ledger.apply(publication := build_judgement(ledger.state, key))
+    for index in range(12):
+        run = RunResult(1e-9, 1e308, 0, 1)
+        ledger.apply(CommitEstimateRun(key, publication.runs_key, index, run))
+    ledger.apply(build_judgement(ledger.state, key))
+    assert "OverflowError" in ledger.state.get_estimate(key).reason
+    assert ledger.state.get_estimate(key).state == "failed"
+
+
+def test_a_plan_that_cannot_be_scheduled_stops_no_other_configuration(ledger):
+    ledger.apply(sweep := create_sweep("sweep", configuration_count=2))
+    entry = create_plan(get_key(sweep))
+    ledger.apply(replace(entry, plan=replace(entry.plan, summary_json='{"cpu_s_per_shot": 1}')))
+    feed = LedgerFeed(scheduler := Scheduler(), ledger.state)
+    while feed.update_next():
+        pass
+    assert list(feed.failures) == [get_key(sweep)]
+    assert list(scheduler.queue.works) == [get_key(sweep, 1)]
 
 
 def test_only_a_hosts_differing_batch_fails_a_configuration(ledger):

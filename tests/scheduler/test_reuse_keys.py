@@ -49,7 +49,13 @@ def test_keys_follow_the_installation(tmp_path):
 
 @pytest.mark.parametrize(
     "change",
-    [{"program_digest": "b"}, {"decoder_digest": "b"}, {"stream_key": 8}, {"batch_size": 50}],
+    [
+        {"program_digest": "b"},
+        {"decoder_digest": "b"},
+        {"stream_key": 8},
+        {"batch_size": 50},
+        {"decoder_version": "2"},
+    ],
 )
 def test_reuse_key_follows_everything_that_determines_a_batch(change):
     plans = [reuse_keys.add_reuse_keys(plan, "{}") for plan in (PLAN, replace(PLAN, **change))]

@@ -44,10 +44,11 @@ def test_small_configurations_compile_in_parallel():
 def test_a_machine_has_at_most_one_unfinished_compiled_configuration_for_each_core():
     simulation = Simulation()
     simulation.submit("ada", 300, 60, batch_seconds=4, compile_seconds=20)
-    simulation.run(600)
-    finished_count = sum(job.finished_at is not None for job in simulation.jobs.values())
+    for _ in range(600):
+        simulation.run(1)
+        finished_count = sum(job.finished_at is not None for job in simulation.jobs.values())
+        assert len(simulation.compile_counts) <= finished_count + 8
     assert simulation.get_utilization(600) > 0.98
-    assert len(simulation.compile_counts) <= finished_count + 8
 
 
 def test_no_core_waits_for_occasional_shared_searches():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from qpunet.leases.reports import Availability
 from qpunet.scheduler.work import WorkTraits
 from tests.support.scheduling import Simulation
 
@@ -144,6 +145,40 @@ def test_a_configuration_waits_for_a_worker_with_its_decoder():
     simulation.add_machine(2, is_worker=True, decoders=["tesseract"])
     simulation.run(5)
     assert job.finished_at
+
+
+def test_a_configuration_never_mixes_decoder_versions():
+    simulation, [first] = create_cluster(0, 1, decoders=["tesseract"])
+    [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
+    simulation.run(5)
+    simulation.add_machine(2, is_worker=True, decoders=["tesseract"], decoder_version="2")
+    simulation.run(40)
+    simulation.disconnect(first)
+    simulation.run(20)
+    assert len(simulation.compile_counts) == 1 and not job.verdict
+    simulation.run(15)
+    assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+
+
+def test_an_endless_compilation_is_repeated():
+    simulation, [worker] = create_cluster(0, 1)
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(0.1)
+    [lease] = worker.leases.values()
+    lease.seconds = 1e9
+    simulation.add_machine(2, is_worker=True)
+    simulation.run(60)
+    assert job.finished_at
+
+
+def test_a_drained_host_confirms_a_workers_refusal():
+    simulation, [worker] = create_cluster(1, 1)
+    [host], _ = simulation.machines.values()
+    simulation.scheduler.handle_event(host.info.name, 0, Availability(False, False), 0)
+    host.failure = worker.failure = lambda _: ("refused", "the budget")
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
+    simulation.run(5)
+    assert job.verdict == ("refused", "the budget")
 
 
 def test_a_configuration_waits_for_a_worker_with_enough_memory():

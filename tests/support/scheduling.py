@@ -96,7 +96,14 @@ class Simulation:
             self.add_machine(core_count, hosts_per_machine)
 
     def add_machine(
-        self, core_count, count=1, is_worker=False, memory_bytes=100, decoders=(), is_computing=True
+        self,
+        core_count,
+        count=1,
+        is_worker=False,
+        memory_bytes=100,
+        decoders=(),
+        is_computing=True,
+        decoder_version="1",
     ):
         machine = str(len(self._executors))
         self.machines[machine] = []
@@ -107,6 +114,7 @@ class Simulation:
                 memory_bytes,
                 frozenset(decoders),
                 is_computing,
+                dict.fromkeys(decoders, decoder_version),
             )
             executor = Executor(ExecutorInfo(f"{machine}-{index}", machine, *values), is_worker)
             self._executors[executor.info.name] = executor
@@ -244,8 +252,14 @@ class Simulation:
                     self._send(executor, executor.prepared[work.key])
                 elif not job.has_plan:
                     job.has_plan, work.batch_limit = True, job.batch_count
+                    version = executor.info.decoder_versions.get(job.traits.decoder)
                     self.scheduler.set_plan(
-                        work, BATCH_SIZE, shot_seconds * job.predicted_fraction, job.timeline
+                        work,
+                        BATCH_SIZE,
+                        shot_seconds * job.predicted_fraction,
+                        job.timeline,
+                        None,
+                        version,
                     )
         usage = LeaseUsage(assignment.lease_id, lease.used_seconds, 0, tuple(costs))
         self._send(executor, usage, LeaseEnded(assignment.lease_id))

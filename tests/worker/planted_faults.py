@@ -1,4 +1,4 @@
-"""The `sitecustomize` of test_faulty_workers.py. A configuration's `label` selects its fault.
+"""The `sitecustomize` of tests with faulty workers. A configuration's `label` selects its fault.
 
 The first worker that plans the configuration is the faulty one. The test and the workers
 communicate through files in `$FAULT_DIRECTORY/LABEL/`.
@@ -11,6 +11,7 @@ import os
 import sys
 from pathlib import Path
 
+import zstandard
 from msgspec.structs import replace
 
 
@@ -31,6 +32,18 @@ async def hang(member, core_count):
         member.account.seconds += 0.1 * core_count
 
 
+async def wait_for_release(directory, index, is_first_worker):
+    """Only one batch runs before its release: on the second worker, once the first holds it."""
+    held_path = directory / f"held-{index}"
+    if is_first_worker:
+        held_path.touch()
+    while not any((directory / f"release-{name}").exists() for name in (index, "all")):
+        is_repetition = not is_first_worker and held_path.exists()
+        if is_repetition and claim_file(directory / "first-batch", index):
+            return
+        await asyncio.sleep(0.05)
+
+
 def corrupt_report(report, directory):
     from qpunet.leases import reports
 
@@ -44,9 +57,18 @@ def corrupt_report(report, directory):
             return replace(report, plan=replace(plan, program_digest=plan.program_digest[::-1]))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "invalid-summary":
             return replace(report, plan=replace(plan, summary_json="{}"))
-        case reports.BatchFinished(result=result, index=index) if (
-            fault == "wrong-late-batch" and (directory / f"release-{index}").exists()
-        ) or (fault == "wrong-first-batch" and not is_faulty):
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "halved-plan":
+            content = zstandard.decompress(plan.serialized_plan[1:])
+            halved = plan.serialized_plan[:1] + zstandard.compress(content[: len(content) // 2])
+            return replace(report, plan=replace(plan, serialized_plan=halved))
+        case reports.RunFinished(result=result) if is_faulty and fault == "wrong-runs":
+            return replace(report, result=replace(result, rate=result.rate / 1000))
+        case reports.BatchFinished(result=result) if is_faulty and fault == "wrong-tally":
+            tally = replace(result.tally, errors=result.tally.errors + 1)
+            return replace(report, result=replace(result, tally=tally))
+        case reports.BatchFinished(result=result) if fault in (
+            ("wrong-shots", "wrong-late-batch") if is_faulty else ("wrong-first-batch",)
+        ):
             records = [replace(record, digest=record.digest[::-1]) for record in result.qpu_records]
             return replace(report, result=replace(result, qpu_records=records))
     return report
@@ -79,14 +101,11 @@ def plant_faults():
             }
             if self.fault in core_counts:
                 await hang(self.members[key], core_counts[self.fault])
-            # Only the first batch of the second worker runs before the test releases it.
-            if self.directory.name in ("wrong-late-batch", "wrong-first-batch") and (
-                self.fault or not claim_file(self.directory / "first-batch", index)
-            ):
-                paths = [self.directory / f"release-{name}" for name in (index, "all")]
-                while not any(map(Path.exists, paths)):
-                    await asyncio.sleep(0.05)
+            if self.directory.name in ("wrong-late-batch", "wrong-first-batch"):
+                await wait_for_release(self.directory, index, is_first_worker=bool(self.fault))
             await super()._sample_batch(key, batches, program, index)
+            if self.fault:
+                (self.directory / f"reported-{index}").touch()
 
     executor.LeaseRunner = FaultyRunner
 

@@ -1,4 +1,4 @@
-"""Two connected workers, of which one hangs or reports wrong plans or batches."""
+"""Two connected workers, of which one hangs or reports wrong plans."""
 
 import itertools
 from pathlib import Path
@@ -74,27 +74,3 @@ def test_a_bad_plan_fails_no_configuration(cluster, client, fault_directory, fau
     assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
     assert message in read_host_logs(cluster, sweep_id)
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
-
-
-def submit_disputed_sweep(client, directory):
-    """Let both workers report one batch, while the sweep's other batch is withheld."""
-    sweep = create_faulty_sweep(directory)
-    sweep_id = client.submit(sweep)
-    [batch] = wait_until(lambda: client.list_batches(sweep_id, 0))
-    (directory / f"release-{batch['batch']}").touch()
-    return sweep, sweep_id
-
-
-def test_a_replay_that_confirms_a_batch_keeps_the_configuration(cluster, client, fault_directory):
-    directory = fault_directory / "wrong-late-batch"
-    sweep, sweep_id = submit_disputed_sweep(client, directory)
-    wait_until(lambda: "a replay confirms" in read_host_logs(cluster, sweep_id))
-    (directory / "release-all").touch()
-    assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
-
-
-def test_a_replay_that_refutes_a_batch_fails_the_configuration(client, fault_directory):
-    _, sweep_id = submit_disputed_sweep(client, fault_directory / "wrong-first-batch")
-    [result] = wait_for_results(client, sweep_id)["configurations"]
-    assert result["state"] == "failed"
-    assert "is not reproducible" in result["reason"]

@@ -224,25 +224,36 @@ class WorkerEndpoint:
             task = self._known_batch = self._tasks.start(compute_expected_digest(self._runtime))
         return task
 
+    def _describe_refutation(self, worker_id: str) -> str | None:
+        if reason := self._host.state.refuted_workers.get(worker_id):
+            return f"the worker computes wrongly: {reason}; check its hardware and installation"
+        return None
+
     async def _serve_session(
         self, stream: MessageStream, request: protocol.OpenSession, credential: WorkerCredential
     ) -> None:
         expected = await asyncio.shield(self._start_known_batch())
+        worker_id = request.info.machine[:_MAX_NAME_LENGTH]
+        reason = self._describe_refutation(worker_id)
         if (digest := request.known_batch_digest[:_MAX_NAME_LENGTH]) != expected:
             reason = (
                 f"the worker does not reproduce the known batch: its digest is {digest}, and that "
                 f"of host {self._host.name} is {expected}; check its hardware and installation"
             )
+        if reason:
             self._record_refusal(stream.writer, reason)
             stream.send(protocol.SessionReply(refusal=reason))
             return
         decoders = sorted(name for name in request.info.decoders if len(name) <= _MAX_NAME_LENGTH)
+        del decoders[_MAX_DECODER_COUNT:]
+        versions = request.info.decoder_versions
         info = replace(
             request.info,
             name=request.info.name[:_MAX_NAME_LENGTH],
             is_computing=True,
-            machine=secrets.token_hex(8),
-            decoders=frozenset(decoders[:_MAX_DECODER_COUNT]),
+            machine=worker_id,
+            decoders=frozenset(decoders),
+            decoder_versions={x: versions.get(x, "unknown")[:_MAX_NAME_LENGTH] for x in decoders},
         )
         secret, session = secrets.token_hex(16), self._gateway.open_session(info, is_worker=True)
         worker = self._workers[secret] = _Worker(info, credential, session, stream)
@@ -264,6 +275,8 @@ class WorkerEndpoint:
             reports = await worker.messages.receive(_REPORTS)
             await self._limiter.wait_for_turn()
             self._require_credential(worker.credential.token_hash)
+            if reason := self._describe_refutation(worker.info.machine):
+                raise RefusalError(reason)
             worker.session.send_reports(reports)
 
     async def _forward_orders(self, worker: _Worker) -> NoReturn:

@@ -18,12 +18,14 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
 
     Attributes:
         name: for display. Two sessions may have the same one.
-        machine: executors with equal values share cores, nodes and cached programs.
+        machine: executors with equal values share cores, nodes and cached programs. A worker's
+            is its ID, `HOSTNAME:` and a suffix that only its own sessions have.
         core_count: of the whole machine, as far as its executors may use it.
         compile_slot_count: how many compilations this executor runs at once.
         memory_bytes: the most that one compilation or batch may use.
         decoders: the installed ones among the values of `decoder` that need another package.
-        is_computing: if false, the host only compiles what workers have failed or refused.
+        is_computing: if false, the host only audits, and compiles what workers have failed.
+        decoder_versions: of the package of each of `decoders`.
     """
 
     name: str
@@ -33,6 +35,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
     memory_bytes: _Count
     decoders: frozenset[str] = frozenset()
     is_computing: bool = True
+    decoder_versions: dict[str, str] = {}
 
 
 class _Report(msgspec.Struct, frozen=True, tag=True, array_like=True):

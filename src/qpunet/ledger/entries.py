@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger.counters import PackedCounters, pack_counters
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.model import Attestation, ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
@@ -106,6 +106,26 @@ class DiscardPlan(RequestEntry, frozen=True):
     key: ConfigurationKey
 
 
+class RecomputeConfiguration(RequestEntry, frozen=True):
+    """Computes a running configuration or estimate again, because its plan cannot be continued.
+
+    Attributes:
+        needs_host_plan: the plan is a worker's, and a host cannot use it.
+    """
+
+    key: ConfigurationKey
+    reason: str
+    needs_host_plan: bool = False
+
+
+class RefuteBatch(RequestEntry, frozen=True):
+    """Recomputes each configuration that shares a batch of `key`, unless it has `shot_digest`."""
+
+    key: ConfigurationKey
+    batch_index: int
+    shot_digest: str
+
+
 class ReuseConfiguration(_Entry, frozen=True):
     """Completes a configuration with the plan of `source` and reused batches, or does nothing."""
 
@@ -136,6 +156,7 @@ class CommitBatch(_Entry, frozen=True, gc=False):
     Attributes:
         program_digest: names the programs that ran it.
         counters: after `pack`, the lists of the link statistics and the tally of `result`.
+        attestation: set for a worker's result, and for a host's audit.
     """
 
     is_bulk = True
@@ -144,6 +165,7 @@ class CommitBatch(_Entry, frozen=True, gc=False):
     program_digest: str
     result: BatchResult
     counters: PackedCounters | None = None
+    attestation: Attestation | None = None
 
     def pack(self) -> Self:
         if self.counters:
@@ -190,6 +212,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     runs_key: str
     run_index: int
     result: RunResult
+    attestation: Attestation | None = None
 
 
 class CommitResults(_Entry, frozen=True):
@@ -279,7 +302,8 @@ class RegisterCertificate(_Entry, frozen=True):
 class SetEngineVersion(_Entry, frozen=True):
     """Settles the unfinished work that another engine planned. Every term starts with it.
 
-    A configuration without shots is planned again. Any other fails, and keeps its counts.
+    A configuration without shots is planned again. Any other is computed again, and so is an
+    unfinished estimate. Before version 4, these failed.
     """
 
     version: int
@@ -290,6 +314,8 @@ Entry = (
     | CancelSweep
     | CommitPlan
     | DiscardPlan
+    | RecomputeConfiguration
+    | RefuteBatch
     | CommitBatch
     | ReuseConfiguration
     | ReuseBatches

@@ -28,12 +28,14 @@ def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: Estimate
         state.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
     else:
         estimate = replace(estimate, decoder_digest=None, target_run_count=estimate.run_count)
+        if state.replacements.rows:
+            state.ended_keys.append(key)
     previous_digest = previous.decoder_digest if previous else None
     if estimate.decoder_digest != previous_digest:
         add_blob_references(state, estimate.decoder_digest, 1)
         add_blob_references(state, previous_digest, -1)
     state.estimates[format_row_key(key)] = estimate
-    if change := estimate.is_active - (previous is not None):
+    if (change := estimate.is_active - (previous is not None)) and not key.is_replacement:
         sweep = state.sweeps[key.sweep_id]
         count = sweep.active_estimate_count + change
         state.sweeps[key.sweep_id] = replace(sweep, active_estimate_count=count)

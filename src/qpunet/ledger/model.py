@@ -145,6 +145,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
             they count in no figure until the prefix reaches them.
         outcome_digest: set once the configuration has ended.
         reused_shots: the part of `committed_shots` that other configurations ran.
+        min_shots: `max_errors` ends no shorter prefix. A replacement covers what was shown before.
     """
 
     key: ConfigurationKey
@@ -159,6 +160,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     later_batches: tuple[int, ...] = ()
     outcome_digest: str | None = None
     reused_shots: int = 0
+    min_shots: int = 0
 
     @property
     def is_active(self) -> bool:
@@ -177,6 +179,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     def is_complete(self, error_count: int) -> bool:
         """Return whether the prefix, which has `error_count` errors, is the final one."""
         has_max_errors = self.max_errors is not None and error_count >= self.max_errors
+        has_max_errors &= self.prefix_length * self.batch_size >= self.min_shots
         return self.prefix_length > 0 and (self.prefix_length == self.batch_count or has_max_errors)
 
     def has_batch(self, batch_index: int) -> bool:
@@ -216,11 +219,64 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         return self.state in ACTIVE_STATES
 
 
+class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Who computed a batch or a run, and what an audit compares.
+
+    Attributes:
+        worker_id: None for a host.
+        digest: of all values that every machine must reproduce exactly. Empty if there are none.
+        errors: the error count, if it is compared with a tolerance and so is not in `digest`.
+        is_audit: whether the result was leased as an audit.
+    """
+
+    worker_id: str | None
+    digest: str
+    errors: int = 0
+    is_audit: bool = False
+
+
+class Audit(msgspec.Struct, frozen=True, array_like=True):
+    """A worker's batch or run `index` that awaits a repetition. See `qpunet.ledger.audits`.
+
+    Attributes:
+        challenge: another worker's repetition that differs from `recorded`.
+        run_indices: all runs of the worker that await this audit.
+    """
+
+    index: int
+    recorded: Attestation
+    challenge: Attestation | None = None
+    run_indices: tuple[int, ...] = ()
+
+
+class Replacement(msgspec.Struct, frozen=True):
+    """A running recomputation of a configuration. See `qpunet.ledger.replacements`.
+
+    Attributes:
+        key: of the hidden configuration. Its index is negative, and equal to the original's
+            modulo the sweep's `configuration_count`.
+        is_refuted: the original's counts are wrong, so even a cancellation does not keep them.
+        needs_host_plan: a worker's plan was unusable.
+        keeps_counts: the original gets only the replacement's estimate.
+    """
+
+    key: ConfigurationKey
+    reason: str
+    is_refuted: bool = False
+    needs_host_plan: bool = False
+    keeps_counts: bool = False
+
+
 class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
-    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`."""
+    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`.
+
+    Attributes:
+        origin: for a worker's batch, the configuration that committed it and its attestation.
+    """
 
     result: BatchResult
     counters: PackedCounters | None
+    origin: tuple[ConfigurationKey, Attestation] | None = None
 
 
 class ReuseSources(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from qpunet.ledger.audits import find_unaudited_origin
 from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.model import (
     ConfigurationKey,
@@ -61,6 +62,12 @@ def register_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None
         )
 
 
+def withdraw_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None:
+    """Stop offering the plan of the configuration `key`."""
+    if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
+        del state.plan_sources[plan.input_digest]
+
+
 def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
     """Disable all reuse under `reuse_key`."""
     if reuse_key:
@@ -68,7 +75,9 @@ def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
 
 
 def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:
-    """Offer the sums of a configuration that ends, unless its batches have a gap."""
+    """Offer the sums of a configuration that ends, unless they have a gap or an open audit."""
+    if state.get_audits(format_row_key(status.key)) or (status.max_errors and status.min_shots):
+        return  # With `min_shots`, it may have continued where a fresh run stops.
     length = status.committed_shots // status.batch_size
     sources = _get_sources(state, reuse_key)
     if reuse_key and sources and length and not status.later_batches:
@@ -86,7 +95,10 @@ def share_batch(
     if _get_sources(state, reuse_key) is None:
         return
     row_key = _format_batch_key(reuse_key, status, entry.batch_index)
-    state.shared_batches[row_key] = SharedBatch(entry.result.copy_for_reuse(), entry.counters)
+    attestation = entry.attestation
+    origin = (entry.key, attestation) if attestation and attestation.worker_id else None
+    result = entry.result.copy_for_reuse()
+    state.shared_batches[row_key] = SharedBatch(result, entry.counters, origin)
     if entry.result.shot_count == status.batch_size:
         size = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(entry.result.tally.outcome_counts)
         _queue_eviction(state, row_key, size + (len(entry.counters.data) if entry.counters else 0))
@@ -174,7 +186,7 @@ def can_complete(state: LedgerState, status: ConfigurationStatus, plan: Plan) ->
     totals = prefix.totals if prefix else Totals()
     status, error_count = replace(status, prefix_length=totals.batch_count), totals.tally.errors
     for index, batch in iterate_next_batches(state, status, plan.reuse_key):
-        if status.is_complete(error_count):
+        if status.is_complete(error_count) or find_unaudited_origin(state, batch):
             break
         status = replace(status, prefix_length=index + 1)
         error_count += batch.result.tally.errors

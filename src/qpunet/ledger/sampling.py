@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, reuse
+from qpunet.ledger import audits, estimates, reuse
 from qpunet.ledger.counters import PackedCounters
 from qpunet.ledger.entries import (
     APPLIED,
@@ -21,6 +21,7 @@ from qpunet.ledger.model import (
     ConfigurationKey,
     ConfigurationState,
     ConfigurationStatus,
+    SharedBatch,
 )
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import (
@@ -50,6 +51,7 @@ def finish_configuration(
         estimates.retain_decoder(state, key, plan.decoder_digest)
         add_blob_references(state, plan.decoder_digest, -1)
         reuse.register_prefix(state, status, plan.reuse_key)
+        audits.register_holder(state, plan.reuse_key or format_row_key(key), key)
     if status.committed_shots:
         state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
@@ -77,8 +79,8 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     for batch_index, batch in reuse.iterate_next_batches(state, status, plan.reuse_key):
         if _is_complete(state, status):
             break
-        status = _add_batch(state, status, batch_index, batch.result, batch.counters)
-    _store_progress(state, status)
+        status = _reuse_batch(state, status, batch_index, batch)
+    store_progress(state, status)
     return APPLIED
 
 
@@ -89,8 +91,7 @@ def discard_plan(
     status = require_status(state, key)
     if (plan := state.get_plan(key)) is None:
         return DUPLICATE
-    if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
-        del state.plan_sources[plan.input_digest]
+    reuse.withdraw_plan(state, key, plan)
     if status.is_active and not status.committed_shots:
         del state.plans[format_row_key(key)]
         state.batch_formats.pop(key, None)
@@ -116,14 +117,14 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
     """Apply `entry`."""
     status = previous = require_status(state, entry.key)
     for batch_index in entry.batch_indices:
-        if not status.is_active or _is_complete(state, status):
+        if state.get_phase(entry.key) != "sample" or _is_complete(state, status):
             break
         batch = reuse.find_batch(state, entry.key, batch_index)
         if batch and not status.has_batch(batch_index):
-            status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+            status = _reuse_batch(state, status, batch_index, batch)
     if status is previous:
         return DUPLICATE
-    _store_progress(state, status)
+    store_progress(state, status)
     return APPLIED
 
 
@@ -132,25 +133,34 @@ def commit_batch(
 ) -> Outcome:
     """Apply `entry`. A trusted repetition with other shots fails even a completed configuration."""
     key, batch_index = entry.key, entry.batch_index
-    status = require_status(state, key)
-    batch_format = state.get_batch_format(key)
-    if batch_format is None:
-        raise RejectionError(f"configuration {format_row_key(key)} has no plan")
-    require_complete_batch(entry, status, batch_format)
+    status, batch_format = require_planned_batch(state, entry)
     if status.has_batch(batch_index):
-        digest = (
-            state.get_batch_digest(key, batch_index)
-            or state.held_results[format_row_key(key, batch_index)].shot_digest
-        )
+        digest = state.get_recorded_digest(key, batch_index)
         _require_digest(state, entry, digest, batch_format, is_trusted)
         return DUPLICATE
     require_active(status)
+    if _is_complete(state, status):  # It only awaits its audits.
+        return DUPLICATE
     if shared := reuse.find_batch(state, key, batch_index):
         _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
     elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
         reuse.share_batch(state, status, batch_format.reuse_key, entry)
-    _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
+    if entry.attestation and entry.attestation.worker_id:
+        audits.mark_worker_results(state, batch_format.reuse_key or format_row_key(key))
+        audits.open_audit(state, format_row_key(key), batch_index, entry.attestation)
+    store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
+
+
+def require_planned_batch(
+    state: LedgerState, entry: CommitBatch
+) -> tuple[ConfigurationStatus, BatchFormat]:
+    """Reject `entry` unless it is a whole batch of the current plan of its configuration."""
+    status, batch_format = require_status(state, entry.key), state.get_batch_format(entry.key)
+    if batch_format is None or state.is_being_replaced(entry.key):
+        raise RejectionError(f"configuration {format_row_key(entry.key)} has no plan")
+    require_complete_batch(entry, status, batch_format)
+    return status, batch_format
 
 
 def require_complete_batch(
@@ -178,7 +188,7 @@ def require_complete_batch(
 def _require_digest(
     state: LedgerState,
     entry: CommitBatch,
-    recorded_digest: str,
+    recorded_digest: str | None,
     batch_format: BatchFormat,
     is_trusted: bool,
 ) -> None:
@@ -192,6 +202,14 @@ def _require_digest(
         finish_configuration(state, entry.key, "failed", reason)
     reuse.mark_disputed(state, batch_format.reuse_key)
     raise MismatchError(reason)
+
+
+def _reuse_batch(
+    state: LedgerState, status: ConfigurationStatus, batch_index: int, batch: SharedBatch
+) -> ConfigurationStatus:
+    if attestation := audits.find_unaudited_origin(state, batch):
+        audits.open_audit(state, format_row_key(status.key), batch_index, attestation)
+    return _add_batch(state, status, batch_index, batch.result, batch.counters)
 
 
 def _add_batch(
@@ -257,7 +275,8 @@ def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
     return status.is_complete(state.get_packed_totals(status.key).tally.errors if is_limited else 0)
 
 
-def _store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
+def store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
+    """Store `status`, and complete its configuration if it has all batches and no open audit."""
     update_status(state, status)
-    if _is_complete(state, status):
+    if _is_complete(state, status) and not state.get_audits(format_row_key(status.key)):
         finish_configuration(state, status.key, "completed", None)

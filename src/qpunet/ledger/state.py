@@ -5,6 +5,7 @@ from typing import Any
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import (
+    Audit,
     BatchFormat,
     Certificate,
     ConfigurationKey,
@@ -14,6 +15,7 @@ from qpunet.ledger.model import (
     Phase,
     Plan,
     Position,
+    Replacement,
     ReuseSources,
     SharedBatch,
     StoredSweep,
@@ -48,6 +50,12 @@ class LedgerState:
         active_estimates: the queued and running estimates.
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
+        audits: by audits key and worker ID. See `qpunet.ledger.audits`.
+        worker_results: the reuse keys, row keys and runs keys under which a worker has committed,
+            each with the configurations that have ended since.
+        refuted_workers: by worker ID, why its results are no longer accepted.
+        replacements: by the row key of the configuration that is being computed again.
+        ended_keys: while there is a replacement, those whose sampling or estimate an entry ends.
         epoch_ends: the last index of each earlier epoch that has a record.
         versions: under `engine`, that of the last `SetEngineVersion`.
         request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
@@ -81,6 +89,11 @@ class LedgerState:
         self.shared_batches = Table("shared_batches", SharedBatch, source, cache)
         self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
         self.shared_counts = ResidentTable("shared_counts", int, source)
+        self.audits = Table("audits", dict[str, Audit], source, cache)
+        self.worker_results = Table("worker_results", tuple[ConfigurationKey, ...], source, cache)
+        self.refuted_workers = ResidentTable("refuted_workers", str, source)
+        self.replacements = ResidentTable("replacements", Replacement, source)
+        self.ended_keys: list[ConfigurationKey] = []
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()
@@ -91,9 +104,16 @@ class LedgerState:
             statuses = self.list_statuses(sweep_id)
             self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
             for status in statuses if sweep.active_estimate_count else ():
-                if (estimate := self.get_estimate(status.key)) and estimate.is_active:
-                    self.active_estimates[status.key] = estimate
-                    self.estimate_groups.setdefault(estimate.runs_key, set()).add(status.key)
+                self._load_estimate(status.key)
+        for replacement in self.replacements.rows.values():
+            if (status := self.statuses[format_row_key(replacement.key)]).is_active:
+                self.active_statuses[status.key] = status
+            self._load_estimate(status.key)
+
+    def _load_estimate(self, key: ConfigurationKey) -> None:
+        if (estimate := self.get_estimate(key)) and estimate.is_active:
+            self.active_estimates[key] = estimate
+            self.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
 
     @property
     def members(self) -> dict[str, Member]:
@@ -164,6 +184,13 @@ class LedgerState:
         page = self.digest_pages.get(format_row_key(key, batch_index // DIGEST_PAGE_SIZE))
         return page.get(batch_index) if page else None
 
+    def get_recorded_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        """Return the shot digest of a batch that is committed or held, or None."""
+        if digest := self.get_batch_digest(key, batch_index):
+            return digest
+        held = self.held_results.get(format_row_key(key, batch_index))
+        return held.shot_digest if held else None
+
     def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
         """Return the shot digests of an existing configuration's committed batches, in order."""
         status = self._get_existing_status(key)
@@ -190,9 +217,24 @@ class LedgerState:
 
     def get_phase(self, key: ConfigurationKey) -> Phase | None:
         """Return the kind of work that a configuration needs now, or None if it needs none."""
+        if self.is_being_replaced(key):
+            return None
         if key in self.active_statuses:
             return "sample"
         return "estimate" if key in self.active_estimates else None
+
+    def is_being_replaced(self, key: ConfigurationKey) -> bool:
+        """Return whether a replacement runs for `key`, which takes no result meanwhile."""
+        return bool(self.replacements.rows) and format_row_key(key) in self.replacements.rows
+
+    def get_original_key(self, key: ConfigurationKey) -> ConfigurationKey:
+        """Return the configuration that `key` replaces, or `key` if it is no replacement."""
+        count = self.sweeps[key.sweep_id].configuration_count
+        return ConfigurationKey(key.sweep_id, key.configuration_index % count)
+
+    def get_audits(self, audits_key: str) -> dict[str, Audit]:
+        """Return the open audits of a configuration's row key or of a `runs_key`, by worker ID."""
+        return self.audits.get(audits_key) or {}
 
     def authenticate(self, token: str) -> User | None:
         """Return the user who holds `token`, or None if it is unknown or revoked."""

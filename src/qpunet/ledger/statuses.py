@@ -30,11 +30,20 @@ def store_status(state: LedgerState, status: ConfigurationStatus) -> None:
     else:
         state.active_statuses.pop(status.key, None)
         state.batch_formats.pop(status.key, None)
+        if state.replacements.rows:
+            state.ended_keys.append(status.key)
+
+
+def _count_skipped_shots(status: ConfigurationStatus) -> int:
+    return 0 if status.is_active else status.requested_shots - status.committed_shots
 
 
 def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Replace a configuration's status, and keep its sweep's sums equal to the statuses."""
     previous = require_status(state, status.key)
+    store_status(state, replace(status, revision=state.position.index))
+    if status.key.is_replacement:
+        return
     sweep = state.sweeps[status.key.sweep_id]
     state_counts = sweep.state_counts
     if status.state != previous.state:
@@ -43,8 +52,7 @@ def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
         state_counts[previous.state] -= 1
         if not state_counts[previous.state]:
             del state_counts[previous.state]
-    has_just_ended = previous.is_active and not status.is_active
-    skipped_shots = status.requested_shots - status.committed_shots if has_just_ended else 0
+    skipped_shots = _count_skipped_shots(status) - _count_skipped_shots(previous)
     state.sweeps[sweep.sweep_id] = replace(
         sweep,
         revision=state.position.index,
@@ -53,7 +61,6 @@ def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
         reused_shots=sweep.reused_shots + status.reused_shots - previous.reused_shots,
         skipped_shots=sweep.skipped_shots + skipped_shots,
     )
-    store_status(state, replace(status, revision=state.position.index))
 
 
 def add_blob_references(state: LedgerState, digest: str | None, change: int) -> None:

@@ -5,7 +5,7 @@ from typing import assert_never
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, sampling, upgrades
+from qpunet.ledger import disputes, estimates, replacements, sampling, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -23,6 +23,8 @@ from qpunet.ledger.entries import (
     Entry,
     Outcome,
     PublishEstimate,
+    RecomputeConfiguration,
+    RefuteBatch,
     RegisterCertificate,
     RequestEntry,
     RequestEstimates,
@@ -54,7 +56,11 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
     if record.position.epoch != state.position.epoch:
         state.epoch_ends[str(state.position.epoch)] = state.position.index
     state.position = record.position
-    return [_apply_once(state, entry) for entry in record.entries]
+    outcomes = []
+    for entry in record.entries:
+        outcomes.append(_apply_once(state, entry))
+        replacements.settle_replacements(state)
+    return outcomes
 
 
 def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
@@ -77,6 +83,10 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return sampling.commit_plan(state, entry)
             case DiscardPlan():
                 return sampling.discard_plan(state, entry.key)
+            case RecomputeConfiguration():
+                return replacements.apply_recomputation(state, entry)
+            case RefuteBatch():
+                return disputes.refute_batch(state, entry)
             case ReuseConfiguration():
                 return sampling.reuse_configuration(state, entry)
             case ReuseBatches():
@@ -122,13 +132,14 @@ def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
         for result in results:
             try:
                 if isinstance(result, CommitBatch):
-                    sampling.commit_batch(state, result, is_trusted, entry.is_shared)
+                    disputes.commit_batch(state, result, is_trusted, entry.is_shared)
                 else:
-                    estimates.commit_run(state, result)
+                    disputes.commit_run(state, result)
             except MismatchError as error:
                 reason = f"configuration {format_row_key(result.key)}: {error}"
             except RejectionError:  # The configuration has ended since its host checked it.
                 continue
+            replacements.settle_replacements(state)
     return Outcome("applied", reason)
 
 

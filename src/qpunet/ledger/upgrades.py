@@ -2,8 +2,13 @@
 
 from qpunet.ledger import estimates
 from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome, SetEngineVersion
+from qpunet.ledger.model import ConfigurationKey
+from qpunet.ledger.replacements import recompute_configuration, recompute_estimate
 from qpunet.ledger.sampling import discard_plan, finish_configuration
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.state import LedgerState, format_row_key
+
+_FIRST_RECOMPUTING_VERSION = 4
+"""The entries of earlier versions failed unfinished work, and stored logs still hold them."""
 
 
 def describe_other_engine(sweep_id: str, plan_version: int, cluster_version: int) -> str:
@@ -25,11 +30,34 @@ def set_engine_version(state: LedgerState, entry: SetEngineVersion) -> Outcome:
         plan = None if status and status.state == "queued" else state.get_plan(key)
         if plan is None or plan.engine_version == entry.version:
             continue
-        reason = describe_other_engine(key.sweep_id, plan.engine_version, entry.version)
-        if status is None:
-            estimates.stop_estimate(state, key, "failed", reason)
-        elif status.committed_shots:
-            finish_configuration(state, key, "failed", reason)
-        else:
+        if status and not status.committed_shots:
+            del state.audits[format_row_key(key)]
             discard_plan(state, key, "queued")
+        elif entry.version >= _FIRST_RECOMPUTING_VERSION:
+            _recompute_work(state, key, plan.engine_version)
+        else:
+            reason = describe_other_engine(key.sweep_id, plan.engine_version, entry.version)
+            if status is None:
+                estimates.stop_estimate(state, key, "failed", reason)
+            else:
+                finish_configuration(state, key, "failed", reason)
     return APPLIED
+
+
+def _recompute_work(state: LedgerState, key: ConfigurationKey, plan_version: int) -> None:
+    if (phase := state.get_phase(key)) == "sample":
+        recompute_configuration(state, key, f"engine version {plan_version} has been replaced")
+    elif phase == "estimate":
+        original_key = state.get_original_key(key)
+        sampled_version = state.plans[format_row_key(original_key)].engine_version
+        reason = (
+            f"engine version {state.versions['engine']} computes this estimate, but the sampled "
+            f"counts are those of version {sampled_version}"
+        )
+        recompute_estimate(state, original_key, reason)
+
+
+def has_other_engine(state: LedgerState, key: ConfigurationKey, version: int) -> bool:
+    """Return whether `key` has ended with the plan of another engine than `version`."""
+    plan = None if key in state.active_statuses else state.get_plan(key)
+    return plan is not None and plan.engine_version != version

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -16,8 +17,8 @@ from qpunet.ledger.entries import (
     CommitResults,
     Entry,
     Outcome,
+    RefuteBatch,
 )
-from qpunet.ledger.state import format_row_key
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.spec.plans import ConfigurationKey
@@ -128,18 +129,17 @@ class Committer:
                     await self._settle_mismatch(entry)
 
     async def _settle_mismatch(self, entry: CommitBatch) -> None:
-        """Let a worker's differing batch count as a host's, unless a replay disproves it."""
+        """Refute the recorded batch if a replay gives the shots of a worker's differing one."""
         state, key, index = self._host.state, entry.key, entry.batch_index
-        status, digest = state.get_status(key), state.get_batch_digest(key, index)
-        if status and status.has_batch(index):
-            digest = digest or state.held_results[format_row_key(key, index)].shot_digest
-            if digest == entry.result.shot_digest:
-                return
-            if await self._verify(key, index, digest):
-                fields = {"configuration": key}
-                _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
-            else:
-                await self.append_entry(CommitResults([entry], []))
+        digest, new_digest = state.get_recorded_digest(key, index), entry.result.shot_digest
+        if digest is None or digest == new_digest or state.is_being_replaced(key):
+            return
+        if await self._verify(key, index, digest):
+            fields = {"configuration": key}
+            _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
+        elif await self._verify(key, index, new_digest):
+            request_id = secrets.token_hex(16)
+            await self.append_entry(RefuteBatch(key, index, new_digest, request_id=request_id))
 
     def _take_shared_bytes(self, size: int) -> bool:
         """Return whether results of `size` bytes are within the rate at which they are shared."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import time
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from functools import partial
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
-from qpunet.ledger.entries import DiscardPlan, EndConfiguration, EndEstimate
+from qpunet.ledger.entries import EndConfiguration, EndEstimate, Entry, RecomputeConfiguration
 from qpunet.ledger.reuse import find_batch
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
@@ -28,7 +29,9 @@ from qpunet.scheduler.protocol import (
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.scheduler.work import Work
-from qpunet.spec.plans import ConfigurationKey
+from qpunet.spec.plans import ConfigurationKey, Phase
+
+_logger = logging.getLogger(__name__)
 
 _TICK_S, _IDLE_TICK_S = 0.05, 0.5
 """The longest time between two rounds of offers, with and without queued work."""
@@ -95,8 +98,7 @@ class Dispatcher:
                     self._load_slice()
                     started_at = time.thread_time()
                     if self._term:
-                        self._review_term(self._term)
-                        self._grant_leases(self._term)
+                        self._advance_term(self._term)
                     await asyncio.sleep((time.thread_time() - started_at) / _OFFER_DUTY_CYCLE)
         finally:
             await self._tasks.cancel()
@@ -112,6 +114,14 @@ class Dispatcher:
         except UnavailableError:  # The replica is damaged. The next update starts a new queue.
             self._term = None
 
+    def _advance_term(self, term: _Term) -> None:
+        try:
+            self._review_term(term)
+            self._grant_leases(term)
+        except Exception:  # The state may be inconsistent, and the next update builds it again.
+            _logger.exception("the scheduler has failed")
+            self._term = None
+
     def _review_term(self, term: _Term) -> None:
         now, state = time.monotonic(), self._host.state
         if now < term.reviewed_at + _REVIEW_INTERVAL_S:
@@ -121,6 +131,10 @@ class Dispatcher:
             if now > stream.updated_at + HOST_TIMEOUT_S:
                 del term.streams[name]
                 term.scheduler.remove_host(name)
+        for key, reason in term.feed.failures.items():
+            if phase := state.get_phase(key):
+                end_key = partial(self._end_key, key, phase, Verdict("failed", reason))
+                self._tasks.start_once(f"end {key}", end_key)
         term.scheduler.decay_recent_usage(now)
         lacks_hosts = not state.members.keys() <= term.streams.keys()
         term.scheduler.review_restrictions(lacks_hosts or state.accepts_workers(time.time()))
@@ -141,15 +155,23 @@ class Dispatcher:
 
     async def _end_work(self, work: Work, verdict: Verdict) -> None:
         """If this fails, the scheduler's next review repeats the verdict."""
-        if work.has_ended:
-            return
-        if work.has_worker_plan:  # The plan may be the cause, so a host plans again.
-            await self._host.append(DiscardPlan(work.key))
-        elif work.phase == "sample":
-            await self._host.append(EndConfiguration(work.key, *verdict))
+        if not work.has_ended:
+            await self._end_key(work.key, work.phase, verdict)
+
+    async def _end_key(self, key: ConfigurationKey, phase: Phase, verdict: Verdict) -> None:
+        (state, reason), request_id = verdict, secrets.token_hex(16)
+        plan = self._host.state.get_plan(key) if phase == "sample" else None
+        entry: Entry
+        if state == "obsolete":
+            entry = RecomputeConfiguration(key, reason, request_id=request_id)
+        elif plan and plan.is_from_worker:  # The plan may be the cause, so a host plans again.
+            reason = "a host cannot use a worker's plan"
+            entry = RecomputeConfiguration(key, reason, needs_host_plan=True, request_id=request_id)
+        elif phase == "sample":
+            entry = EndConfiguration(key, state, reason)
         else:
-            request_id = secrets.token_hex(16)
-            await self._host.append(EndEstimate(work.key, *verdict, request_id=request_id))
+            entry = EndEstimate(key, state, reason, request_id=request_id)
+        await self._host.append(entry)
 
     def _get_term(self) -> _Term:
         if not self._host.is_leader:

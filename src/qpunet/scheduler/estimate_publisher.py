@@ -2,18 +2,23 @@
 
 import asyncio
 import itertools
+import logging
+import secrets
 from collections import OrderedDict
 from collections.abc import Iterator
 
 import msgspec
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.entries import PublishEstimate
+from qpunet.ledger.audits import get_audited_runs
+from qpunet.ledger.entries import EndEstimate, PublishEstimate
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.reuse_keys import format_runs_key
 from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
+
+_logger = logging.getLogger(__name__)
 
 _GROUP_SIZE = 32
 _RETRY_DELAY_S = 0.25
@@ -56,7 +61,7 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
         predicted_error_rate=prediction,
     )
     runs_key = estimate.runs_key or format_runs_key(key, plan)
-    runs = state.get_estimate_runs(runs_key)
+    runs = get_audited_runs(state, runs_key)
     prefix = [runs[index] for index in itertools.takewhile(runs.__contains__, itertools.count())]
     _, target_run_count, document = decide_estimate(prefix, inputs)
     judgement = document["state"], document["reason"], document["run_count"], target_run_count
@@ -70,6 +75,20 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
     return PublishEstimate(
         key, precision, runs_key, *judgement, msgspec.json.encode(document).decode()
     )
+
+
+def build_judgement(
+    state: LedgerState, key: ConfigurationKey
+) -> PublishEstimate | EndEstimate | None:
+    """Return `build_publication`. An error in it fails this estimate, and not each leader."""
+    try:
+        return build_publication(state, key)
+    except UnavailableError:
+        raise
+    except Exception as error:
+        _logger.exception("cannot judge an estimate", extra={"configuration": key})
+        reason = f"cannot judge the runs: {type(error).__name__}: {error}"
+        return EndEstimate(key, "failed", reason, request_id=secrets.token_hex(16))
 
 
 class EstimatePublisher:
@@ -107,7 +126,7 @@ class EstimatePublisher:
 
     async def _publish_estimate(self, key: ConfigurationKey) -> None:
         try:
-            if self._host.is_leader and (entry := build_publication(self._host.state, key)):
+            if self._host.is_leader and (entry := build_judgement(self._host.state, key)):
                 await self._host.append(entry)
         except UnavailableError:
             await asyncio.sleep(_RETRY_DELAY_S)

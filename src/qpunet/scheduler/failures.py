@@ -24,9 +24,9 @@ def get_retry_delay(failure_count: int) -> float:
 
 
 class Verdict(NamedTuple):
-    """How a configuration, or its estimate, ends."""
+    """How a configuration, or its estimate, ends. An `obsolete` plan is replaced instead."""
 
-    state: Literal["refused", "failed"]
+    state: Literal["refused", "failed", "obsolete"]
     reason: str
 
 
@@ -36,6 +36,8 @@ class Restriction:
 
     Attributes:
         decoder, memory_bytes: what a worker needs. A host tries anyway, and explains what it lacks.
+        decoder_version: that of the plan. No machine with another one gets the work.
+        version_missing_since: since when the machines with `decoder` have only other versions.
         exclusions: until when each machine does not get the work.
         failures: the last one of each machine that is excluded for good.
         provisional_names: the `failures` that another machine's search result or plan may have
@@ -50,6 +52,8 @@ class Restriction:
     """
 
     decoder: str | None = None
+    decoder_version: str | None = None
+    version_missing_since: float | None = None
     memory_bytes: int = 0
     exclusions: dict[str, float] = field(default_factory=dict)
     failures: dict[str, MemberFailed] = field(default_factory=dict)
@@ -70,10 +74,16 @@ class Restriction:
         is_withheld = self.needs_host or now < self.retry_time
         return (
             not (machine.is_worker and (is_withheld or lacks_decoder or lacks_memory))
+            and not self.has_other_version(machine)
             and self.verdict is None
             and machine.name not in self.failures
             and now >= self.exclusions.get(machine.name, now)
         )
+
+    def has_other_version(self, machine: Machine) -> bool:
+        """Return whether `machine` has `decoder`, but not in `decoder_version`."""
+        version = self.decoder_version and machine.decoder_versions.get(self.decoder or "")
+        return version not in (None, self.decoder_version)
 
     def record_failure(self, machine: Machine, failure: MemberFailed, now: float) -> None:
         """Exclude `machine`, for good unless `failure` is transient."""
@@ -119,5 +129,6 @@ class Restriction:
 
     def describe_wait(self) -> str:
         """Return the reason to show while no machine can run the work."""
-        reason = self.reason or f'decoder "{self.decoder}" is not installed'
+        version = f" {self.decoder_version}" if self.decoder_version else ""
+        reason = self.reason or f'decoder "{self.decoder}"{version} is not installed'
         return f"waiting for a machine that can run it: {reason}"

@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 
+from qpunet.scheduler.audit_queue import AuditQueue
 from qpunet.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
@@ -38,6 +39,7 @@ class Granter:
 
     Attributes:
         grants: by host, what it has not been sent yet. The owner removes entries.
+        audits: those that are due. The owner keeps them equal to the ledger.
     """
 
     def __init__(
@@ -50,6 +52,7 @@ class Granter:
         first_lease_id: int,
     ) -> None:
         self.grants: dict[str, Grant] = defaultdict(Grant)
+        self.audits = AuditQueue(machines)
         self._queue = queue
         self._machines = machines
         self._searches = searches
@@ -58,11 +61,13 @@ class Granter:
         self._lease_ids = itertools.count(first_lease_id)
 
     def grant_leases(self, now: float) -> None:
-        """Serve the priority sweeps, the changed machines, and then others in turn."""
+        """Serve the audits, the priority sweeps, the changed machines, and then others in turn."""
         machines, placement = self._machines, self._placement
         placement.now = now
         placement.core_count, placement.machine_count = machines.core_count, len(machines.by_name)
         placement.invalidate_order()
+        for machine, task in self.audits.iterate_tasks(now):
+            self._assign_task(machine, task)
         users = [user for user in self._queue.users.values() if user.priority_sweeps]
         for user in sorted(users, key=self._queue.get_virtual_time):
             user.update_indices()
@@ -100,6 +105,7 @@ class Granter:
             search_key,
             plan_source,
             work.traits.is_fresh,
+            task.is_audit,
         )
         grant.assignments.append((executor.session_id, assignment))
         return self._leases.add_lease(executor, assignment, task.works, self._placement.now)

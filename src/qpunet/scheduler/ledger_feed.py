@@ -1,16 +1,20 @@
 """Keeps the scheduler's queue equal to the ledger, in steps of bounded cost."""
 
+import logging
 import math
 from collections import deque
 from collections.abc import Iterator
 
+from qpunet.errors import UnavailableError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.scheduler.protocol import SHOTS_PER_RUN
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.traits import derive_traits, predict_shot_seconds
 from qpunet.scheduler.work import Work
 from qpunet.spec.estimates import MIN_RUN_COUNT
+
+_logger = logging.getLogger(__name__)
 
 _MIN_RUN_SECONDS = 0.3
 _MAX_PREFIX_GROWTH = 8
@@ -24,17 +28,23 @@ def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
     limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
     if error_count:
         limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
-    return min(limit, status.batch_count)
+    return min(max(limit, -(-status.min_shots // status.batch_size)), status.batch_count)
 
 
 class LedgerFeed:
-    """Fills a new `scheduler` from `state`, through calls of `update_next` that alternate users."""
+    """Fills a new `scheduler` from `state`, through calls of `update_next` that alternate users.
+
+    Attributes:
+        failures: why the rows of some configurations cannot be scheduled. The caller ends them.
+    """
 
     def __init__(self, scheduler: Scheduler, state: LedgerState) -> None:
+        self.failures: dict[ConfigurationKey, str] = {}
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
+        self._backlogs.append(iter([row.key for row in state.replacements.rows.values()]))
 
     def handle_change(self, keys: set[ConfigurationKey]) -> None:
         """Update the configurations `keys`. Of many, only those with a plan are updated now."""
@@ -58,6 +68,18 @@ class LedgerFeed:
 
     def update_key(self, key: ConfigurationKey) -> None:
         """Make the configuration `key` in the queue equal to that in the ledger."""
+        self.failures.pop(key, None)
+        try:
+            self._update_work(key)
+        except UnavailableError:
+            raise
+        except Exception as error:  # It would stop every leader, since all have the same rows.
+            _logger.exception("cannot schedule a configuration", extra={"configuration": key})
+            self.failures[key] = f"cannot schedule: {type(error).__name__}: {error}"
+            if work := self._queue.works.get(key):
+                self._scheduler.remove_work(work)
+
+    def _update_work(self, key: ConfigurationKey) -> None:
         work, phase = self._queue.works.get(key), self._state.get_phase(key)
         if phase == "estimate" and not self._state.active_estimates[key].target_run_count:
             phase = None  # The leader may still skip it.
@@ -67,8 +89,8 @@ class LedgerFeed:
             return
         if work is None or work.phase != phase:
             work = self._add_work(key, phase)
-        elif work.has_worker_plan and not self._state.active_statuses[key].batch_size:
-            work = self._scheduler.restart_work(work)
+        elif phase == "sample" and work.batch_size != self._state.active_statuses[key].batch_size:
+            work = self._restart_work(work)
         previous_limit = work.batch_limit
         if phase == "estimate":
             self._update_estimate(work)
@@ -77,12 +99,18 @@ class LedgerFeed:
         if work.batch_limit > previous_limit:
             self._scheduler.wake_holders(work)
 
+    def _restart_work(self, work: Work) -> Work:
+        """Replace `work` if it has a plan, which the ledger has discarded."""
+        needs_host = work.has_worker_plan and bool(work.restriction and work.restriction.verdict)
+        return self._scheduler.restart_work(work, needs_host) if work.batch_size else work
+
     def _iterate_keys(self, owner: str) -> Iterator[ConfigurationKey]:
         for sweep in self._state.sweeps.iterate_newest_active(owner):
             for index in range(sweep.configuration_count):
                 yield ConfigurationKey(sweep.sweep_id, index)
 
     def _add_work(self, key: ConfigurationKey, phase: Phase) -> Work:
+        traits = derive_traits(self._state, key)
         if key.sweep_id not in self._queue.sweeps:
             sweep = self._state.sweeps[key.sweep_id]
             request_index = max(sweep.submission_index, sweep.estimate_request_index)
@@ -90,9 +118,15 @@ class LedgerFeed:
             self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
-        work = self._scheduler.add_work(key, shot_count, phase, derive_traits(self._state, key))
+        work = self._scheduler.add_work(key, shot_count, phase, traits)
         if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.
             work.sweep.user.update_indices()
+        if key.is_replacement and status and not status.batch_size:
+            replacement = self._state.replacements[
+                format_row_key(self._state.get_original_key(key))
+            ]
+            if replacement.needs_host_plan or replacement.is_refuted:
+                return self._scheduler.restart_work(work, replacement.needs_host_plan)
         return work
 
     def _set_plan(self, work: Work) -> None:
@@ -102,18 +136,26 @@ class LedgerFeed:
         if work.phase == "sample":
             work.has_worker_plan = plan.is_from_worker
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
-            self._scheduler.set_plan(work, plan.batch_size, seconds, timeline, plan.reuse_key)
+            self._scheduler.set_plan(
+                work, plan.batch_size, seconds, timeline, plan.reuse_key, plan.decoder_version
+            )
         else:
             seconds += _MIN_RUN_SECONDS / SHOTS_PER_RUN
             runs_key = self._state.active_estimates[work.key].runs_key
-            self._scheduler.set_plan(work, SHOTS_PER_RUN, seconds, reuse_key=runs_key)
+            self._scheduler.set_plan(
+                work, SHOTS_PER_RUN, seconds, None, runs_key, plan.decoder_version
+            )
 
     def _update_sampling(self, work: Work, status: ConfigurationStatus) -> None:
         if not work.batch_size:
             self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
-        work.batch_limit = get_batch_limit(status, totals.tally.errors if totals else 0)
-        work.has_worker_plan &= not status.committed_shots
+        error_count = totals.tally.errors if totals else 0
+        work.batch_limit = get_batch_limit(status, error_count)
+        if status.is_complete(error_count):
+            work.batch_limit = status.prefix_length
+            audits = self._state.get_audits(format_row_key(work.key))
+            self._scheduler.set_audits(work, list(audits.values()))
         work.set_committed(status.prefix_length, status.later_batches)
 
     def _update_estimate(self, work: Work) -> None:
@@ -123,3 +165,7 @@ class LedgerFeed:
         work.batch_limit, run_count = estimate.target_run_count, estimate.run_count
         runs = self._state.get_estimate_runs(estimate.runs_key)
         work.set_committed(run_count, (index for index in runs if index >= run_count))
+        work.reset_cursor()
+        is_due = all(index in runs for index in range(run_count, work.batch_limit))
+        audits = self._state.get_audits(estimate.runs_key) if is_due else {}
+        self._scheduler.set_audits(work, list(audits.values()))

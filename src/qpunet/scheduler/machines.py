@@ -30,6 +30,7 @@ class Task(NamedTuple):
     kind: LeaseKind
     works: tuple[Work, ...]
     indices: tuple[int, ...] = ()
+    is_audit: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -127,6 +128,8 @@ class Machine:
     core_count: int
     memory_bytes: int
     decoders: frozenset[str]
+    decoder_versions: dict[str, str]
+    worker_id: str | None
     executors: list[Executor] = field(default_factory=list)
     slot_count: int = 0
     runner_count: int = 0
@@ -242,7 +245,13 @@ class MachineTable:
         name = f"{host}/{session_id}" if event.is_worker or not info.is_computing else info.machine
         if (machine := self.by_name.get(name)) is None:
             machine = Machine(
-                name, event.is_worker, info.core_count, info.memory_bytes, info.decoders
+                name,
+                event.is_worker,
+                info.core_count,
+                info.memory_bytes,
+                info.decoders,
+                info.decoder_versions,
+                info.machine if event.is_worker else None,
             )
             if info.is_computing or machine.is_worker:
                 self.by_name[name] = machine
@@ -268,6 +277,10 @@ class MachineTable:
                 self.underloaded,
             ):
                 index.pop(machine, None)
+
+    def list_inactive_hosts(self) -> list[Machine]:
+        """Return the hosts that get no ordinary lease: those without cores, and drained ones."""
+        return [*self.standby_hosts, *(host for host in self.hosts if not host.runner_count)]
 
     def wake_holders(self, work: Work) -> None:
         """Offer work to the machines of `work`, which has new pending batches."""

@@ -47,6 +47,7 @@ class Assignment(_Event, frozen=True):
         search_key: names the search of a plan lease.
         plan_source: a configuration whose serialized plan replaces that search.
         is_fresh: no earlier plan may be used, because one has caused a failure.
+        is_audit: `indices` repeat a worker's committed result.
     """
 
     lease_id: int
@@ -59,6 +60,7 @@ class Assignment(_Event, frozen=True):
     search_key: str | None = None
     plan_source: ConfigurationKey | None = None
     is_fresh: bool = False
+    is_audit: bool = False
 
 
 class SessionOpened(_Event, frozen=True):

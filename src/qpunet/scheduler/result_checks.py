@@ -2,6 +2,8 @@
 
 import itertools
 import math
+import re
+from typing import Annotated
 
 import msgspec
 import zstandard
@@ -20,6 +22,16 @@ from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
 
 _MAX_DIGEST_LENGTH = 64
+_DIGEST_PATTERN = re.compile(rf"\w{{1,{_MAX_DIGEST_LENGTH}}}", re.ASCII)
+_MAX_COST = 1 << 60
+_MAX_RUN_VALUE = 1e30
+"""Far above any rate or variance, and low enough that no sum of squares overflows."""
+
+_MAX_RUN_LIST_LENGTH = 1024
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
+_Figure = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
+_Unit = Annotated[float, msgspec.Meta(ge=1e-30, le=1e30)]
 
 
 def _require_range(name: str, value: float, minimum: float, maximum: float) -> None:
@@ -31,6 +43,38 @@ class _Summary(msgspec.Struct):
     links: list[msgspec.Raw]
     observable_count: int
     measurement_count: int
+
+
+class _QpuSummary(msgspec.Struct):
+    qubit_count: _Count
+    comm_qubits: _Count
+    detector_count: _Count
+
+
+class _LinkSummary(msgspec.Struct):
+    qpus: tuple[_Count, _Count]
+
+
+class _WorkerSummary(msgspec.Struct):
+    """The values of a plan's summary with which hosts and clients compute."""
+
+    tick_s: _Unit
+    sum_unit_s: _Unit
+    qubit_count: _Count
+    detector_count: _Count
+    observable_count: Annotated[int, msgspec.Meta(ge=0, le=1 << 24)]
+    measurement_count: _Count
+    ebits_per_shot: _Figure
+    remote_gate_count: _Count
+    state_teleport_count: _Count
+    correction_bits_per_shot: _Count
+    used_qpu_count: _Count
+    expected_faults: dict[str, _Figure]
+    predicted_error_rate: _Figure | None
+    decoder: str | None
+    qpus: list[_QpuSummary]
+    links: list[_LinkSummary]
+    partition: list[_Count | None] | None
 
 
 def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
@@ -50,6 +94,9 @@ def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -
     _require_range("stream_key", plan.stream_key, 0, (1 << 63) - 1)
     if plan.decoder_digest is None or plan.decoder_digest != stored_digest:
         raise RejectionError(f"decoder_digest = {plan.decoder_digest!r:.80} was not stored")
+    for name in ("program_digest", "timeline_digest"):
+        if (digest := getattr(plan, name)) is not None and not _DIGEST_PATTERN.fullmatch(digest):
+            raise RejectionError(f"{name} = {digest!r:.80} is not a digest")
     try:
         predict_shot_seconds(plan)
         list_expected_lengths(plan)
@@ -57,8 +104,15 @@ def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -
         raise RejectionError(f"summary_json is invalid: {error}") from error
 
 
-def check_serialized_plan(serialized_plan: bytes) -> None:
-    """Check the compressed frame after the version byte. This blocks."""
+def check_worker_plan(plan: Plan) -> None:
+    """Check the summary, and the compressed frame after the plan's version byte. This blocks."""
+    serialized_plan = plan.serialized_plan
+    try:
+        summary = msgspec.json.decode(plan.summary_json, type=_WorkerSummary)
+        msgspec.json.decode(plan.summary_json)  # A typed decoder skips the other values.
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise RejectionError(f"summary_json is invalid: {error}") from error
+    _require_range("the length of qpus", len(summary.qpus), plan.qpu_count, plan.qpu_count)
     try:
         size = zstandard.frame_content_size(serialized_plan[1:])
         _require_range("the size of serialized_plan", size, 1, MAX_BLOB_BYTES)
@@ -81,12 +135,16 @@ def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[
     if result.reused_digest is not None:
         raise RejectionError("reused_digest is set")
     values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
+    values += [*tally.outcome_counts, *(x.correction_bit_count for x in result.qpu_records)]
+    _require_range("the highest cost", max(result.costs.values(), default=0), -math.inf, _MAX_COST)
+    outcome_bit_count = max(tally.outcome_counts, default=0).bit_length()
     lists = [] if counters else list_counters(statistics, tally)
     values += [value for value in msgspec.structs.astuple(statistics) if isinstance(value, int)]
     _require_range("the lowest count", min(itertools.chain(values, *lists)), 0, math.inf)
     lengths = counters.lengths if counters else tuple(map(len, lists))
     if lengths not in (expected_lengths, (*expected_lengths[:-1], 0)):
         raise RejectionError(f"the lists have lengths {lengths}, expected {expected_lengths}")
+    _require_range("the length of an outcome", outcome_bit_count, 0, expected_lengths[-1])
     if result.costs.keys() - COST_NAMES:
         raise RejectionError("costs has an unknown key")
     if any(len(record.digest) > _MAX_DIGEST_LENGTH for record in result.qpu_records):
@@ -96,6 +154,15 @@ def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[
 def check_run(result: RunResult) -> None:
     """Check a run of an estimate."""
     for name, value in msgspec.structs.asdict(result).items():
-        if isinstance(value, float) and not math.isfinite(value):
-            raise RejectionError(f"{name} = {value} is not finite")
+        _check_run_value(name, value)
     _require_range("rate", result.rate, 0, math.inf)
+    _require_range("decode_count", result.decode_count, 0, math.inf)
+
+
+def _check_run_value(name: str, value: object) -> None:
+    if isinstance(value, int | float):
+        _require_range(name, value, -_MAX_RUN_VALUE, _MAX_RUN_VALUE)
+    elif isinstance(value, tuple | list):
+        _require_range(f"the length of {name}", len(value), 0, _MAX_RUN_LIST_LENGTH)
+        for item in value:
+            _check_run_value(name, item)

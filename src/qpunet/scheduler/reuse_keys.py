@@ -12,6 +12,7 @@ from qpunet.ledger.model import ConfigurationKey, Plan
 from qpunet.ledger.state import format_row_key
 from qpunet.spec.code_digest import hash_installation
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import ESTIMATOR_VERSION
 
 _INSTALLATION_DIGEST = hash_installation()
@@ -19,25 +20,30 @@ _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
 
 
 def _hash_values(*values: object) -> str:
-    return hashlib.sha256(msgspec.json.encode([_INSTALLATION_DIGEST, *values])).hexdigest()[:32]
+    content = msgspec.json.encode([_INSTALLATION_DIGEST, ENGINE_VERSION, *values])
+    return hashlib.sha256(content).hexdigest()[:32]
 
 
-def compute_input_digest(configuration_json: str) -> str | None:
+def compute_input_digest(configuration_json: str, decoder_version: str | None) -> str | None:
     """Return `Plan.input_digest`, or None for a decoder plugin, whose code may change unnoticed."""
     settings = msgspec.json.decode(configuration_json, type=dict[str, msgspec.Raw])
     if PLUGIN_PREFIX.encode() in bytes(settings.get("decoder", b"")):
         return None
     for key in _KEYS_WITHOUT_EFFECT_ON_PLAN:
         settings.pop(key, None)
-    return _hash_values(settings)
+    return _hash_values(settings, decoder_version)
 
 
 def add_reuse_keys(plan: Plan, configuration_json: str) -> Plan:
     """Return the new `plan` of a configuration with its `input_digest` and `reuse_key`."""
-    if (input_digest := compute_input_digest(configuration_json)) is None:
+    if (input_digest := compute_input_digest(configuration_json, plan.decoder_version)) is None:
         return plan
     reuse_key = _hash_values(
-        plan.program_digest, plan.decoder_digest, plan.stream_key, plan.batch_size
+        plan.program_digest,
+        plan.decoder_digest,
+        plan.stream_key,
+        plan.batch_size,
+        plan.decoder_version,
     )
     return msgspec.structs.replace(plan, input_digest=input_digest, reuse_key=reuse_key)
 

@@ -22,6 +22,9 @@ from qpunet.spec.plans import ConfigurationKey, Phase
 
 _RECENT_USAGE_DECAY_S = 60.0
 _STRAGGLER_EXCLUSION_S = 10.0
+_DECODER_VERSION_TIMEOUT_S = 30.0
+"""How long a plan waits for its decoder's version while machines have another one."""
+
 _TOLERATED_FAILURE_COUNT = 3
 """A worker with more consecutive failures is suspended, for longer after each."""
 
@@ -50,10 +53,11 @@ class Scheduler:
         searches = self.searches = SearchTable()
         machines = self._machines = MachineTable()
         self._leases = LeaseTable(queue, machines, searches)
-        placement = Placement(queue, searches, is_reusable)
+        placement = self._placement = Placement(queue, searches, is_reusable)
         self._lifetime = placement.lifetime
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
         self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
+        self.set_audits = self._granter.audits.set_audits
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
         self._sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
@@ -79,10 +83,12 @@ class Scheduler:
             self._restrict_work(work).decoder = traits.decoder
         return work
 
-    def restart_work(self, work: Work) -> Work:
-        """Replace a work whose plan was discarded with one that a host plans."""
+    def restart_work(self, work: Work, needs_host: bool = True) -> Work:
+        """Replace `work` with one that is planned from its input alone, by default by a host."""
         new_work = self.add_work(work.key, work.shot_count, "sample", work.traits.stop_sharing())
         self.queue.isolate_work(new_work)
+        if not needs_host:
+            return new_work
         restriction = self._restrict_work(new_work)
         restriction.unchecked_count = WORKER_ATTEMPT_COUNT
         self._review_failures(new_work, restriction)
@@ -95,6 +101,7 @@ class Scheduler:
             machine.attach_work(work, -count)
         self.queue.remove_work(work)
         self._restrictions.pop(work, None)
+        self.set_audits(work, [])
         for machine in machines:
             machine.update_held(work)
 
@@ -105,14 +112,17 @@ class Scheduler:
         shot_seconds: float,
         timeline: str | None = None,
         reuse_key: str | None = None,
+        decoder_version: str | None = None,
     ) -> None:
         """Record the committed plan of `work`, and open its programs where it was compiled."""
         self.queue.set_plan(work, batch_size, shot_seconds, reuse_key)
         work.timeline = timeline
+        if work.restriction:
+            work.restriction.decoder_version = decoder_version
         if work.traits.plan_key:
             self.searches.plan_sources[work.traits.plan_key] = work.key
         for lease in [x for machine in work.machines for x in machine.compilations]:
-            if lease.works[0] is work:
+            if lease.works[0] is work and lease.executor.machine.can_run(work, math.inf):
                 task, is_urgent = Task("prepare", (work,)), lease.assignment.is_urgent
                 self._granter.add_lease(lease.executor, task, is_urgent).is_cached = True
 
@@ -159,27 +169,39 @@ class Scheduler:
     def review_restrictions(self, may_gain_machines: bool) -> None:
         """Find the works that no machine can run. Without `may_gain_machines`, they end."""
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
-        self._wait_reasons = {}
+        self._wait_reasons = self._granter.audits.describe_waits()
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
-            if hosts and not (restriction.failures or restriction.unchecked_count):
+            has_failures = restriction.failures or restriction.unchecked_count
+            if hosts and not (has_failures or restriction.decoder_version):
                 continue
             self._review_failures(work, restriction)
             if restriction.needs_host or restriction.verdict:
                 continue
-            needs = restriction.decoder, restriction.memory_bytes, *restriction.failures
+            decoder = restriction.decoder, restriction.decoder_version
+            needs = decoder, restriction.memory_bytes, *restriction.failures
             if needs not in runnable:
                 runnable[needs] = restriction.has_machine(hosts) or restriction.has_machine(
                     machines
                 )
             if runnable[needs]:
+                restriction.version_missing_since = None
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
-            if hosts and not may_gain_machines and restriction.host_reason:
+            if restriction.decoder_version and any(map(restriction.has_other_version, machines)):
+                self._review_decoder_version(work, restriction)
+            elif hosts and not may_gain_machines and restriction.host_reason:
                 is_refused = restriction.decoder and not restriction.memory_bytes
                 self.verdicts[work] = Verdict(
                     "refused" if is_refused else "failed", restriction.host_reason
                 )
+
+    def _review_decoder_version(self, work: Work, restriction: Restriction) -> None:
+        if restriction.version_missing_since is None:
+            restriction.version_missing_since = self._placement.now
+        if self._placement.now > restriction.version_missing_since + _DECODER_VERSION_TIMEOUT_S:
+            decoder = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
+            self.verdicts[work] = Verdict("obsolete", f"no machine can run {decoder} any more")
 
     def decay_recent_usage(self, now: float) -> None:
         """Age the status's `recent_cpu_seconds`. Call it at least every few seconds."""
@@ -249,7 +271,7 @@ class Scheduler:
         machine = lease.executor.machine
         if lease.is_compilation and not lease.works[0].has_ended:
             self._leases.record_compilation(lease)
-        if lease.assignment.kind == "prepare" and machine not in self._machines.standby_hosts:
+        if lease.assignment.kind == "prepare" and machine.runner_count:
             return
         if lease.assignment.kind == "run":
             machine.failure_count = 0
@@ -267,9 +289,10 @@ class Scheduler:
         restriction.update_needs_host(table.by_name.values(), [*table.hosts, *table.standby_hosts])
         if restriction.verdict:
             self.verdicts[work] = restriction.verdict
-        if not restriction.needs_host or work.machines or restriction.has_machine(table.hosts):
+        active_hosts = (host for host in table.hosts if host.runner_count)
+        if not restriction.needs_host or work.machines or restriction.has_machine(active_hosts):
             return
-        for host in table.standby_hosts:
+        for host in table.list_inactive_hosts():
             if not host.compilations and restriction.has_machine([host]):
                 task = Task("prepare" if work.batch_size else "plan", (work,))
                 self._granter.add_lease(host.executors[0], task)
@@ -296,6 +319,8 @@ class Scheduler:
                 )
             elif work.has_worker_plan and not (machine.is_worker or work.traits.decoder):
                 failure = replace(failure, cause="failed")
+        if lease.assignment.is_audit:  # The audited worker had enough memory.
+            failure = replace(failure, required_memory_bytes=min(failure.required_memory_bytes, 1))
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

@@ -26,12 +26,13 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.reuse import can_complete
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
+from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.lease_builder import build_source
 from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
-from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_serialized_plan
+from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
-from qpunet.scheduler.traits import find_plan_source
+from qpunet.scheduler.traits import find_plan_source, get_decoder_name
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
@@ -183,13 +184,18 @@ class SessionLease:
     async def _reuse_plan(self, key: ConfigurationKey) -> None:
         """Commit an identical configuration's plan, if that needs no decoder model or has one."""
         state, append_entry = self._gateway.host.state, self._gateway.committer.append_entry
-        status, source_key = state.active_statuses.get(key), find_plan_source(state, key)
+        status = state.active_statuses.get(key)
+        source_key = find_plan_source(state, key, self._get_decoder_version(key))
         if status and status.state == "queued" and source_key and not self.assignment.is_fresh:
             plan = self._plan_source = state.get_plan(source_key)
             if plan and can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
             elif plan and plan.decoder_digest in state.blob_references.rows:
                 await self._gateway.host.append(CommitPlan(key, plan))
+
+    def _get_decoder_version(self, key: ConfigurationKey) -> str | None:
+        name = get_decoder_name(self._gateway.host.state.get_spec(key).configuration_json)
+        return self.session.info.decoder_versions.get(name)
 
     def _send_order(self, order: PlanLease | PrepareLease | RunLease) -> None:
         self._is_starting = False
@@ -297,6 +303,9 @@ class SessionLease:
             entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
             check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
             self._measure_batch(member, report)
+        if self.session.is_worker or self.assignment.is_audit:
+            worker_id = self.session.info.machine if self.session.is_worker else None
+            entry = attest_result(entry, plan, worker_id, self.assignment.is_audit)
         self._pending_count += 1
         self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
 
@@ -316,10 +325,16 @@ class SessionLease:
 
     async def _commit_plan(self, source: Source, plan: Plan) -> None:
         if self.session.is_worker:  # Reused shots can make a plan permanent as it commits.
-            await asyncio.to_thread(check_serialized_plan, plan.serialized_plan)
+            await asyncio.to_thread(check_worker_plan, plan)
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
-        plan = replace(plan, is_from_worker=self.session.is_worker)
+        plan = replace(
+            plan,
+            input_digest=None,
+            reuse_key=None,
+            is_from_worker=self.session.is_worker,
+            decoder_version=self._get_decoder_version(source.key),
+        )
         entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
         outcome = await self._gateway.committer.commit_plan(
             entry, self._model, self.assignment.is_urgent

@@ -6,7 +6,7 @@ _STALL_TIMEOUT_S = 30.0
 """A lease that uses no CPU time for this long is repeated, even if no machine is idle."""
 
 _OVERRUN_FACTOR, _MIN_OVERRUN_SECONDS = 4, 30.0
-"""Batches have overrun after this multiple of their expected CPU time, plus these seconds."""
+"""A lease has overrun after this multiple of its expected CPU time, plus these seconds."""
 
 _MIN_AGE_S = 2.0
 _MIN_SPEEDUP = 1.5
@@ -25,25 +25,35 @@ def has_stalled(lease: ActiveLease, now: float) -> bool:
     return now > lease.progressed_at + _STALL_TIMEOUT_S
 
 
+def _has_overrun(lease: ActiveLease) -> bool:
+    return lease.cpu_seconds > _OVERRUN_FACTOR * lease.expected_seconds + _MIN_OVERRUN_SECONDS
+
+
+def _is_repeated(lease: ActiveLease) -> bool:
+    restrictions = [work.restriction for work in lease.works if not work.has_ended]
+    return any(x and get_first_index(lease) in x.repeated_indices for x in restrictions)
+
+
 def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool:
     """Return whether `lease` has stalled, or an idle machine would finish its work much sooner.
 
     A slow processor or an endless loop reports CPU time as a long batch does, so an idle machine
-    also repeats batches that have overrun, once.
+    also repeats a lease that has overrun, once.
     """
     age_s = now - lease.started_at
-    if age_s < _MIN_AGE_S or not lease.is_claiming or len(machines.by_name) == 1:
+    if age_s < _MIN_AGE_S or not lease.is_claiming:
+        return False
+    if lease.assignment.is_audit:  # An idle machine may be the audited one.
+        return has_stalled(lease, now) or (_has_overrun(lease) and not _is_repeated(lease))
+    if len(machines.by_name) == 1:
         return False
     if has_stalled(lease, now):
         return lease.assignment.kind != "reuse"
     works = [work for work in lease.works if not work.has_ended] if machines.idle else []
-    if not works or lease.assignment.kind == "reuse":
+    if not works or lease.assignment.kind == "reuse" or _is_repeated(lease):
         return False
-    max_seconds = _OVERRUN_FACTOR * lease.expected_seconds + _MIN_OVERRUN_SECONDS
-    has_overrun = not lease.is_compilation and lease.cpu_seconds > max_seconds
+    has_overrun = _has_overrun(lease)
     for work in works:
-        if work.restriction and get_first_index(lease) in work.restriction.repeated_indices:
-            return False
         if lease.is_compilation and len(work.machines) > 1:
             return False
         if not (lease.is_compilation or has_overrun) and work.count_pending_batches():

@@ -27,15 +27,26 @@ class _PlanCosts(msgspec.Struct):
     cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
 
 
+class _DecoderChoice(msgspec.Struct):
+    decoder: str = ""
+
+
 def predict_shot_seconds(plan: Plan) -> float:
     """Return the compiler's prediction of a shot's CPU time, without any part that it lacks."""
     costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
     return sum(filter(None, costs.values()))
 
 
-def find_plan_source(state: LedgerState, key: ConfigurationKey) -> ConfigurationKey | None:
+def get_decoder_name(configuration_json: str) -> str:
+    """Return the value of the key `decoder`."""
+    return msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
+
+
+def find_plan_source(
+    state: LedgerState, key: ConfigurationKey, decoder_version: str | None = None
+) -> ConfigurationKey | None:
     """Return an earlier configuration with the same input to the compiler as `key`."""
-    input_digest = compute_input_digest(state.get_spec(key).configuration_json)
+    input_digest = compute_input_digest(state.get_spec(key).configuration_json, decoder_version)
     source_key = state.plan_sources.get(input_digest) if input_digest else None
     status = state.get_status(source_key) if source_key else None
     return source_key if status and status.state != "failed" else None

@@ -87,7 +87,7 @@ class Work:
     A run is scheduled as a batch of `SHOTS_PER_RUN` shots.
 
     Attributes:
-        has_worker_plan: its plan is from a worker, and has no committed shot.
+        has_worker_plan: its plan is from a worker, so a host's verdict only discards that.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
@@ -166,6 +166,10 @@ class Work:
         self._prefix_length, self._later_batches = prefix_length, frozenset(later_batches)
         committed_count = prefix_length + len(self._later_batches)
         self.group.committed_count = max(self.group.committed_count, committed_count)
+
+    def reset_cursor(self) -> None:
+        """Let `find_pending_batch` see results that the ledger has withdrawn."""
+        self._cursor = 0
 
     def claim_batches(self, indices: tuple[int, ...]) -> None:
         """Record a lease of the batches `indices`."""

@@ -15,6 +15,7 @@ from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
+from qpunet.ledger.upgrades import describe_other_engine, has_other_engine
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
@@ -25,6 +26,7 @@ from qpunet.server.submissions import is_stored, parse_submission, rebuild_submi
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import needs_estimate
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.validation import format_value, parse_json
@@ -221,13 +223,19 @@ async def request_estimates(
     body = await read_body(request, _MAX_OPTIONS_BYTES)
     precision = parse_json(EstimateOptions, body or b"{}").precision
     _require_owner(user, sweep, "estimate")
-    state, indices = agent.host.state, []
+    state, indices, other_plan = agent.host.state, [], None
     async for index in iterate_cooperatively(range(sweep.configuration_count)):
         key = ConfigurationKey(sweep.sweep_id, index)
         found, tally = state.get_status(key), state.get_packed_totals(key).tally
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
         if found and can_estimate(found) and (found.is_active or is_wide):
-            indices.append(index)
+            if has_other_engine(state, key, ENGINE_VERSION):
+                other_plan = state.get_plan(key)
+            else:
+                indices.append(index)
+    if other_plan and not indices:
+        reason = describe_other_engine(sweep.sweep_id, other_plan.engine_version, ENGINE_VERSION)
+        raise HTTPException(status.HTTP_409_CONFLICT, reason)
     for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
         entry = RequestEstimates(sweep.sweep_id, list(part), precision, sweep.revision)
         await changes.append(entry, precision, part_index)

@@ -13,6 +13,11 @@ class ConfigurationKey(NamedTuple):
     sweep_id: str
     configuration_index: int
 
+    @property
+    def is_replacement(self) -> bool:
+        """Whether this is the hidden key under which a configuration is computed again."""
+        return self.configuration_index < 0
+
 
 class Plan(msgspec.Struct, frozen=True):
     """A configuration's committed plan.
@@ -24,6 +29,7 @@ class Plan(msgspec.Struct, frozen=True):
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
         timeline_digest: equal for plans whose batches can run together on one timeline.
         is_from_worker: no host has compiled it, so it is discarded if it turns out to be unusable.
+        decoder_version: of an optional decoder's package. Only machines that have it run batches.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -38,3 +44,4 @@ class Plan(msgspec.Struct, frozen=True):
     reuse_key: str | None = None
     timeline_digest: str | None = None
     is_from_worker: bool = False
+    decoder_version: str | None = None

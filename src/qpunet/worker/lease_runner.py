@@ -21,7 +21,7 @@ from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder, read_compressed_model
-from qpunet.worker.subprocess_tasks import EstimateRun, EstimateTask
+from qpunet.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.worker.subprocesses import (
     CpuAccount,
     SubprocessPool,
@@ -86,7 +86,8 @@ class LeaseRunner:
         else:
             barrier = BatchBarrier(resources.nodes, lease, len(lease.members))
             for programs in lease.members:
-                batches = BatchSequence(barrier) if lease.phase == "sample" else None
+                uses_nodes = lease.phase == "sample" and resources.info.is_computing
+                batches = BatchSequence(barrier) if uses_nodes else None
                 member = _Member(programs.source, CpuAccount(is_urgent=False), batches)
                 self._start_member(member, self._run_batches(member, programs, lease))
 
@@ -193,6 +194,8 @@ class LeaseRunner:
             for index in lease.indices:
                 if member.batches:
                     await self._sample_batch(key, member.batches, entry, index)
+                elif lease.phase == "sample":
+                    await self._sample_without_nodes(member, entry, index, lease.shot_count)
                 else:
                     await self._execute_estimate_run(key, member.account, entry, index)
         except ProgramUnavailableError:
@@ -212,6 +215,18 @@ class LeaseRunner:
         result = await entry.directory.run_verified(batches.run_batch(entry.program, index))
         self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
         self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
+
+    async def _sample_without_nodes(
+        self, member: _Member, entry: OpenPrograms, index: int, shot_count: int
+    ) -> None:
+        """Run an audit on a host without cores."""
+        task = BatchTask(str(entry.program.directory), entry.program.stream_key, shot_count, index)
+        subprocesses = self._resources.subprocesses
+        batch = await entry.directory.run_verified(
+            subprocesses.run(task, LocalBatch, member.account)
+        )
+        key = member.source.key
+        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, batch.result))
 
     async def _execute_estimate_run(
         self, key: ConfigurationKey, account: CpuAccount, entry: OpenPrograms, index: int

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import os
+import secrets
 import signal
 import socket
 import threading
@@ -51,6 +52,7 @@ def run_worker(
     settings = read_worker_file(worker_file)
     configure_logging()
     name = f"{socket.gethostname()}:{os.getpid()}"
+    worker_id = f"{name}:{secrets.token_hex(4)}"  # A container's process ID never changes.
     os.umask(0o077)
     counts = NodeCounts.from_core_count(core_count)
     while True:
@@ -65,7 +67,7 @@ def run_worker(
                     options,
                     NodePool(options),
                     cache,
-                    machine=name,
+                    machine=worker_id,
                     core_count=core_count,
                     start_directory=sockets,
                 )

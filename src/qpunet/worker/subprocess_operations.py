@@ -183,7 +183,8 @@ def _write_files(
 
 
 def _run_local_batch(task: BatchTask) -> LocalBatch:
-    directory, batch_key = Path(task.program_directory), derive_batch_key(task.stream_key, 0)
+    directory = Path(task.program_directory)
+    batch_key = derive_batch_key(task.stream_key, task.batch_index)
     records, qpu_records, link_statistics = run_batch(directory, batch_key, task.shot_count)
     tallier = Tallier(map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin"))
     tally = tallier.tally(records, task.shot_count)

@@ -84,11 +84,12 @@ class SampleTask(msgspec.Struct, frozen=True, tag=True):
 
 
 class BatchTask(msgspec.Struct, frozen=True, tag=True):
-    """Samples and decodes batch 0 without nodes."""
+    """Samples and decodes a batch without nodes."""
 
     program_directory: str
     stream_key: int
     shot_count: int
+    batch_index: int = 0
 
 
 class LocalBatch(msgspec.Struct, frozen=True, tag=True):

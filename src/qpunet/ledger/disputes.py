@@ -1,0 +1,116 @@
+"""Commits results that may contradict recorded ones, and withdraws those that are refuted."""
+
+from qpunet.ledger import audits, estimates, sampling
+from qpunet.ledger.entries import APPLIED, CommitBatch, CommitEstimateRun, Outcome, RefuteBatch
+from qpunet.ledger.errors import MismatchError, RejectionError
+from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus
+from qpunet.ledger.replacements import recompute_configuration
+from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.statuses import require_status
+
+_REFUTED = "another machine has refuted a worker's batch"
+
+
+def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_shared: bool) -> None:
+    """Apply `entry`. A mismatch fails a configuration only if no worker can be the cause."""
+    key, attestation = entry.key, entry.attestation
+    _require_unrefuted(state, attestation)
+    if attestation and state.get_phase(key) == "sample":
+        row_key = format_row_key(key)
+        if worker_id := audits.find_audited_worker(state, row_key, entry.batch_index):
+            sampling.require_planned_batch(state, entry)
+            if refuted_id := audits.compare_repetition(state, row_key, worker_id, attestation):
+                _refute_worker(state, refuted_id, f"batch {entry.batch_index} of {row_key}")
+            if refuted_id != worker_id and state.get_phase(key) == "sample":
+                sampling.store_progress(state, require_status(state, key))
+            return
+    has_worker_results = state.worker_results.get(_get_results_key(state, key)) is not None
+    try:
+        sampling.commit_batch(state, entry, is_trusted and not has_worker_results, is_shared)
+    except MismatchError:
+        if is_trusted and has_worker_results:
+            refute_batch(state, RefuteBatch(key, entry.batch_index, entry.result.shot_digest))
+        raise
+
+
+def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:
+    """Apply `entry`."""
+    for key in _list_holders(state, entry.key):
+        if state.get_recorded_digest(key, entry.batch_index) not in (None, entry.shot_digest):
+            recompute_configuration(state, key, _REFUTED, is_refuted=True)
+    return APPLIED
+
+
+def commit_run(state: LedgerState, entry: CommitEstimateRun) -> None:
+    """Apply `entry`. A mismatch fails an estimate only if no worker can be the cause."""
+    runs_key, index, attestation = entry.runs_key, entry.run_index, entry.attestation
+    _require_unrefuted(state, attestation)
+    recorded = state.get_estimate_runs(runs_key).get(index)
+    sharing_keys = state.estimate_groups.get(runs_key, set())
+    if attestation and (worker_id := audits.find_audited_worker(state, runs_key, index)):
+        state.changed_keys.update(sharing_keys)
+        if refuted_id := audits.compare_repetition(state, runs_key, worker_id, attestation):
+            _refute_worker(state, refuted_id, f"run {index} of {format_row_key(entry.key)}")
+    elif recorded in (None, entry.result):
+        if estimates.commit_run(state, entry) == APPLIED and attestation and attestation.worker_id:
+            audits.mark_worker_results(state, runs_key)
+            if attestation.digest:
+                audits.open_audit(state, runs_key, index, attestation, is_run=True)
+    elif attestation and attestation.worker_id:
+        raise MismatchError(f"a worker's run {index} gave {entry.result}, expected {recorded}")
+    elif state.worker_results.get(runs_key) is None:
+        estimates.commit_run(state, entry)
+    else:
+        _restart_runs(state, runs_key, sharing_keys | {entry.key})
+        raise MismatchError(f"a host's run {index} gave {entry.result}, which refutes {recorded}")
+
+
+def _restart_runs(state: LedgerState, runs_key: str, keys: set[ConfigurationKey]) -> None:
+    for table in (state.estimate_runs, state.audits, state.worker_results):
+        del table[runs_key]
+    for key in sorted(keys):
+        if (estimate := state.get_estimate(key)) and estimate.runs_key == runs_key:
+            new_state = "cancelled" if estimate.state == "cancelled" else "running"
+            estimates.store_estimate(state, key, EstimateStatus(estimate.precision, new_state))
+
+
+def _require_unrefuted(state: LedgerState, attestation: Attestation | None) -> None:
+    if attestation and attestation.worker_id in state.refuted_workers.rows:
+        raise RejectionError(f"worker {attestation.worker_id} has been refuted")
+
+
+def _get_results_key(state: LedgerState, key: ConfigurationKey) -> str:
+    batch_format = state.get_batch_format(key)
+    return (batch_format and batch_format.reuse_key) or format_row_key(key)
+
+
+def _list_ended_holders(state: LedgerState, key: ConfigurationKey) -> set[ConfigurationKey]:
+    keys = state.worker_results.get(_get_results_key(state, key)) or ()
+    return set(map(state.get_original_key, keys))
+
+
+def _list_holders(state: LedgerState, key: ConfigurationKey) -> list[ConfigurationKey]:
+    """Return the configurations that may have counted a batch of `key`."""
+    results_key = _get_results_key(state, key)
+    keys = {key, *_list_ended_holders(state, key), *state.active_statuses}
+    return sorted(other for other in keys if _get_results_key(state, other) == results_key)
+
+
+def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None:
+    """Exclude `worker_id`, and compute again all of its results that have not passed an audit."""
+    state.refuted_workers[worker_id] = f"another machine has refuted its {result_name}"
+
+    def has_audit(key: ConfigurationKey) -> bool:
+        return worker_id in state.get_audits(format_row_key(key))
+
+    keys = set(filter(has_audit, state.active_statuses))
+    for key in list(keys):
+        keys.update(filter(has_audit, _list_ended_holders(state, key)))
+    for key in sorted(keys):
+        recompute_configuration(state, key, _REFUTED, is_refuted=True)
+    for runs_key in sorted(state.estimate_groups):
+        if audit := state.get_audits(runs_key).get(worker_id):
+            runs = state.get_estimate_runs(runs_key)
+            state.estimate_runs[runs_key] = {i: runs[i] for i in runs if i not in audit.run_indices}
+            audits.close_audit(state, runs_key, worker_id)
+            state.changed_keys.update(state.estimate_groups[runs_key])

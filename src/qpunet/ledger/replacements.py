@@ -1,0 +1,194 @@
+"""Computes a configuration again when its committed batches cannot be continued or are wrong.
+
+A batch cannot be subtracted from the sums, and `committed_shots` must never fall. So a hidden
+configuration, the *replacement*, runs from the same input and a new plan. The original takes no
+result meanwhile, and gets the replacement's plan, sums and digests at once when that completes.
+"""
+
+import itertools
+
+from msgspec.structs import replace
+
+from qpunet.ledger import estimates, reuse, sampling
+from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome, RecomputeConfiguration
+from qpunet.ledger.model import (
+    SKIPPED,
+    ConfigurationKey,
+    ConfigurationStatus,
+    EstimateStatus,
+    Replacement,
+)
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
+from qpunet.ledger.statuses import add_blob_references, require_status, store_status, update_status
+
+_RECOMPUTING = "all shots are running again, and will replace these counts"
+
+
+def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
+    """Apply `entry`."""
+    key, phase = entry.key, state.get_phase(entry.key)
+    if phase is None or state.get_plan(key) is None:
+        return DUPLICATE
+    if phase == "sample":
+        recompute_configuration(state, key, entry.reason, needs_host_plan=entry.needs_host_plan)
+    else:
+        reason = f"{entry.reason}, so this estimate has another plan than the sampled counts"
+        recompute_estimate(state, state.get_original_key(key), reason)
+    return APPLIED
+
+
+def recompute_configuration(
+    state: LedgerState,
+    key: ConfigurationKey,
+    reason: str,
+    *,
+    is_refuted: bool = False,
+    needs_host_plan: bool = False,
+) -> None:
+    """Withdraw the plan and the batches of `key` from reuse, and plan and sample it again."""
+    status, original_key = require_status(state, key), state.get_original_key(key)
+    if (plan := state.get_plan(key)) is None or (key.is_replacement and not status.is_active):
+        return
+    previous = state.replacements.get(format_row_key(original_key))
+    if previous and previous.key != key and not previous.keeps_counts:
+        return
+    reuse.withdraw_plan(state, key, plan)
+    reuse.mark_disputed(state, plan.reuse_key)
+    del state.audits[format_row_key(key)]
+    if status.state == "failed":
+        return
+    if not status.committed_shots:
+        sampling.discard_plan(state, key)
+    elif previous and previous.key == key:
+        needs_host_plan |= previous.needs_host_plan
+        _start_replacement(state, replace(previous, needs_host_plan=needs_host_plan))
+    else:
+        _freeze_original(state, status, reason)
+        _start_replacement(state, Replacement(key, reason, is_refuted, needs_host_plan))
+
+
+def recompute_estimate(state: LedgerState, key: ConfigurationKey, reason: str) -> None:
+    """Run the active estimate of the ended configuration `key` on a new plan. Its counts stay."""
+    estimates.store_estimate(state, key, replace(state.active_estimates[key], reason=reason))
+    _start_replacement(state, Replacement(key, reason, keeps_counts=True))
+
+
+def _freeze_original(state: LedgerState, status: ConfigurationStatus, reason: str) -> None:
+    """A completed configuration runs again, since its counts must not pass for final ones."""
+    key, plan = status.key, state.plans[format_row_key(status.key)]
+    if status.is_active:
+        add_blob_references(state, plan.decoder_digest, -1)
+    state.plans[format_row_key(key)] = replace(plan, decoder_digest=None)
+    if status.state != "cancelled":
+        status = replace(status, state="running", outcome_digest=None)
+        status = replace(status, reason=f"{reason}; {_RECOMPUTING}")
+    update_status(state, status)
+    estimate = state.get_estimate(key)
+    if estimate and estimate.state not in ("queued", "cancelled", "failed", "refused"):
+        new_state = "queued" if estimate.state == SKIPPED else "running"
+        estimates.store_estimate(state, key, replace(estimate, state=new_state, reason=None))
+
+
+def _count_replacement_shots(status: ConfigurationStatus) -> int:
+    """A cancelled configuration repeats only as many whole batches as it has committed."""
+    if status.state != "cancelled":
+        return status.requested_shots
+    batch_count = max(-(-status.committed_shots // status.batch_size), 1)
+    return min(batch_count * status.batch_size, status.requested_shots)
+
+
+def _start_replacement(state: LedgerState, replacement: Replacement) -> None:
+    """Each start takes a new hidden key, so that no delayed result of an earlier one counts."""
+    key = state.get_original_key(replacement.key)
+    status, step = require_status(state, key), state.sweeps[key.sweep_id].configuration_count
+    if previous := state.replacements.get(format_row_key(key)):
+        _cancel_replacement(state, previous)
+    for index in itertools.count(key.configuration_index - step, -step):
+        if state.get_status(new_key := ConfigurationKey(key.sweep_id, index)) is None:
+            break
+    state.replacements[format_row_key(key)] = replace(replacement, key=new_key)
+    state.changed_keys.add(key)
+    state.specs[format_row_key(new_key)] = state.get_spec(key)
+    shot_count = _count_replacement_shots(status)
+    max_errors = None if status.state == "cancelled" else status.max_errors
+    min_shots = 0 if replacement.keeps_counts else status.committed_shots
+    revision = state.position.index
+    store_status(
+        state, ConfigurationStatus(new_key, shot_count, max_errors, revision, min_shots=min_shots)
+    )
+    if replacement.keeps_counts:
+        precision = state.active_estimates[key].precision
+        estimates.store_estimate(state, new_key, EstimateStatus(precision))
+
+
+def _cancel_replacement(state: LedgerState, replacement: Replacement) -> None:
+    if replacement.key in state.active_statuses:
+        sampling.finish_configuration(state, replacement.key, "cancelled", None)
+    estimates.stop_estimate(state, replacement.key, "cancelled", None)
+
+
+def settle_replacements(state: LedgerState) -> None:
+    """After an entry, end the originals of ended replacements, and the replacements not needed."""
+    while state.ended_keys:
+        key = state.get_original_key(state.ended_keys.pop())
+        if replacement := state.replacements.get(format_row_key(key)):
+            (_settle_estimate if replacement.keeps_counts else _settle_counts)(
+                state, key, replacement
+            )
+
+
+def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
+    if key in state.active_estimates and replacement.key in state.active_estimates:
+        return
+    del state.replacements[format_row_key(key)]
+    _cancel_replacement(state, replacement)
+    if key in state.active_estimates:
+        estimate = state.estimates[format_row_key(replacement.key)]
+        reason = "; ".join(filter(None, [estimate.reason, replacement.reason]))
+        estimates.store_estimate(state, key, replace(estimate, reason=reason))
+
+
+def _settle_counts(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
+    status, new_status = require_status(state, key), require_status(state, replacement.key)
+    if new_status.is_active and status.is_active:
+        return
+    is_needed = replacement.is_refuted or key in state.active_estimates
+    if new_status.is_active and status.state == "cancelled" and is_needed:
+        if new_status.max_errors or new_status.requested_shots > _count_replacement_shots(status):
+            _start_replacement(state, replacement)
+        return
+    del state.replacements[format_row_key(key)]
+    _cancel_replacement(state, replacement)
+    if new_status.state == "completed":
+        _adopt_results(state, status, new_status)
+    elif not new_status.is_active:
+        reason = f"{replacement.reason}, and the shots cannot run again: {new_status.reason}"
+        sampling.finish_configuration(state, key, "failed", reason)
+
+
+def _adopt_results(
+    state: LedgerState, status: ConfigurationStatus, source: ConfigurationStatus
+) -> None:
+    key = status.key
+    row_key, source_row_key = format_row_key(key), format_row_key(source.key)
+    sampling.drop_held_batches(state, status)
+    plan = state.plans[row_key] = state.plans[source_row_key]
+    state.totals[row_key] = state.totals[source_row_key]
+    state.prefix_totals[row_key] = state.prefix_totals.get(source_row_key)
+    batch_count = max(status.prefix_length, source.prefix_length, *status.later_batches)
+    for page_index in range(batch_count // DIGEST_PAGE_SIZE + 1):
+        page = state.digest_pages.get(format_row_key(source.key, page_index))
+        state.digest_pages[format_row_key(key, page_index)] = page
+    new_status = replace(source, key=key)
+    if status.state == "cancelled":
+        new_status = replace(new_status, state="cancelled", reason=status.reason)
+        new_status = replace(new_status, requested_shots=status.requested_shots)
+    update_status(state, new_status)
+    estimate = state.get_estimate(key)
+    if estimate and estimate.runs_key and not estimate.runs_key.startswith(f"{plan.reuse_key}/"):
+        if estimate.runs_key.startswith(f"{row_key}/"):
+            del state.estimate_runs[estimate.runs_key], state.audits[estimate.runs_key]
+        new_estimate = EstimateStatus(estimate.precision, estimate.state, estimate.reason)
+        estimates.store_estimate(state, key, new_estimate)
+    has_decoder = plan.decoder_digest in state.blob_references.rows
+    estimates.retain_decoder(state, key, plan.decoder_digest if has_decoder else None)

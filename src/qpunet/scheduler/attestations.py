@@ -1,0 +1,34 @@
+"""Derives what an audit compares from a batch or a run."""
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import CommitBatch, CommitEstimateRun
+from qpunet.ledger.model import Attestation
+from qpunet.spec.plans import Plan
+
+
+def _hash_values(*values: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values))
+
+
+def attest_result(
+    entry: CommitBatch | CommitEstimateRun, plan: Plan, worker_id: str | None, is_audit: bool
+) -> CommitBatch | CommitEstimateRun:
+    """Return `entry` with its attestation.
+
+    An optional decoder may be random, or differ between builds. So its error count is compared
+    with a tolerance, and its estimates' runs are not compared.
+    """
+    is_exact, errors = plan.decoder_version is None, 0
+    if isinstance(entry, CommitEstimateRun):
+        digest = _hash_values(entry.result) if is_exact else ""
+    else:
+        result = entry.unpack_result()
+        tally, outcome_counts = result.tally, sorted(result.tally.outcome_counts.items())
+        if not is_exact:
+            errors, tally = tally.errors, replace(tally, errors=0, discards=0, observable_errors=[])
+        tally = replace(tally, outcome_counts={})
+        digest = _hash_values(result.qpu_records, result.link_statistics, tally, outcome_counts)
+    return replace(entry, attestation=Attestation(worker_id, digest, errors, is_audit))

@@ -1,0 +1,86 @@
+"""Chooses the machines that repeat workers' results. See `qpunet.ledger.audits`."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterator
+from itertools import islice
+
+from qpunet.ledger.model import Audit
+from qpunet.scheduler.machines import Machine, MachineTable, Task
+from qpunet.scheduler.work import Work
+from qpunet.spec.plans import ConfigurationKey
+
+_MAX_WORK_COUNT = 16
+"""Bounds the time of one round of offers."""
+
+_SAMPLE_SIZE = 4
+_SLOTS_PER_AUDIT = 4
+"""A full machine still takes one audit for this many compile slots, since results wait for it."""
+
+
+def _get_hostname(worker_id: str | None) -> str | None:
+    return worker_id and worker_id.partition(":")[0]
+
+
+def _has_capacity(machine: Machine, now: float) -> bool:
+    count = sum(x.assignment.is_audit and x.running_count > 0 for x in machine.list_leases())
+    slot_count = sum(executor.info.compile_slot_count for executor in machine.executors)
+    max_count = slot_count / _SLOTS_PER_AUDIT if machine.is_full else slot_count
+    return machine.accepts_leases(now) and count < max_count
+
+
+class AuditQueue:
+    """The audits that are due, which are those of works that have all of their results."""
+
+    def __init__(self, machines: MachineTable) -> None:
+        self._machines = machines
+        self._audits: OrderedDict[Work, list[Audit]] = OrderedDict()
+        self._blocked_works: set[Work] = set()
+
+    def set_audits(self, work: Work, audits: list[Audit]) -> None:
+        """Replace the audits of `work`."""
+        if audits:
+            self._audits[work] = audits
+        elif self._audits.pop(work, None):
+            self._blocked_works.discard(work)
+
+    def describe_waits(self) -> dict[ConfigurationKey, str]:
+        """Return the reason of each work with an audit that no connected machine can run."""
+        reason = "waiting for a machine that can repeat a worker's result"
+        return {work.key: reason for work in self._blocked_works}
+
+    def iterate_tasks(self, now: float) -> Iterator[tuple[Machine, Task]]:
+        """Yield the next audits with their machines. The caller leases each before the next."""
+        for work in list(islice(self._audits, _MAX_WORK_COUNT)):
+            self._audits.move_to_end(work)
+            self._blocked_works.discard(work)
+            for audit in self._audits[work]:
+                if audit.index in work.group.lease_counts:
+                    continue
+                if not (machines := self._list_auditors(work, audit)):
+                    self._blocked_works.add(work)
+                usable = (x for x in machines if x.can_run(work, now) and _has_capacity(x, now))
+                if (machine := next(usable, None)) is None:
+                    break
+                yield machine, Task("run", (work,), (audit.index,), is_audit=True)
+
+    def _list_auditors(self, work: Work, audit: Audit) -> list[Machine]:
+        """Return the most independent kind of machine that can run `work`.
+
+        Those are computing machines of another hostname, then hosts that do not compute, then
+        other workers of the same hostname, and last the audited worker itself.
+        """
+        table = self._machines
+        party_ids = {x.worker_id for x in (audit.recorded, audit.challenge) if x}
+        hostnames = set(map(_get_hostname, party_ids))
+        machines = [*islice(work.machines, _SAMPLE_SIZE), *table.sample_machines(_SAMPLE_SIZE)]
+        machines = [x for x in (*machines, *table.hosts) if x.runner_count]
+        machines = [x for x in machines if x.can_run(work, math.inf)]
+        independent = [x for x in machines if _get_hostname(x.worker_id) not in hostnames]
+        if independent and work.restriction is None:  # Otherwise one may keep failing.
+            return independent
+        hosts = [x for x in table.list_inactive_hosts() if x.can_run(work, math.inf)]
+        if independent or hosts or not (table.hosts or table.standby_hosts):
+            return independent + hosts
+        others = [x for x in machines if x.worker_id not in party_ids]
+        return others or ([] if audit.challenge else machines)

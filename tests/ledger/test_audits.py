@@ -1,0 +1,156 @@
+"""Audits of workers' results, and the replacement of refuted ones."""
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, CommitResults, RefuteBatch
+from qpunet.ledger.model import Plan
+from qpunet.ledger.state import format_row_key
+from qpunet.scheduler.attestations import attest_result
+from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.spec.estimates import RunResult
+from tests.support.ledger_entries import create_batch, create_plan
+
+PLAN = Plan(b"", "{}", "", 1, 7, 100, 2)
+
+
+def commit(ledger, entry, worker_id, *, is_audit=False, plan=PLAN):
+    entries = [attest_result(entry, plan, worker_id, is_audit)]
+    return ledger.apply(CommitResults([], entries) if worker_id else CommitResults(entries, []))
+
+
+def commit_batch(ledger, key, index, worker_id, *, errors=1, seed=0, **options):
+    entry = replace(create_batch(None, index, errors=errors, seed=seed), key=key)
+    commit(ledger, entry, worker_id, **options)
+
+
+def get_counts(ledger, key):
+    status = ledger.state.get_status(key)
+    return status.state, status.committed_shots, ledger.state.get_totals(key).tally.errors
+
+
+def run_replacement(ledger, key, errors=1):
+    """Return the counts that a reader sees after each batch of a host."""
+    hidden_key, history = ledger.state.replacements[format_row_key(key)].key, []
+    ledger.apply(create_plan(hidden_key, decoder=b"new model", reuse_key="shared"))
+    while ledger.state.is_being_replaced(key):
+        ledger.reload()
+        index = ledger.state.get_status(hidden_key).prefix_length
+        commit_batch(ledger, hidden_key, index, None, errors=errors)
+        history.append(get_counts(ledger, key))
+    return history
+
+
+def test_a_configuration_completes_once_each_worker_has_passed_an_audit(ledger):
+    key = ledger.start_configuration(shots=300)
+    for index, worker_id in enumerate("aab"):
+        commit_batch(ledger, key, index, worker_id)
+    commit_batch(ledger, key, 1, "a")
+    commit_batch(ledger, key, 2, "a", is_audit=True)
+    assert get_counts(ledger, key) == ("running", 300, 3)
+    commit_batch(ledger, key, 1, "b", is_audit=True)
+    assert get_counts(ledger, key) == ("completed", 300, 3)
+
+
+@pytest.mark.parametrize("fault", [{"errors": 0}, {"seed": 1, "errors": 0}])
+def test_a_refuted_worker_is_replaced_wherever_its_batches_count(ledger, fault):
+    options = {"reuse_key": "shared", "decoder": b"model"}
+    key = ledger.start_configuration(shots=200, **options)
+    unrelated = ledger.start_configuration("unrelated", shots=300)
+    for other, index in [(key, 0), (key, 1), (unrelated, 0)]:
+        commit_batch(ledger, other, index, "faulty", **fault)
+    reusing = ledger.start_configuration("reusing", shots=100, **options)
+    cancelled = ledger.start_configuration("cancelled", shots=900, **options)
+    ledger.apply(CancelSweep(cancelled.sweep_id))
+    assert get_counts(ledger, reusing) == ("running", 100, 0)
+    commit_batch(ledger, key, 1, None, is_audit=True)
+    assert run_replacement(ledger, key) == [("running", 200, 0), ("completed", 200, 2)]
+    assert run_replacement(ledger, reusing) == [("completed", 100, 1)]
+    assert run_replacement(ledger, cancelled) == [("cancelled", 200, 0), ("cancelled", 200, 2)]
+    assert run_replacement(ledger, unrelated)[1:] == [("running", 100, 0), ("completed", 300, 3)]
+    assert ledger.state.get_sweep(key.sweep_id).state_counts == {"completed": 1}
+    assert ledger.state.get_sweep(cancelled.sweep_id).skipped_shots == 700
+    assert not ledger.state.sweeps.active and not ledger.state.blob_references.rows
+    later = ledger.start_configuration("later", shots=100, **options)
+    commit_batch(ledger, later, 0, "faulty", **fault)
+    assert get_counts(ledger, later) == ("running", 0, 0)
+
+
+@pytest.mark.parametrize("arbiter_id", [None, "third"])
+@pytest.mark.parametrize(("first_errors", "refuted_id"), [(1, "second"), (0, "first")])
+def test_a_third_machine_decides_between_two_workers(ledger, arbiter_id, first_errors, refuted_id):
+    key = ledger.start_configuration(shots=100)
+    commit_batch(ledger, key, 0, "first", errors=first_errors)
+    for worker_id, errors in [("second", 1 - first_errors), ("first", first_errors)] * 2:
+        commit_batch(ledger, key, 0, worker_id, errors=errors, is_audit=True)
+    assert ledger.state.get_phase(key) == "sample" and not ledger.state.refuted_workers.rows
+    commit_batch(ledger, key, 0, arbiter_id, is_audit=True)
+    assert list(ledger.state.refuted_workers.rows) == [refuted_id]
+    assert ledger.state.is_being_replaced(key) == (refuted_id == "first")
+
+
+@pytest.mark.parametrize(("errors", "is_refuted"), [(45, False), (0, True)])
+def test_the_errors_of_an_optional_decoder_have_a_tolerance(ledger, errors, is_refuted):
+    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
+    commit_batch(ledger, key, 0, "worker", errors=errors, plan=plan)
+    commit_batch(ledger, key, 0, None, errors=60, is_audit=True, plan=plan)
+    assert ledger.state.is_being_replaced(key) == is_refuted
+
+
+@pytest.mark.parametrize("is_replay", [False, True])
+def test_a_batch_that_the_audit_missed_is_replaced_in_completed_configurations(ledger, is_replay):
+    key = ledger.start_configuration(shots=200, reuse_key="shared")
+    commit_batch(ledger, key, 0, "worker", errors=0, seed=1)
+    commit_batch(ledger, key, 1, "worker")
+    commit_batch(ledger, key, 1, None, is_audit=True)
+    keys = [key, *(ledger.start_configuration(x, shots=200, reuse_key="shared") for x in "ab")]
+    assert [get_counts(ledger, other) for other in keys] == [("completed", 200, 1)] * 3
+    batch = replace(create_batch(None, 0), key=key)
+    refutation = RefuteBatch(key, 0, batch.result.shot_digest)
+    ledger.apply(refutation if is_replay else CommitResults([batch], []))
+    for other in keys:
+        assert run_replacement(ledger, other) == [("running", 200, 1), ("completed", 200, 2)]
+
+
+def test_a_replacement_with_max_errors_covers_the_shots_that_were_shown(ledger):
+    key = ledger.start_configuration(shots=300, max_errors=5, reuse_key="shared")
+    for index in range(3):
+        commit_batch(ledger, key, index, "faulty", errors=0)
+    commit_batch(ledger, key, 2, None, is_audit=True)
+    assert run_replacement(ledger, key, errors=9)[-1] == ("completed", 300, 27)
+
+
+def test_no_batch_counts_beyond_max_errors_during_an_audit(ledger):
+    key = ledger.start_configuration(max_errors=1)
+    for index in range(2):
+        commit_batch(ledger, key, index, "worker")
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+def test_a_cancellation_keeps_no_refuted_counts(ledger):
+    key = ledger.start_configuration()
+    commit_batch(ledger, key, 0, "faulty", errors=0)
+    commit_batch(ledger, key, 0, None)
+    ledger.apply(CancelSweep(key.sweep_id))
+    assert run_replacement(ledger, key) == [("cancelled", 100, 1)]
+
+
+def test_no_figure_covers_a_run_before_its_audit(ledger):
+    key = ledger.start_configuration(shots=100, estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=0))
+    ledger.apply(build_publication(ledger.state, key))
+    runs_key = ledger.state.get_estimate(key).runs_key
+
+    def create_run(index, rate=1e-9):
+        return CommitEstimateRun(key, runs_key, index, RunResult(rate, 0, 0, 1))
+
+    for worker_id, rate in [("faulty", 2e-9), ("correct", 1e-9)]:
+        for index in range(12):
+            commit(ledger, create_run(index, rate), worker_id)
+        assert build_publication(ledger.state, key) is None
+        commit(ledger, create_run(11), None, is_audit=True)
+    commit(ledger, create_run(3, 5e-9), "late")
+    publication = build_publication(ledger.state, key)
+    assert (publication.state, publication.run_count) == ("completed", 12)
+    assert '"logical_error_rate":1e-9,' in publication.document_json

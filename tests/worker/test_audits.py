@@ -1,0 +1,94 @@
+"""Workers that compute wrongly after their admission, on hosts without cores."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
+from tests.support.workers import RunningWorker
+
+pytestmark = pytest.mark.xdist_group("workers")
+
+SEEDS = itertools.count(7000)
+
+
+@pytest.fixture
+def start_worker(client, worker_file, tmp_path):
+    site_module = Path(__file__).with_name("planted_faults.py").read_text()
+    environment = {"FAULT_DIRECTORY": str(tmp_path)}
+    yield lambda: RunningWorker(worker_file, site_module=site_module, environment=environment)
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+
+
+def create_faulty_sweep(directory, **keys):
+    directory.mkdir()
+    return create_sweep(label=directory.name, seed=next(SEEDS), shots=8192, **keys)
+
+
+def wait_for_results(client, sweep_id):
+    """Return the final results. `committed_shots` must never fall on the way."""
+    shot_counts = []
+
+    def has_ended():
+        results = client.get_results(sweep_id)
+        shot_counts.append(results["configurations"][0]["committed_shots"])
+        return results["state"] not in ("queued", "running")
+
+    wait_until(has_ended, timeout=600)
+    assert shot_counts == sorted(shot_counts)
+    return client.get_results(sweep_id)
+
+
+@pytest.mark.parametrize("fault", ["wrong-shots", "wrong-tally"])
+def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker, tmp_path, fault):
+    sweep = create_faulty_sweep(tmp_path / fault)
+    sweep_id = client.submit(sweep)
+    with start_worker() as faulty:
+        assert faulty.process.wait(600) == 3
+        assert "another machine has refuted its batch" in faulty.read_log()
+    [result] = client.get_results(sweep_id)["configurations"]
+    assert (result["state"], result["committed_shots"]) == ("running", 8192)
+    with start_worker():
+        assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+        repeated_id = client.submit(sweep)
+        assert get_outcomes(wait_for_results(client, repeated_id)) == compute_outcomes(sweep)
+    assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
+
+
+def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path):
+    sweep = create_faulty_sweep(tmp_path / "halved-plan")
+    with start_worker():
+        sweep_id = client.submit(sweep)
+        assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+    assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
+
+
+def test_wrong_runs_are_never_published(client, start_worker, tmp_path):
+    sweep = create_faulty_sweep(tmp_path / "wrong-runs", estimate={"precision": 2})
+    sweep_id = client.submit(sweep)
+    with start_worker() as faulty:
+        assert faulty.process.wait(600) == 3
+    assert client.get_results(sweep_id)["configurations"][0]["estimate"]["run_count"] == 0
+    with start_worker():
+        [result] = wait_for_results(client, sweep_id)["configurations"]
+    assert result["estimate"]["state"] == "completed"
+
+
+@pytest.mark.parametrize("fault", ["wrong-late-batch", "wrong-first-batch"])
+def test_two_workers_that_differ_fail_no_configuration(client, start_worker, tmp_path, fault):
+    """Both workers report one batch, while the sweep's other batch is withheld."""
+    directory = tmp_path / fault
+    sweep = create_faulty_sweep(directory)
+    sweep_id = client.submit(sweep)
+    with start_worker() as first:
+        wait_until(lambda: list(directory.glob("held-*")), timeout=600)
+        with start_worker() as second:
+            [batch] = wait_until(lambda: client.list_batches(sweep_id, 0), timeout=600)
+            (directory / f"release-{batch['batch']}").touch()
+            wait_until((directory / f"reported-{batch['batch']}").exists)
+            (directory / "release-all").touch()
+            assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+            faulty, correct = (first, second) if fault == "wrong-late-batch" else (second, first)
+            assert faulty.process.wait(120) == 3
+            assert correct.process.poll() is None
