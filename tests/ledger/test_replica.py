@@ -1,6 +1,7 @@
 import asyncio
 import random
 import resource
+import shutil
 import sqlite3
 from contextlib import asynccontextmanager, closing, contextmanager
 
@@ -133,21 +134,47 @@ async def test_a_lost_row_is_detected(directory):
         assert not replica.metadata.is_intact
 
 
+@pytest.mark.parametrize("statement", ["SELECT 1", "ALTER TABLE rows RENAME TO other_rows"])
 @run_async
-async def test_a_later_format_is_refused_and_kept(directory):
-    run_statement(directory, f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+async def test_a_later_format_is_refused_and_kept(directory, monkeypatch, statement):
+    with monkeypatch.context() as later_release:
+        later_release.setattr("qpunet.ledger.database.FORMAT_VERSION", FORMAT_VERSION + 1)
+        async with open_replica(directory) as replica:
+            await replica.promise_epoch(1)
+    run_statement(directory, statement)
     with pytest.raises(QpunetError, match=f"has format {FORMAT_VERSION + 1}"):
         await Replica(directory).open()
     assert not list(directory.glob("corrupt-*"))
 
 
+@pytest.mark.parametrize("bit_index", range(6))
 @run_async
-async def test_a_write_to_a_deleted_file_is_not_confirmed(directory):
+async def test_a_flipped_bit_in_the_format_version_loses_nothing(directory, bit_index):
+    run_statement(directory, f"PRAGMA user_version = {FORMAT_VERSION ^ 1 << bit_index}")
     async with open_replica(directory) as replica:
-        (directory / DATABASE_NAME).unlink()
+        assert replica.is_intact
+
+
+@pytest.mark.parametrize("suffix", ["", "-wal", "-shm"])
+@run_async
+async def test_a_write_to_a_deleted_file_is_not_confirmed(directory, suffix):
+    async with open_replica(directory) as replica:
+        (directory / (DATABASE_NAME + suffix)).unlink()
+        assert await replica.needs_reopening()
         with pytest.raises(CorruptReplicaError):
             await append_sweeps(replica, "a")
         assert await replica.needs_reopening()
+
+
+@run_async
+async def test_reopening_after_a_deleted_write_ahead_log_keeps_its_records(directory, tmp_path):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, "ab")
+        (directory / f"{DATABASE_NAME}-wal").unlink()
+        await replica.open()
+        replica.apply_through(9)
+        await replica.write_snapshot(tmp_path / "snapshot")
+        assert list_sweep_names(replica) == ["a", "b"]
 
 
 @pytest.mark.parametrize("offset", [18, 60], ids=["write_version", "user_version"])
@@ -209,3 +236,25 @@ async def test_a_snapshot_that_cannot_take_the_promise_is_not_installed(director
         with limit_file_size(1 << 16), pytest.raises(StorageFullError):
             await replica.install_snapshot(tmp_path / "snapshot", 7)
         assert (replica.promised_epoch, replica.metadata.is_intact) == (7, False)
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+@pytest.mark.parametrize("has_diverged", [False, True])
+@run_async
+async def test_a_snapshot_of_another_history_is_installed_only_after_a_backup(
+    directory, tmp_path, is_applied, has_diverged
+):
+    shutil.copytree(directory, tmp_path / "source")
+    async with open_replica(tmp_path / "source") as source:
+        await append_sweeps(source, "a" if has_diverged else "ab")
+        for name in "xyz":
+            await source.store_records([create_record(source.head, name, epoch=2)], 2)
+        source.apply_through(9)
+        await source.write_checkpoint(trim_index=9)
+        await source.write_snapshot(tmp_path / "snapshot")
+    async with open_replica(directory) as replica:
+        replica.save_fork = lambda: replica.copy_database(tmp_path / "fork")
+        await append_sweeps(replica, "ab")
+        replica.apply_through(3 if is_applied else 1)
+        await replica.install_snapshot(tmp_path / "snapshot", 2)
+    assert (tmp_path / "fork").exists() == has_diverged

@@ -4,14 +4,11 @@ import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import reduce
 from itertools import chain, pairwise
-from operator import xor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from qpunet.durable_files import sync_path
@@ -19,13 +16,14 @@ from qpunet.errors import QpunetError, StorageFullError, UnavailableError
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
+from qpunet.ledger.row_checksums import RowChecksums, compute_checksum
 from qpunet.ledger.tables import RowGroup
 
 FORMAT_VERSION = 5
 """Each format only adds to the previous one, but an earlier release would misread it."""
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
-"""The header has no checksum, so any other value is taken for corruption."""
+"""Any other value in the header is taken for corruption."""
 _UNWRITABLE_CODES = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
@@ -53,6 +51,9 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA journal_size_limit = 4194304;
 """
+_SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
+_SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
+_SELECT_RECORDS = "SELECT record_index, data FROM log WHERE record_index >= ? ORDER BY record_index"
 _METADATA_TABLE = "metadata"
 _READ_AHEAD_BYTES = 4 << 20
 
@@ -65,18 +66,21 @@ class Metadata(msgspec.Struct, frozen=True):
         row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
         promised_epoch: this host refuses the leaders of lower epochs.
         is_intact: the replica was complete once, as opposed to empty or still catching up.
+        format_version: the header's copy has no checksum. Formats 1 to 4 lack this one.
     """
 
     position: Position = Position()
     row_checksum: int = 0
     promised_epoch: int = 0
     is_intact: bool = False
+    format_version: int = 0
 
 
-def _compute_checksum(table_name: str, key: str, value: bytes) -> int:
-    """Return a hash of the row, in 63 bits to fit SQLite's signed integers."""
-    seed = xxhash.xxh3_64_intdigest(f"{table_name}/{key}".encode())
-    return xxhash.xxh3_64_intdigest(value, seed) >> 1
+class _RowChange(NamedTuple):
+    table_name: str
+    key: str
+    old_checksum: int | None
+    new_checksum: int | None
 
 
 def list_database_files(path: Path) -> list[Path]:
@@ -100,6 +104,52 @@ def _read_ahead(path: Path) -> None:
             pass
 
 
+def _get_inodes(path: Path) -> list[int | None]:
+    return [file.stat().st_ino if file.exists() else None for file in list_database_files(path)]
+
+
+def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
+    if not isinstance(value, bytes) or checksum != compute_checksum(table_name, key, value):
+        raise CorruptReplicaError(f"row {key!r} of {table_name} does not match its checksum")
+    return value
+
+
+def _decode_record(index: int, data: Any) -> Record:
+    if not isinstance(data, bytes) or (record := Record.decode(data)).position.index != index:
+        raise CorruptReplicaError(f"row {index} of the log does not hold that record")
+    return record
+
+
+def _read_metadata(connection: sqlite3.Connection) -> Metadata:
+    row = connection.execute(_SELECT_ROW, (_METADATA_TABLE, "")).fetchone()
+    stored = _verify_row(_METADATA_TABLE, "", *row) if row else b"{}"
+    return msgspec.json.decode(stored, type=Metadata)
+
+
+def _verify_contents(connection: sqlite3.Connection) -> RowChecksums:
+    """Check every page, row and record, because SQLite has no checksums of its own."""
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if verdict != "ok":
+        raise CorruptReplicaError(verdict)
+    metadata, checksums, row_checksum = _read_metadata(connection), RowChecksums(), 0
+    # The order makes the scan use the index, some of whose faults the integrity check misses.
+    statement = "SELECT table_name, key, checksum, value FROM rows ORDER BY table_name, key"
+    for row in connection.execute(statement):
+        _verify_row(*row)
+        checksums.set_checksum(*row[:3])
+        row_checksum ^= row[2] if row[0] != _METADATA_TABLE else 0
+    if row_checksum != metadata.row_checksum:
+        raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
+    records = (_decode_record(*row) for row in connection.execute(_SELECT_RECORDS, (0,)))
+    for previous, record in pairwise(records):
+        if record.previous_digest != previous.digest:
+            raise CorruptReplicaError(f"the hash chain breaks at record {record.position}")
+    index = metadata.position.index
+    if index and not connection.execute(_SELECT_RECORD, (index,)).fetchone():
+        raise CorruptReplicaError(f"the checkpoint's record {index} is missing")
+    return checksums
+
+
 class Database:
     """An open, verified replica file.
 
@@ -114,14 +164,13 @@ class Database:
         self._report_corruption = report_corruption
         path.touch(mode=0o600)
         _read_ahead(path)
-        self._inode = path.stat().st_ino
         with ExitStack() as cleanup, self._translate_errors():
             self._writer = cleanup.enter_context(closing(_connect_database(path)))
             self._reader = cleanup.enter_context(closing(_connect_database(path)))
             self._prepare_schema()
-            stored = self.read_row(_METADATA_TABLE, "")
-            self.metadata = msgspec.json.decode(stored or b"{}", type=Metadata)
-            self._verify_checksums()
+            self._inodes = _get_inodes(path)
+            self._checksums = _verify_contents(self._reader)
+            self.metadata = _read_metadata(self._reader)
             cleanup.pop_all()
 
     def close(self) -> None:
@@ -131,18 +180,25 @@ class Database:
 
     @property
     def is_unlinked(self) -> bool:
-        """Whether something has deleted or replaced the open file."""
-        return not self.path.exists() or self.path.stat().st_ino != self._inode
+        """Whether something has deleted or replaced one of the open files."""
+        return _get_inodes(self.path) != self._inodes
+
+    def _read_format_version(self, header_version: int) -> int:
+        """The metadata decides, so a later format must raise it together with the header."""
+        try:
+            return _read_metadata(self._writer).format_version
+        except (sqlite3.DatabaseError, CorruptReplicaError, msgspec.DecodeError):
+            return header_version  # A later format may have another schema.
 
     def _prepare_schema(self) -> None:
-        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
-        if version == 0:
+        (header_version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        if header_version == 0:
             self._writer.executescript(_SCHEMA)
-        elif version not in _PLAUSIBLE_FORMAT_VERSIONS:
-            raise CorruptReplicaError(f"the header has format {version}")
-        elif version > FORMAT_VERSION:
+        elif header_version not in _PLAUSIBLE_FORMAT_VERSIONS:
+            raise CorruptReplicaError(f"the header has format {header_version}")
+        elif (version := self._read_format_version(header_version)) > FORMAT_VERSION:
             raise QpunetError(f"{self.path} has format {version}, expected {FORMAT_VERSION}")
-        elif version < FORMAT_VERSION:
+        elif header_version != FORMAT_VERSION:
             self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         self._writer.executescript(_WRITER_SETTINGS)
         # SQLite finds out only at a write that a header forbids writing.
@@ -168,68 +224,52 @@ class Database:
             self._report_corruption()
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
 
-    def _run_query(self, statement: str, *parameters: object) -> sqlite3.Cursor:
-        return self._reader.execute(statement, parameters)
-
-    def _verify_checksums(self) -> None:
-        """Check every page, row and record, because SQLite has no checksums of its own."""
-        (verdict,) = self._run_query("PRAGMA integrity_check(1)").fetchone()
-        if verdict != "ok":
-            raise CorruptReplicaError(verdict)
-        row_checksum = 0
-        for row in self._run_query("SELECT table_name, key, checksum, value FROM rows"):
-            self._verify_row(*row)
-            row_checksum ^= row[2] if row[0] != _METADATA_TABLE else 0
-        if row_checksum != self.metadata.row_checksum:
-            raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
-        for previous, record in pairwise(self.iterate_records(0)):
-            if record.previous_digest != previous.digest:
-                raise CorruptReplicaError(f"the hash chain breaks at record {record.position}")
-        index = self.metadata.position.index
-        if index and self.read_record(index) is None:
-            raise CorruptReplicaError(f"the checkpoint's record {index} is missing")
-
-    @staticmethod
-    def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
-        if not isinstance(value, bytes) or checksum != _compute_checksum(table_name, key, value):
-            raise CorruptReplicaError(f"row {key!r} of {table_name} does not match its checksum")
-        return value
+    def _verify_current_row(self, table_name: str, key: str, checksum: int, value: Any) -> bytes:
+        if checksum != self._checksums.get_checksum(table_name, key):
+            raise CorruptReplicaError(f"row {key!r} of {table_name} is not the last one written")
+        return _verify_row(table_name, key, checksum, value)
 
     def read_row(self, table_name: str, key: str) -> bytes | None:
-        """Return one row of the checkpoint."""
-        statement = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
+        """Return one row of the checkpoint. No thread may be writing that row."""
         with self._translate_errors():
-            row = self._run_query(statement, table_name, key).fetchone()
-            return self._verify_row(table_name, key, *row) if row else None
+            if row := self._reader.execute(_SELECT_ROW, (table_name, key)).fetchone():
+                return self._verify_current_row(table_name, key, *row)
+            if self._checksums.get_checksum(table_name, key) is not None:
+                raise CorruptReplicaError(f"row {key!r} of {table_name} is missing")
+            return None
 
     def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
-        """Return one table of the checkpoint."""
+        """Return one table of the checkpoint. No thread may be writing that table."""
         statement = "SELECT key, checksum, value FROM rows WHERE table_name = ?"
         with self._translate_errors():
-            rows = self._run_query(statement, table_name)
-            return [(row[0], self._verify_row(table_name, *row)) for row in rows]
+            rows = self._reader.execute(statement, (table_name,))
+            values = {row[0]: self._verify_current_row(table_name, *row) for row in rows}
+            if len(values) != self._checksums.row_counts[table_name]:
+                raise CorruptReplicaError(f"rows of {table_name} are missing")
+            return list(values.items())
 
     def read_record(self, index: int) -> Record | None:
         """Return the record at `index`, or None if the log does not hold it."""
         with self._translate_errors():
-            row = self._run_query("SELECT data FROM log WHERE record_index = ?", index).fetchone()
-            return Record.decode(row[0]) if row else None
+            row = self._reader.execute(_SELECT_RECORD, (index,)).fetchone()
+            return _decode_record(index, row[1]) if row else None
 
     def iterate_records(self, first_index: int) -> Iterator[Record]:
         """Yield the log's records from `first_index` on."""
-        statement = "SELECT data FROM log WHERE record_index >= ? ORDER BY record_index"
         with self._translate_errors():
-            for (data,) in self._run_query(statement, first_index):
-                yield Record.decode(data)
+            for row in self._reader.execute(_SELECT_RECORDS, (first_index,)):
+                yield _decode_record(*row)
+
+    def _require_linked(self) -> None:
+        if self.is_unlinked:
+            raise CorruptReplicaError("the file or its write-ahead log was deleted or replaced")
 
     @contextmanager
     def _run_transaction(self) -> Iterator[None]:
         with self._translate_errors():
             with self._writer:
                 yield
-            # A write to an unlinked file succeeds, but is not durable.
-            if self.is_unlinked:
-                raise CorruptReplicaError("the file was deleted or replaced")
+            self._require_linked()  # A write to an unlinked file succeeds, but is not durable.
 
     def write_records(self, first_index: int, records: Sequence[Record]) -> None:
         """Replace the log from `first_index` on with `records`, durably."""
@@ -238,26 +278,27 @@ class Database:
             rows = [(record.position.index, record.encode()) for record in records]
             self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
 
-    def _write_rows(self, table_name: str, rows: Mapping[str, bytes | None]) -> int:
-        """Replace or delete `rows`, and return the XOR of their old and new checksums.
+    def _write_rows(self, table_name: str, rows: Mapping[str, bytes | None]) -> list[_RowChange]:
+        """Replace or delete `rows`.
 
         Each statement covers all rows, because a thread competes for the GIL after each step.
         """
-        where = f"FROM rows WHERE table_name = ? AND key IN ({','.join('?' * len(rows))})"
-        (old_checksums,) = self._writer.execute(
-            f"SELECT json_group_array(checksum) {where}", (table_name, *rows)
-        ).fetchone()
-        self._writer.execute(f"DELETE {where}", (table_name, *rows))
+        old_checksums = {key: self._checksums.get_checksum(table_name, key) for key in rows}
+        key_list = ",".join("?" * len(rows))
+        statement = f"DELETE FROM rows WHERE table_name = ? AND key IN ({key_list})"
+        deleted_count = self._writer.execute(statement, (table_name, *rows)).rowcount
+        if deleted_count != sum(checksum is not None for checksum in old_checksums.values()):
+            raise CorruptReplicaError(f"the index of {table_name} does not match its rows")
         new_rows = [
-            (table_name, key, _compute_checksum(table_name, key, value), value)
+            (table_name, key, compute_checksum(table_name, key, value), value)
             for key, value in rows.items()
             if value is not None
         ]
         if new_rows:
             placeholders = ",".join(["(?, ?, ?, ?)"] * len(new_rows))
             self._writer.execute(f"INSERT INTO rows VALUES {placeholders}", [*chain(*new_rows)])
-        checksums = msgspec.json.decode(old_checksums, type=list[int])
-        return reduce(xor, [*checksums, *(row[2] for row in new_rows)], 0)
+        new_checksums = {row[1]: row[2] for row in new_rows}
+        return [_RowChange(table_name, k, old_checksums[k], new_checksums.get(k)) for k in rows]
 
     def update_metadata(self, **values: object) -> None:
         """Change fields of `metadata` durably."""
@@ -275,11 +316,14 @@ class Database:
     ) -> None:
         row_checksum = metadata.row_checksum
         with self._run_transaction():
-            for table_name, rows in groups:
-                row_checksum ^= self._write_rows(table_name, rows)
-            metadata = replace(metadata, row_checksum=row_checksum)
-            self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)})
+            changes = [change for group in groups for change in self._write_rows(*group)]
+            for change in changes:
+                row_checksum ^= (change.old_checksum or 0) ^ (change.new_checksum or 0)
+            metadata = replace(metadata, row_checksum=row_checksum, format_version=FORMAT_VERSION)
+            changes += self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)})
             self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
+        for change in changes:
+            self._checksums.set_checksum(change.table_name, change.key, change.new_checksum)
         self.metadata = metadata
 
     def empty_write_ahead_log(self) -> None:
@@ -290,7 +334,11 @@ class Database:
             raise StorageFullError(f"cannot write {self.path}: another connection is reading it")
 
     def write_snapshot(self, target: Path) -> None:
-        """Write a consistent copy to `target`. Reads and writes may continue meanwhile."""
+        """Write a verified copy to `target`. Reads and writes may continue meanwhile."""
         target.touch(mode=0o600)
-        with self._translate_errors(), closing(_connect_database(self.path)) as connection:
-            connection.execute("VACUUM INTO ?", (str(target),))
+        with self._translate_errors():
+            self._require_linked()  # A new connection would not see the open write-ahead log.
+            with closing(_connect_database(self.path)) as connection:
+                connection.execute("VACUUM INTO ?", (str(target),))
+            with closing(_connect_database(target)) as connection:
+                _verify_contents(connection)

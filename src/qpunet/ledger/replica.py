@@ -13,7 +13,17 @@ from msgspec.structs import replace
 from qpunet.durable_files import create_private_directory, replace_durably
 from qpunet.errors import UnavailableError
 from qpunet.ledger.database import Database, Metadata, list_database_files
-from qpunet.ledger.entries import Outcome, SetMembers
+from qpunet.ledger.entries import (
+    AddUser,
+    AddWorkerCredential,
+    CancelSweep,
+    Outcome,
+    RequestEstimates,
+    RevokeUser,
+    RevokeWorkerCredential,
+    SetMembers,
+    SubmitSweep,
+)
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record, RecordId
@@ -28,8 +38,32 @@ Result = TypeVar("Result")
 DATABASE_NAME = "replica.sqlite"
 _PAGE_BYTES = 1 << 20
 _CACHED_RECORD_COUNT = 32
+_USER_ENTRIES = (
+    SubmitSweep,
+    CancelSweep,
+    RequestEstimates,
+    AddUser,
+    RevokeUser,
+    AddWorkerCredential,
+    RevokeWorkerCredential,
+)
 
 _logger = logging.getLogger(__name__)
+
+
+def _has_request(record: Record) -> bool:
+    """Return whether `record` holds something that the cluster cannot compute again."""
+    return any(isinstance(entry, _USER_ENTRIES) for entry in record.entries)
+
+
+def _is_in_history(database: Database, record: Record) -> bool:
+    if stored := database.read_record(record.position.index):
+        return stored.digest == record.digest
+    return LedgerState(database, database.metadata.position).includes(record.position)
+
+
+async def _save_nothing() -> None:
+    pass
 
 
 class Replica:
@@ -41,6 +75,8 @@ class Replica:
         state: the result of the records that are known to be majority-durable.
         pending: the records after `state.position`. A new epoch may replace them.
         is_damaged: the file or the state is unusable, and `open` must be called again.
+        save_fork: called before another history replaces an applied record or a user's request.
+            It may call `copy_database`. If it fails, nothing is replaced.
     """
 
     state: LedgerState
@@ -49,6 +85,7 @@ class Replica:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.is_damaged = False
+        self.save_fork: Callable[[], Awaitable[None]] = _save_nothing
         self._path = directory / DATABASE_NAME
         self._lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
@@ -222,6 +259,9 @@ class Replica:
                 return
             self._check_successor(new_records[0])
             index = new_records[0].position.index
+            if any(map(_has_request, self.pending[index - self.state.position.index - 1 :])):
+                await self.save_fork()
+                self._check_successor(new_records[0])
             # Replaced records must not be applied while the write is in progress.
             replaced = self.pending[index - self.state.position.index - 1 :]
             del self.pending[len(self.pending) - len(replaced) :]
@@ -288,22 +328,30 @@ class Replica:
     async def write_snapshot(self, target: Path) -> None:
         """Copy the current state and the log to the new file `target`."""
         await self.write_checkpoint()
+        await self.copy_database(target)
+
+    async def copy_database(self, target: Path) -> None:
+        """Copy the last checkpoint and the log to the new file `target`."""
         await self._run_in_thread(self._database.write_snapshot, target)
 
     async def install_snapshot(self, snapshot: Path, epoch: int) -> None:
         """Replace the state and the log with another replica's `snapshot`, which is consumed."""
 
-        def prepare() -> None:
+        def prepare(records: list[Record]) -> bool:
+            """Return whether the snapshot's history includes the ascending `records`."""
             with closing(Database(snapshot)) as database:
                 if database.metadata.position < self.state.position:
                     raise UnavailableError(f"the snapshot is older than {self.state.position}")
                 is_intact = self.metadata.is_intact
                 database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)
                 database.empty_write_ahead_log()
+                return not records or _is_in_history(database, records[-1])
 
         async def write() -> None:
             self._require_epoch(epoch)
-            await self._run_in_thread(prepare)
+            records = [*self._applied, *filter(_has_request, self.pending)]
+            if not await self._run_in_thread(prepare, records):
+                await self.save_fork()
             self._mark_damaged()
             self._close_database()
             for path in list_database_files(self._path)[1:]:

@@ -5,7 +5,7 @@ DATA_DIRECTORY/
   identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*,
                        and chain.pem if the cluster has a `Predecessor`
   <name>/              the host's state, which it can rebuild from the other hosts
-  <name>.fork-<position>/   a backup of what the host ran alone, after this directory's rollback
+  <name>.fork-<position>/   a backup of a ledger with records that the cluster's lacks
 """
 
 import fcntl

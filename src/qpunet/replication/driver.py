@@ -61,6 +61,11 @@ class Driver:
         self.join_refusal: str | None = None
         self.rpc = RpcEndpoint(identity, fence=self)
         self.replica = Replica(identity.ledger_directory)
+        self.replica.save_fork = partial(
+            self._save_fork,
+            "the cluster continued without this host's last records, which it may have "
+            "acknowledged before a `cluster recover`",
+        )
         self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
@@ -249,7 +254,10 @@ class Driver:
                 await self.replica.install_snapshot(self.transfer.get_snapshot_path(name), epoch)
                 self.blobs.forget_deleted_files()
             case instructions.SaveSplitBrain():
-                await self._save_split_brain()
+                await self._save_fork(
+                    "this host's disk was from before other voters joined, so whatever it "
+                    "acknowledged since then is not in the cluster's ledger"
+                )
             case instructions.ProbeDisk():
                 await self.disk.probe()
             case instructions.StartEtcd(request):
@@ -285,18 +293,15 @@ class Driver:
             except Exception:
                 _logger.exception("subscriber %r failed", subscriber)
 
-    async def _save_split_brain(self) -> None:
+    async def _save_fork(self, cause: str) -> None:
         target = self._identity.get_split_brain_directory(str(self.replica.head.position))
         if not target.exists():
             try:
                 await save_replica(self.replica, self.blobs, target)
             except QpunetError as error:
-                raise UnavailableError(f"cannot save this host's split brain: {error}") from error
-            _logger.error(
-                "this host's disk was from before other voters joined; whatever it acknowledged "
-                "since then is not in the cluster's ledger, and is saved in the backup %s",
-                target,
-            )
+                _logger.error("%s; its ledger must be saved first: %s", cause, error)
+                raise UnavailableError(f"cannot save this host's fork: {error}") from error
+            _logger.error("%s; its ledger is saved in the backup %s", cause, target)
 
 
 async def _disconnect_etcd(client: EtcdClient, tasks: TaskSet) -> None:

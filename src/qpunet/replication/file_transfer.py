@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import logging
 import random
 import secrets
 import shutil
@@ -17,6 +18,7 @@ from qpunet.durable_files import create_private_directory
 from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.blobs import BlobStore
 from qpunet.ledger.database import Database, list_database_files
+from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import TaskSet
@@ -29,6 +31,7 @@ from qpunet.replication.protocol.messages import ChunkRequest, FetchRequest
 
 SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
+_CORRUPT_SNAPSHOT_DELAY_S = 2.0
 _AVOIDANCE_PERIOD_S = 30.0
 TIMEOUT_PER_BLOB_S = 0.05
 """What each blob adds to the timeout of an entry: two syncs on a slow disk."""
@@ -36,6 +39,8 @@ TIMEOUT_PER_BLOB_S = 0.05
 _CONCURRENT_FETCH_COUNT = 8
 _CONCURRENT_OFFER_COUNT = 64
 """A distribution makes a call to every host, so a large cluster runs only two at once on each."""
+
+_logger = logging.getLogger(__name__)
 
 
 async def _download(
@@ -152,7 +157,12 @@ class FileTransfer:
         """Download a snapshot of `source` as `name`, and return the records after its state."""
         create_private_directory(self._snapshot_directory)
         await download_snapshot(self._rpc, source, self.get_snapshot_path(name))
-        return await asyncio.to_thread(_read_unapplied_records, self.get_snapshot_path(name))
+        try:
+            return await asyncio.to_thread(_read_unapplied_records, self.get_snapshot_path(name))
+        except CorruptReplicaError as error:
+            _logger.error("the snapshot of host %s is unusable: %s", source.name, error)
+            await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
+            raise
 
     async def _fetch_blob(
         self, digest: str, first_source: Member | None, checksum: int | None

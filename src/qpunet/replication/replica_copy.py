@@ -34,7 +34,7 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
 async def save_replica(replica: Replica, blobs: BlobStore, target: Path) -> None:
     """Copy this process's `replica` and the available `blobs` to the new directory `target`."""
     with create_directory_atomically(target) as directory:
-        await replica.write_snapshot(directory / DATABASE_NAME)
+        await replica.copy_database(directory / DATABASE_NAME)
         sync_path(directory / DATABASE_NAME)
         copies = BlobStore(directory / BLOB_DIRECTORY_NAME)
         for digest in replica.referenced_blobs:
