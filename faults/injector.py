@@ -16,6 +16,8 @@ import psutil
 from faults.deployment import Deployment, Host, kill_processes, send_signal
 from faults.history import History
 from faults.workload import wait_until
+from qpunet.network.identity import load_identity
+from qpunet.replication.high_water_mark import get_mark_path
 
 _THROTTLE_PERIOD_S = 0.1
 _SLOWDOWN = 10
@@ -172,8 +174,14 @@ def roll_back_disk(host: Host) -> None:
     shutil.copytree(_get_saved_disk(host), host.disk)
 
 
+def erase_memory(host: Host) -> None:
+    """Remove what a stopped host keeps in its machine's memory, as a reboot does."""
+    get_mark_path(load_identity(host.machine.directory, host.name)).unlink(missing_ok=True)
+
+
 def roll_back_machine(host: Host) -> None:
     """Roll back every file of a stopped host, as a snapshot of its virtual machine does."""
+    erase_memory(host)
     roll_back_disk(host)
     shutil.rmtree(host.identity_directory)
     shutil.copytree(_get_saved_identity(host), host.identity_directory)

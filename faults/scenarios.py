@@ -17,7 +17,7 @@ from faults.deployment import Deployment, Host
 from faults.etcd_outages import install_etcd_wrapper
 from faults.expected_results import CONFIGURATION_NAMES, build_submission
 from faults.forced_requests import send_forced_requests
-from faults.injector import DISK_DAMAGES, roll_back_disk, roll_back_machine, wipe_disk
+from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
 from faults.relay_scenario import disturb_relay_groups
 from faults.run_outages import share_output_directory
@@ -164,7 +164,7 @@ def _recover_cluster(run: Run, survivors: Sequence[Host]) -> None:
 def lose_etcd_quorum(run: Run) -> None:
     """A minority with the leader and etcd's quorum is lost three times.
 
-    It is wiped while the others run. It is paused while the others restart, and returns with its
+    It is wiped while the others run. It is paused while the others reboot, and returns with its
     old leader and etcd after `cluster recover`. It is wiped while the whole cluster is down.
     """
     run.workload.wait_for_new_sweep()
@@ -174,11 +174,15 @@ def lose_etcd_quorum(run: Run) -> None:
     with create_fault(run, "pause", "host", hosts := _choose_etcd_quorum(run)):
         survivors = [host for host in run.deployment.hosts if host not in hosts]
         with run.injector.crash_hosts(survivors, "crash majority"):
+            for host in survivors:
+                erase_memory(host)
             time.sleep(1)
         _recover_cluster(run, survivors)
     run.wait_for_recovery()
     hosts = _choose_etcd_quorum(run)
     with run.injector.crash_cluster():
+        for host in run.deployment.hosts:
+            erase_memory(host)
         for host in hosts:
             wipe_disk(host)
     run.deployment.start_machines(may_fail=True)

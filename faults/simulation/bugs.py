@@ -41,7 +41,13 @@ BUGS = {
         HostState.start_incarnation, "is_admitted = False", "is_admitted = True"
     ),
     "admission-below-head": Bug(Leader._confirm_admission, "head.position", "state.position"),
-    "bare-majority-cold-start": Bug(Poll.find_failure_reason, "majority_size + 1", "majority_size"),
+    "bare-majority-cold-start": Bug(Poll.find_failure_reason, "not is_forced", "False"),
+    "cold-start-without-late-host": Bug(
+        Poll.find_failure_reason, "intact_count + lost_count - majority_size + 1", "0"
+    ),
+    "old-disk-passes-as-current": Bug(
+        HostState.check_disk, "self.replica.head.position >= previous.head_position", "True"
+    ),
     "one-round-of-promises": Bug(
         EpochCoordinator.collect_promises, "await self._request_promises(LEADER_TIMEOUT_S)", "first"
     ),
@@ -84,6 +90,7 @@ BUGS = {
 
 _RARE_BUG_NAMES = {
     "admission-below-head",
+    "cold-start-without-late-host",
     "commit-of-earlier-epoch",
     "intact-during-poll",
     "old-disk-completes-quorum",

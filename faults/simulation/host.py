@@ -63,7 +63,9 @@ class SimulatedHost(Process):
         self._clock_origin = generator.uniform(100, 10000)
         self._clock_rate = generator.uniform(0.8, 1.2)
         index = machine.membership_index
-        settings = HostSettings(machine.member, index, 0, cluster.log_retention_s)
+        settings = HostSettings(
+            machine.member, index, 0, cluster.log_retention_s, None, machine.progress
+        )
         self._state_machine = StateMachine(
             settings, self.replica, self.disk.blobs, generator, self._read_clock()
         )
@@ -114,6 +116,8 @@ class SimulatedHost(Process):
     def send_event(self, event: events.Event) -> None:
         """Give the state machine `event`, and start its instructions."""
         output = self._state_machine.handle_events((event,), self._read_clock())
+        if self.is_listening and not self.replica.is_damaged:
+            self._machine.progress = self.state.progress
         if self.world.trace:
             self.world.write_trace(self.name, event, "->", output)
         if self._machine.has_lost_data and self.state.is_admitted:

@@ -74,6 +74,7 @@ class Injector:
 
     def _cut_power(self, name: str) -> None:
         self._kill_host(name, has_power=False)
+        self._machines[name].progress = None
 
     def _cut_all_power(self, _: str) -> None:
         for name in self._machines:
@@ -103,9 +104,7 @@ class Injector:
         self._replace_disk(name, Disk())
 
     def _roll_back_disk(self, name: str) -> None:
-        """A cold start tolerates one rolled-back disk, so there is never a second one."""
-        images = self._machines[name].disk_images
-        if images and not any(m.is_rolled_back for n, m in self._machines.items() if n != name):
+        if images := self._machines[name].disk_images:
             self._replace_disk(name, self._generator.choice(images).create_copy())
 
     def _fill_disk(self, name: str) -> None:

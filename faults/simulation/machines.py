@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from faults.simulation.disk import Disk
 from qpunet.network.members import Member
+from qpunet.replication.protocol.host_state import DiskProgress
 
 
 @dataclass
@@ -15,6 +16,7 @@ class Machine:
         has_lost_data: the disk was wiped or rolled back, and the host is not yet admitted again.
         disk_images: earlier copies of `disk`, for rollbacks.
         membership_index: with `known_members`, the file beside the identity that a wipe spares.
+        progress: the high-water mark, which a power loss erases.
     """
 
     member: Member
@@ -25,3 +27,4 @@ class Machine:
     disk_images: list[Disk] = field(default_factory=list)
     membership_index: int = 0
     known_members: dict[str, Member] = field(default_factory=dict)
+    progress: DiskProgress | None = None

@@ -9,6 +9,8 @@ import pytest
 
 from qpunet import Client, QpunetError
 from qpunet.client.connection import ClusterUnavailableError
+from qpunet.network.identity import list_identities
+from qpunet.replication.high_water_mark import get_mark_path
 from tests.support.cluster import RunningCluster, wait_until
 from tests.support.commands import run_qpunet
 
@@ -45,6 +47,8 @@ def test_clients_are_told_when_only_leave_or_recover_helps(tmp_path, caplog):
             return "host.json" in reason and "`qpunet cluster leave --host host-2`" in reason
 
         wait_until(is_explained)
+        for identity in list_identities(tmp_path):
+            get_mark_path(identity).unlink()  # As a reboot does.
         for agent in agents[:2]:
             agent.kill()
         wait_until(lambda: "recover" in (cluster.client.get_cluster_status()["reason"] or ""))

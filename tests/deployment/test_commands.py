@@ -10,6 +10,8 @@ import pytest
 from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
 from qpunet.deployment.client_file import read_client_file
+from qpunet.network.identity import list_identities
+from qpunet.replication.high_water_mark import get_mark_path
 from tests.support.cluster import (
     SMALL_SIZE,
     RunningCluster,
@@ -75,6 +77,8 @@ def test_host_drains_and_leaves_and_a_wiped_cluster_recovers(tmp_path):
 
         cluster.stop()
         shutil.rmtree(tmp_path / "host-0")
+        for identity in list_identities(tmp_path):
+            get_mark_path(identity).unlink()  # As a reboot does.
         start = run_command("cluster", "up", "--data-dir", tmp_path, "--cores", 2)
         assert (start.returncode, "qpunet cluster recover" in start.stderr) == (1, True)
         for _ in range(2):

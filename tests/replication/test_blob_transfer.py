@@ -1,10 +1,16 @@
 """Blobs between hosts: their retention, and sources that are damaged or paused."""
 
 import asyncio
+from types import SimpleNamespace
 
+from qpunet.ledger.blobs import BlobStore
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationSpec
-from qpunet.network.compression import compute_digest
+from qpunet.network.compression import compress_blob, compute_digest
+from qpunet.network.concurrency import TaskSet
+from qpunet.network.members import Member
+from qpunet.network.transfer import Chunk
+from qpunet.replication.file_transfer import FileTransfer
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_sweep
@@ -49,3 +55,20 @@ async def test_host_with_a_corrupt_replica_keeps_its_blobs(tmp_path):
         await cluster.wait_for_status(0, lambda status: "replica is empty" in status.reason)
         await asyncio.sleep(3)  # Garbage is collected every second.
         assert get_blob_path(cluster, 0, b"H 0").exists()
+
+
+@run_async
+async def test_fetch_does_not_wait_for_the_timeout_of_a_paused_source(tmp_path):
+    members = {name: Member(name, f"{name}.invalid", 1) for name in ("paused", "empty", "holder")}
+
+    async def call_peer(peer, *_):
+        if peer.name == "paused":
+            await asyncio.Event().wait()
+        return Chunk(compress_blob(b"model") if peer.name == "holder" else None, is_last=True)
+
+    rpc = SimpleNamespace(call=call_peer, register=lambda *_: None)
+    blobs, digest = BlobStore(tmp_path), compute_digest(b"model")
+    replica = SimpleNamespace(directory=tmp_path, members=members)
+    fetch = FileTransfer(rpc, replica, blobs, TaskSet()).fetch_blobs([digest], members["paused"])
+    await asyncio.wait_for(fetch, 60)
+    assert await blobs.get(digest) == b"model"

@@ -6,12 +6,13 @@ import signal
 
 import pytest
 
+from qpunet.deployment.backup import restore_backup
 from qpunet.errors import UnavailableError
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.compression import compute_digest
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
-from tests.support.ledger_entries import create_batch
+from tests.support.ledger_entries import create_batch, create_sweep
 
 
 async def assert_unavailable(cluster, index, key):
@@ -99,9 +100,12 @@ async def test_etcd_members_are_replaced_with_or_without_their_quorum(tmp_path):
         assert await cluster.count_batches(1) == 3
 
 
+@pytest.mark.parametrize("has_rebooted", [False, True])
 @pytest.mark.parametrize("damage", ["wipe", "roll_back"])
 @run_async
-async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(tmp_path, damage):
+async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(
+    tmp_path, damage, has_rebooted
+):
     async with LedgerCluster(tmp_path, 3) as cluster:
         key = await cluster.start_configuration()
         holder = await cluster.find_leader()
@@ -112,6 +116,8 @@ async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(tmp_path
         await cluster.append(holder, create_batch(key, 1))
         cluster.kill(holder, damaged)
         getattr(cluster, damage)(damaged)
+        if has_rebooted:
+            cluster.reboot(0, 1, 2)
         cluster.start(lagging, damaged)
         await cluster.wait_for_status(lagging, lambda status: "are required" in status.reason)
         await assert_unavailable(cluster, lagging, key)
@@ -119,7 +125,7 @@ async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(tmp_path
             with pytest.raises(UnavailableError, match="cannot recover: 1 of 3"):
                 await cluster.call(lagging, messages.RECOVER)
         cluster.start(holder)
-        if damage == "wipe":
+        if damage == "wipe" and has_rebooted:
             await cluster.wait_for_status(lagging, lambda status: "recover" in status.reason)
             await cluster.call(lagging, messages.RECOVER)
         await cluster.wait_until_ready()
@@ -127,20 +133,75 @@ async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(tmp_path
 
 
 @run_async
-async def test_cold_start_of_five_hosts_needs_four_or_the_operator(tmp_path):
+async def test_bare_majority_resumes_after_a_crash_but_needs_the_operator_after_a_reboot(tmp_path):
     async with LedgerCluster(tmp_path, 5) as cluster:
         key = await cluster.start_configuration()
         await cluster.append(0, create_batch(key, 1))
         cluster.kill(*range(5))
-        cluster.start(1, 2, 3, 4)
+        cluster.start(2, 3, 4)
         await cluster.wait_until_ready()
-        await cluster.append(1, create_batch(key, 2))
-        cluster.kill(1, 2, 3, 4)
+        await cluster.append(2, create_batch(key, 2))
+        cluster.kill(2, 3, 4)
+        cluster.reboot(*range(5))
         cluster.start(0, 3, 4)
         await cluster.wait_for_status(0, lambda status: "cluster recover" in status.reason)
         await assert_unavailable(cluster, 0, key)
         await cluster.call(0, messages.RECOVER)
         assert await cluster.count_batches(0) == 2
+
+
+async def leave_a_sweep_on_one_disk(cluster):
+    """Stop all five hosts. Only host 2 has the sweep `late`: 0 and 1 are rolled back."""
+    key = await cluster.start_configuration()
+    for index in range(5):
+        await cluster.read(index)
+    cluster.kill(3, 4)
+    cluster.save_disk(0)
+    cluster.save_disk(1)
+    await cluster.append(2, create_sweep("late", circuit=b"X 0"), [b"X 0"])
+    cluster.kill(0, 1, 2)
+    cluster.roll_back(0)
+    cluster.roll_back(1)
+    return key
+
+
+async def wait_for_advice_or_service(cluster):
+    advice = "4 of 5 hosts are reachable with an intact ledger, and 5 are required"
+    return await cluster.wait_for_status(0, lambda s: s.is_ready or advice in s.reason)
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+@run_async
+async def test_cold_start_waits_for_the_only_disk_with_an_acknowledged_sweep(
+    tmp_path, has_rebooted
+):
+    async with LedgerCluster(tmp_path, 5) as cluster:
+        key = await leave_a_sweep_on_one_disk(cluster)
+        if has_rebooted:
+            cluster.reboot(*range(5))
+        cluster.start(0, 1, 3, 4)
+        assert not (await wait_for_advice_or_service(cluster)).is_ready
+        await assert_unavailable(cluster, 0, key)
+        cluster.start(2)
+        for index in range(5):
+            assert "late" in (await cluster.read(index)).committed_shots
+    assert not list(tmp_path.glob("*.fork-*"))
+
+
+@run_async
+async def test_sweep_that_a_wrong_recovery_drops_is_saved_as_a_backup(tmp_path):
+    async with LedgerCluster(tmp_path / "real", 5) as cluster:
+        await leave_a_sweep_on_one_disk(cluster)
+        cluster.start(0, 1, 3, 4)
+        await wait_for_advice_or_service(cluster)
+        await cluster.call(0, messages.RECOVER)
+        cluster.start(2)
+        await cluster.wait_until_ready(2)
+        assert "late" not in (await cluster.read(2)).committed_shots
+    [backup] = cluster.directory.glob("host-2.fork-*")
+    await restore_backup(backup, tmp_path / "restored")
+    async with LedgerCluster(tmp_path / "restored", 1) as restored:
+        assert "late" in (await restored.read(0)).committed_shots
 
 
 @run_async

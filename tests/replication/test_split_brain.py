@@ -31,6 +31,7 @@ async def save_initial_member_and_grow(cluster):
 async def start_split_brain(cluster, key, restart_count=0):
     """Start the stopped host 0 from its saved machine, and commit batches in its split brain."""
     cluster.roll_back_machine(0)
+    cluster.reboot(0)
     cluster.start(0)
     for _ in range(restart_count):
         await cluster.wait_until_ready(0)
@@ -131,3 +132,30 @@ async def test_split_brain_from_after_a_shrink_to_one_voter_does_not_prevail(tmp
         cluster.start(2, 3)
         await cluster.wait_for_status(0, lambda s: s.is_ready and s.position > position)
         assert [await cluster.count_batches(index) for index in (0, 2, 3)] == [1, 1, 1]
+
+
+async def assert_refuses_after_rollback(tmp_path, has_rebooted):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        await save_initial_member_and_grow(cluster)
+        await cluster.read(0)
+        cluster.kill(0, 1, 2)
+        cluster.roll_back_machine(0)
+        if has_rebooted:
+            cluster.reboot(0)
+        cluster.start(0)
+        status = await cluster.wait_for_status(0, lambda s: s.is_ready or "rolled back" in s.reason)
+        assert not status.is_ready
+        cluster.start(1, 2)
+        await cluster.wait_until_ready()
+        assert await cluster.count_batches(0) == 1
+
+
+@run_async
+async def test_data_directory_from_a_sole_voter_does_not_serve_alone(tmp_path):
+    await assert_refuses_after_rollback(tmp_path, has_rebooted=False)
+
+
+@pytest.mark.xfail(reason="it equals a cluster of one host after a reboot", strict=True)
+@run_async
+async def test_rebooted_machine_from_a_sole_voter_does_not_serve_alone(tmp_path):
+    await assert_refuses_after_rollback(tmp_path, has_rebooted=True)

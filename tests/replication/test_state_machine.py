@@ -88,9 +88,11 @@ def test_slow_disk_answers_after_one_heartbeat_without_the_record(machine, repli
 
 def test_promise_is_synced_before_its_answer_and_granted_once(machine, replica):
     coordinator = replica.members["host-2"]
-    [store] = send_request(machine, messages.PROMISE, messages.PromiseRequest(2, coordinator, "a"))
+    output = send_request(machine, messages.PROMISE, messages.PromiseRequest(2, coordinator, "a"))
+    [store] = find_instructions(output, instructions.StorePromise)
+    assert not find_instructions(output, instructions.Respond)
     run_async(replica.promise_epoch)(store.epoch)
-    assert get_response(finish_operation(machine, store)).promised_epoch == 2
+    assert get_response(finish_operation(machine, store)).report.promised_epoch == 2
     output = send_request(machine, messages.PROMISE, messages.PromiseRequest(2, coordinator, "b"))
     assert isinstance(get_response(output), UnavailableError)
     [respond] = send_request(machine, messages.SYNC, create_sync_request(replica))
@@ -106,6 +108,16 @@ def test_blob_scan_during_a_write_keeps_its_absent_blobs_missing(machine, replic
     run_async(replica.store_records)(store.records, store.epoch)
     report = get_response(finish_operation(machine, store))
     assert (report.head, report.has_blobs) == (request.records[0].id, False)
+
+
+def test_blob_of_a_lost_leader_does_not_delay_the_next_term(machine, replica):
+    lost = create_sync_request(replica, [create_sweep("a", circuit=b"X 0")])
+    assert find_instructions(send_request(machine, messages.SYNC, lost), instructions.FetchBlobs)
+    record = Record.create_first_of_term(replica.head, 2, "successor")
+    request = replace(lost, term=record.term, leader=replica.members["host-2"], records=[record])
+    output = send_request(machine, messages.SYNC, request)
+    [store] = find_instructions(output, instructions.StoreRecords)
+    assert store.records == [record]
 
 
 def start_download(machine, replica):

@@ -19,6 +19,7 @@ from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.processes.linux import exit_with_parent
 from qpunet.replication.etcd.binary import find_etcd
+from qpunet.replication.high_water_mark import get_mark_path
 from tests.support import ledger_host_main as methods
 from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
 
@@ -111,6 +112,11 @@ class LedgerCluster:
         self.send_signal(signal.SIGKILL, *indices)
         for index in indices:
             self.processes.pop(index).wait()
+
+    def reboot(self, *indices):
+        """Make stopped hosts forget what their machines keep in memory."""
+        for index in indices:
+            get_mark_path(self.identities[index]).unlink(missing_ok=True)
 
     def wipe(self, *indices):
         for index in indices:

@@ -13,7 +13,7 @@ from typing import Any
 
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
-from qpunet.ledger.model import ConfigurationKey
+from qpunet.ledger.model import ConfigurationKey, Position
 from qpunet.ledger.replica import Replica
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.network.identity import HostIdentity, read_known_membership
@@ -25,12 +25,13 @@ from qpunet.replication.etcd.log import EtcdLog
 from qpunet.replication.etcd.maintenance import EtcdMaintenance
 from qpunet.replication.etcd.member import EtcdMember
 from qpunet.replication.file_transfer import FileTransfer
+from qpunet.replication.high_water_mark import HighWaterMark
 from qpunet.replication.leader_calls import LeaderCalls
 from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.etcd_layout import get_client_url
 from qpunet.replication.protocol.host_state import HostSettings
 from qpunet.replication.protocol.machine import PEER_METHODS, StateMachine
-from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S
+from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S, LEADER_TIMEOUT_S
 from qpunet.replication.replica_copy import save_replica
 from qpunet.replication.storage import DiskMonitor, StorageSettings
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -49,6 +50,7 @@ class Driver:
     Attributes:
         changed: notified when the state, the leader or the admission changes.
         join_refusal: why the cluster refuses this host as a member.
+        unreachable_term: see `events.HostHealth`.
     """
 
     _etcd_log: EtcdLog
@@ -59,6 +61,7 @@ class Driver:
         self.changed = Notifier()
         self.subscribers: list[Subscriber] = []
         self.join_refusal: str | None = None
+        self.unreachable_term: Position | None = None
         self.rpc = RpcEndpoint(identity, fence=self)
         self.replica = Replica(identity.ledger_directory)
         self.replica.save_fork = partial(
@@ -71,12 +74,15 @@ class Driver:
         self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
+        self.mark = HighWaterMark(identity)
+        self.mark.record_membership(read_known_membership(identity).index)
         host_settings = HostSettings(
             identity.member,
-            read_known_membership(identity).index,
+            self.mark.membership_index,
             settings.min_free_bytes,
             settings.log_retention_s,
             ENGINE_VERSION,
+            self.mark.progress,
         )
         self.machine = StateMachine(
             host_settings, self.replica, self.blobs, random.SystemRandom(), time.monotonic()
@@ -87,7 +93,7 @@ class Driver:
         self._request_ids = itertools.count()
         self._responses: dict[int, asyncio.Future[Any]] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._is_closed = False
+        self._is_started = self._is_closed = False
         for method in PEER_METHODS:
             self.rpc.register(method, partial(self.send_request, method))
 
@@ -95,6 +101,7 @@ class Driver:
         """Load the replica, accept connections and take part in elections."""
         await self.send_request(events.OPEN, None)
         await self.rpc.listen()
+        self._is_started = True
         self.send_event(events.Started())
 
     async def close(self) -> None:
@@ -112,6 +119,7 @@ class Driver:
         with suppress(UnavailableError):
             await self.replica.write_checkpoint(self.machine.host.trim_index)
         await self.replica.close()
+        self.mark.close()
 
     @property
     def leader(self) -> Member | None:
@@ -164,10 +172,15 @@ class Driver:
             self.disk.is_writable,
             self.rpc.is_refused,
             self.join_refusal,
+            self.disk.state,
+            self.unreachable_term,
         )
         if health != self.machine.host.health:
             new_events.insert(0, events.HealthChanged(health))
-        for instruction in self.machine.handle_events(new_events, time.monotonic()):
+        output = self.machine.handle_events(new_events, time.monotonic())
+        if self._is_started and not self.replica.is_damaged:
+            self.mark.record_progress(self.machine.host.progress)
+        for instruction in output:
             try:
                 self._start_instruction(instruction)
             except Exception:  # The following instructions include the timer.
@@ -235,7 +248,8 @@ class Driver:
             case instructions.Call(peer, method, request, timeout_s):
                 return await self.rpc.call(peer, method, request, timeout_s)
             case instructions.StoreRecords(records, epoch):
-                await self.replica.store_records(records, epoch)
+                with self.disk.track_write():
+                    await self.replica.store_records(records, epoch)
             case instructions.FetchBlobs(digests, first_source):
                 await self.transfer.fetch_blobs(digests, first_source)
             case instructions.RetainBlobs(digests):
@@ -245,7 +259,8 @@ class Driver:
                 await self.replica.open()
                 self.blobs.forget_deleted_files()
             case instructions.StorePromise(epoch):
-                await self.replica.promise_epoch(epoch)
+                with self.disk.track_write():
+                    await self.replica.promise_epoch(epoch)
             case instructions.MarkIntact():
                 await self.replica.mark_intact()
             case instructions.DownloadSnapshot(source, name):
@@ -259,7 +274,8 @@ class Driver:
                     "acknowledged since then is not in the cluster's ledger"
                 )
             case instructions.ProbeDisk():
-                await self.disk.probe()
+                probe = self.tasks.start_once("probe disk", self.disk.probe)
+                await asyncio.wait([probe], timeout=LEADER_TIMEOUT_S)
             case instructions.StartEtcd(request):
                 await self.etcd.start(request)
             case _:

@@ -74,6 +74,7 @@ class Enrollment:
             state = self._replica.state
             membership = KnownMembership(state.position.index, frozenset(state.members))
             voter_names = get_voter_names(state.members)
+            self._driver.mark.record_membership(membership.index)
             try:
                 await asyncio.to_thread(write_known_membership, self._identity, membership)
                 self._membership, recorded_voters = membership, voter_names

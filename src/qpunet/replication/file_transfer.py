@@ -7,8 +7,9 @@ import random
 import secrets
 import shutil
 import time
-from collections.abc import Collection, Mapping
-from contextlib import closing, suppress
+from collections import deque
+from collections.abc import AsyncGenerator, Collection, Mapping
+from contextlib import aclosing, closing, suppress
 from functools import cache, partial
 from pathlib import Path
 from types import MappingProxyType
@@ -33,6 +34,12 @@ SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _CORRUPT_SNAPSHOT_DELAY_S = 2.0
 _AVOIDANCE_PERIOD_S = 30.0
+_HEDGE_DELAY_S = 0.5
+"""Time without a chunk after which the next source is asked too, since this one may be paused."""
+
+_MAX_HEDGE_COUNT = 4
+"""For one blob. In a large, overloaded cluster every host would otherwise ask every other."""
+
 TIMEOUT_PER_BLOB_S = 0.05
 """What each blob adds to the timeout of an entry: two syncs on a slow disk."""
 
@@ -164,6 +171,43 @@ class FileTransfer:
             await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
             raise
 
+    def _avoid_source(self, source: Member) -> None:
+        self._avoidance_deadlines[source.name] = time.monotonic() + _AVOIDANCE_PERIOD_S
+
+    async def _download_copies(
+        self, digest: str, sources: list[Member]
+    ) -> AsyncGenerator[bytes | None, None]:
+        """Yield the file of each source that answers, or None if that source lacks the blob."""
+        now, deadlines = time.monotonic(), self._avoidance_deadlines
+        queue = deque(sorted(sources, key=lambda host: deadlines.get(host.name, 0) > now))
+        downloads: dict[asyncio.Task[bool], tuple[Member, io.BytesIO]] = {}
+        is_progressing, hedge_count = False, 0
+        try:
+            while queue or downloads:
+                may_hedge = not is_progressing and hedge_count < _MAX_HEDGE_COUNT
+                if queue and (may_hedge or not downloads):
+                    hedge_count += bool(downloads)
+                    source, buffer = queue.popleft(), io.BytesIO()
+                    download = _download(self._rpc, source, "blob", digest, buffer)
+                    downloads[self._tasks.start(download)] = source, buffer
+                sizes = {task: buffer.tell() for task, (_, buffer) in downloads.items()}
+                await asyncio.wait(
+                    downloads, timeout=_HEDGE_DELAY_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in [task for task in downloads if task.done()]:
+                    source, buffer = downloads.pop(task)
+                    try:
+                        is_found = task.result()
+                    except UnavailableError:
+                        self._avoid_source(source)
+                    else:
+                        yield buffer.getvalue() if is_found else None
+                is_progressing = any(b.tell() > sizes[t] for t, (_, b) in downloads.items())
+        finally:
+            for task, (source, _) in downloads.items():
+                task.cancel()
+                self._avoid_source(source)
+
     async def _fetch_blob(
         self, digest: str, first_source: Member | None, checksum: int | None
     ) -> None:
@@ -173,17 +217,19 @@ class FileTransfer:
             member for member in random.sample(members, len(members)) if member not in sources
         ]
         answer_count = 0
-        async with self._fetch_semaphore:
-            now, deadlines = time.monotonic(), self._avoidance_deadlines
-            for source in sorted(sources, key=lambda host: deadlines.get(host.name, 0) > now):
+        async with (
+            self._fetch_semaphore,
+            aclosing(self._download_copies(digest, sources)) as copies,
+        ):
+            async for compressed in copies:
                 try:
-                    if await download_blob(self._rpc, source, digest, self._blobs, checksum):
+                    if compressed and await self._blobs.put_compressed(
+                        digest, compressed, checksum
+                    ):
                         return
-                    answer_count += 1
-                except UnavailableError:
-                    deadlines[source.name] = time.monotonic() + _AVOIDANCE_PERIOD_S
                 except OSError as error:
                     raise StorageFullError(f"cannot store blob {digest}: {error}") from error
+                answer_count += 1
         if answer_count == len(sources):
             raise BlobLostError(f"no host has blob {digest}")
         raise UnavailableError(f"no reachable host has blob {digest}")

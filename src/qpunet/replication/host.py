@@ -2,9 +2,11 @@
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -30,6 +32,7 @@ from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
 from qpunet.replication.join_file import JoinFileUpdater
 from qpunet.replication.protocol import events, messages, peer_confirmation
+from qpunet.replication.protocol.host_state import STALLED_DISK
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
@@ -45,6 +48,10 @@ MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
+_SLOW_CALL_S = 2.0
+_UNREACHABLE_LEADER_S = 4.0
+"""How long every call to a leader that still sends heartbeats may fail before that is reported."""
+
 _PEER_CONFIRMATION_DELAY_S = 0.03
 """A working leader has usually confirmed a read by then."""
 
@@ -98,6 +105,7 @@ class LedgerHost:
             lambda: self._revocations.register_certificate(self.append),
             StorageMaintenance(driver, self._settings).run_periodically,
             driver.blobs.scrub,
+            driver.disk.probe_periodically,
             self._enrollment.join_cluster,
             self._enrollment.record_seeds,
             self._enrollment.record_membership,
@@ -136,6 +144,11 @@ class LedgerHost:
         return self._driver.etcd.pid
 
     @property
+    def is_disk_hung(self) -> bool:
+        """Whether this host's disk has stopped completing writes, so that it can commit nothing."""
+        return self._driver.disk.is_hung
+
+    @property
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
         return self._driver.rpc.sent_bytes
@@ -144,7 +157,9 @@ class LedgerHost:
         """Return this host's view, without asking any other host."""
         driver = self._driver
         reason = None
-        if self._host_state.epoch_failure:
+        if self.is_disk_hung:
+            reason = STALLED_DISK
+        elif self._host_state.epoch_failure:
             reason = f"no epoch can start: {self._host_state.epoch_failure}"
             if driver.leader is None and self._election.failure_reason not in reason:
                 reason += f"; {self._election.failure_reason}"
@@ -152,6 +167,8 @@ class LedgerHost:
             reason = self._election.failure_reason
         elif self._host_state.promised_epoch > self.term.epoch:
             reason = f"epoch {self._host_state.promised_epoch} is starting"
+        elif driver.unreachable_term == self.term:
+            reason = f"the host hears from leader {self.leader_name}, but cannot call it"
         elif self._host_state.admission != "admitted" or self.state.position < self.term:
             reason = f"the host is catching up with leader {self.leader_name}"
         elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
@@ -215,9 +232,12 @@ class LedgerHost:
                 f"host {self.name} has no leader: {self._election.failure_reason}"
             )
         call = asyncio.ensure_future(driver.leader_calls.call(leader, method, request, timeout))
+        slow_time = time.monotonic() + _SLOW_CALL_S
         try:
             while not call.done() and driver.leader == leader:
                 await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
+                if time.monotonic() > slow_time or (call.done() and call.exception()):
+                    driver.tasks.start_once("check leader", self._check_leader)
             if not call.done():
                 raise UnavailableError(f"host {self.name} lost leader {leader.name}")
             return call.result()
@@ -227,6 +247,32 @@ class LedgerHost:
         finally:
             if not call.cancel() and not call.cancelled():
                 call.exception()  # Marks it as retrieved if this task was cancelled.
+
+    async def _check_leader(self) -> None:
+        """Keep `unreachable_term` current until the leader answers a call or is replaced."""
+        driver, term = self._driver, self.term
+        deadline = time.monotonic() + _UNREACHABLE_LEADER_S
+        while (leader := driver.leader) and self.term == term:
+            with suppress(UnavailableError):
+                await driver.rpc.call(leader, messages.REPORT, None, _SLOW_CALL_S)
+                break
+            if time.monotonic() > deadline:
+                driver.unreachable_term = term
+            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+        driver.unreachable_term = None
+        await asyncio.sleep(_SLOW_CALL_S)  # Limits the load on a leader that is only busy.
+
+    async def _wait_for_disk(self, operation: Coroutine[Any, Any, Response]) -> Response:
+        """Return the result of `operation`, or raise once the disk hangs. It then still runs."""
+        if self.is_disk_hung:
+            operation.close()
+        else:
+            task = self._driver.tasks.start(operation)
+            while not (task.done() or self.is_disk_hung):
+                await asyncio.wait([task], timeout=messages.HEARTBEAT_INTERVAL_S)
+            if task.done():
+                return task.result()
+        raise UnavailableError(f"host {self.name} cannot store a blob: {STALLED_DISK}")
 
     async def _probe_leader(self) -> None:
         """Notice at once if the leader has ended. Its port may close just after its connections."""
@@ -312,7 +358,7 @@ class LedgerHost:
             )
         try:
             for data in blobs:
-                await driver.blobs.put(data)
+                await self._wait_for_disk(driver.blobs.put(data))
         except OSError as error:
             # Only the leader knows whether another host could accept the entry.
             await self.call_leader(messages.REQUIRE_SPACE, None)
@@ -353,7 +399,9 @@ class LedgerHost:
         """Verify and store a blob on this host, for a later `append` of an entry that names it."""
         blobs = self._driver.blobs
         try:
-            is_stored = blobs.retain(digest) or await blobs.put_compressed(digest, compressed)
+            is_stored = blobs.retain(digest) or await self._wait_for_disk(
+                blobs.put_compressed(digest, compressed)
+            )
         except OSError as error:
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
         if not is_stored:

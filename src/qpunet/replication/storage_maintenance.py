@@ -1,4 +1,4 @@
-"""A host's periodic work on its own files: checkpoints, probes and garbage collection."""
+"""A host's periodic work on its own files: checkpoints, repairs and garbage collection."""
 
 import asyncio
 import logging
@@ -45,7 +45,6 @@ class StorageMaintenance:
         if await replica.needs_reopening():
             _logger.error("the replica is damaged, and is being reloaded")
             await driver.send_request(events.OPEN, None)
-        await driver.disk.probe()
         driver.blobs.forget_deleted_files()
         driver.send_event(events.BlobsScanned())
         driver.transfer.delete_abandoned_snapshots()

@@ -37,6 +37,8 @@ _MAX_CANDIDATE_LAG = 32
 _ETCD_STARTUP_TIMEOUT_S = 10.0
 _CANDIDATE_SPACING_S = 0.75
 _RECOVERY_WINDOW_S = 30.0
+_ABSTENTION_S = 15.0
+"""After a term in which the others could not call this host, which would win again at once."""
 
 _logger = logging.getLogger(__name__)
 
@@ -61,7 +63,7 @@ class Election:
         self._name = host.member.name
         self._failed_etcd_epoch: int | None = None
         self._epoch_failure: str | None = None
-        self._forced_deadline = 0.0
+        self._forced_deadline = self._abstention_deadline = 0.0
         self._poll_time = self._runner.now
         self._leaderless_time: float | None = None
 
@@ -152,6 +154,9 @@ class Election:
             raise UnavailableError("this host is not a voting member of the cluster")
         if not self._host.health.is_writable:
             raise UnavailableError("the disk is full or cannot be written")
+        self._host.require_usable_disk(poll.reports)
+        if self._runner.now < self._abstention_deadline:
+            raise UnavailableError("the other hosts cannot call this one")
         if failure_reason := poll.find_failure_reason(self._is_forced):
             raise UnavailableError(failure_reason)
         names = (
@@ -166,6 +171,7 @@ class Election:
         ranking = sorted(
             (report for report in poll.reports.values() if report.is_intact),
             key=lambda r: (
+                r.disk_state == "stalled",
                 not r.has_space,
                 r.admission != "admitted",
                 r.head.position.index < recent_index,
@@ -176,7 +182,7 @@ class Election:
         self._leaderless_time = self._leaderless_time or self._runner.now
         delay_s = rank * _CANDIDATE_SPACING_S
         if not poll.has_admitted_majority and poll.members.keys() - poll.reports.keys():
-            # With every host present, a cold start tolerates more than one old disk.
+            # A host that starts in time takes part in the new etcd, and may have later records.
             delay_s += _COLD_START_GRACE_S
         return self._runner.now - self._leaderless_time >= delay_s
 
@@ -273,3 +279,5 @@ class Election:
         finally:
             self.leader = self.membership = self._leaderless_time = None
         self._failed_etcd_epoch = record.term.epoch if leader.has_lost_etcd else None
+        if leader.is_unreachable:
+            self._abstention_deadline = self._runner.now + _ABSTENTION_S

@@ -4,7 +4,6 @@ import logging
 
 from qpunet.errors import UnavailableError
 from qpunet.network.members import Member
-from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.etcd_layout import (
     get_etcd_size,
@@ -22,6 +21,11 @@ from qpunet.replication.protocol.messages import (
 )
 from qpunet.replication.protocol.poll import Poll, create_poll
 
+_PROMISE_TIMEOUT_S = 2 * LEADER_TIMEOUT_S
+"""Of one call. It is below the time for which the other hosts wait for a silent coordinator."""
+
+_MAX_SYNC_TIME_S = 30.0
+
 _logger = logging.getLogger(__name__)
 
 
@@ -33,13 +37,31 @@ class EpochCoordinator:
         self.epoch = choose_next_epoch(poll.members, highest_epoch, host.generator)
         self._host = host
         self._runner = host.runner
+        self._members = poll.members
         self._peers = [report.member for report in poll.reports.values()]
         etcd_failures = (report.etcd.failure for report in poll.reports.values())
         failure = next(filter(None, etcd_failures), last_failure)
         self._request = PromiseRequest(self.epoch, host.member, host.create_token(), failure)
 
-    async def _request_promises(self, timeout: float) -> dict[str, ReplicaReport]:
+    async def _call_peers(self, timeout: float) -> dict[str, messages.PromiseResponse]:
         return await self._runner.call_all(self._peers, messages.PROMISE, self._request, timeout)
+
+    async def _request_promises(self, timeout: float) -> dict[str, ReplicaReport]:
+        responses = await self._call_peers(timeout)
+        return {name: response.report for name, response in responses.items() if response.report}
+
+    async def _wait_for_promises(self, is_forced: bool) -> dict[str, ReplicaReport]:
+        """Wait for slow disks only while the others are too few. Each call renews the promises."""
+        deadline = self._runner.now + _MAX_SYNC_TIME_S
+        while True:
+            responses = await self._call_peers(_PROMISE_TIMEOUT_S)
+            reports = {name: r.report for name, r in responses.items() if r.report}
+            is_sufficient = self._host.member.name in reports and not Poll(
+                reports, self._members
+            ).find_failure_reason(is_forced)
+            if is_sufficient or len(reports) == len(responses) or self._runner.now > deadline:
+                return reports
+            self._host.require_usable_disk(reports)
 
     async def collect_promises(self, is_forced: bool) -> Poll:
         """Return the hosts that refuse all earlier epochs, with their final positions.
@@ -47,7 +69,7 @@ class EpochCoordinator:
         The second round drops a host that restarted, and perhaps forgot, after the first one.
         """
         _logger.info("starting epoch %d", self.epoch)
-        first = await self._request_promises(TRANSFER_TIMEOUT_S)
+        first = await self._wait_for_promises(is_forced)
         self._peers = [report.member for report in first.values()]
         second = await self._request_promises(LEADER_TIMEOUT_S)
         reports = {n: r for n, r in second.items() if r.incarnation == first[n].incarnation}
@@ -59,10 +81,10 @@ class EpochCoordinator:
         return promises
 
     async def renew_promises(self) -> None:
-        """Keep the hosts from starting yet another epoch, until cancelled."""
+        """Keep the hosts from starting yet another epoch, until this host's own disk stalls."""
         while True:
             await self._runner.sleep(LEADER_TIMEOUT_S)
-            await self._request_promises(POLL_TIMEOUT_S)
+            self._host.require_usable_disk(await self._request_promises(POLL_TIMEOUT_S))
 
     async def bootstrap_etcd(self, promises: Poll) -> list[Member]:
         """Start the epoch's etcd, and return its hosts."""

@@ -33,7 +33,12 @@ def list_etcd_candidates(
     )
     addresses = [report.member.address for report in voters]
     ranks = [
-        (bool(r.etcd.failure), not r.has_space, addresses[:i].count(addresses[i]), i)
+        (
+            bool(r.etcd.failure) or r.disk_state == "stalled",
+            not r.has_space,
+            addresses[:i].count(addresses[i]),
+            i,
+        )
         for i, r in enumerate(voters)
     ]
     return [voters[index] for *_, index in sorted(ranks)]

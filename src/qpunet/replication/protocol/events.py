@@ -10,7 +10,7 @@ from qpunet.ledger.model import Position
 from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.replication.protocol.instructions import Operation
-from qpunet.replication.protocol.messages import AppendResponse, EtcdReport
+from qpunet.replication.protocol.messages import AppendResponse, DiskState, EtcdReport
 
 
 class HostHealth(msgspec.Struct, frozen=True):
@@ -19,6 +19,7 @@ class HostHealth(msgspec.Struct, frozen=True):
     Attributes:
         is_revoked: a peer has refused this host's certificate.
         join_refusal: why the cluster refuses this host as a member.
+        unreachable_term: the term whose leader has not answered this host's calls for seconds.
     """
 
     etcd: EtcdReport = EtcdReport(None, "")
@@ -26,6 +27,8 @@ class HostHealth(msgspec.Struct, frozen=True):
     is_writable: bool = True
     is_revoked: bool = False
     join_refusal: str | None = None
+    disk_state: DiskState = "responsive"
+    unreachable_term: Position | None = None
 
 
 class Started(msgspec.Struct):

@@ -6,7 +6,12 @@ from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.log_writer import LogWriter
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, ReplicaReport, SyncRequest
+from qpunet.replication.protocol.messages import (
+    HEARTBEAT_INTERVAL_S,
+    LEADER_TIMEOUT_S,
+    ReplicaReport,
+    SyncRequest,
+)
 
 _COORDINATOR_TIMEOUT_S = 4.0
 
@@ -36,7 +41,9 @@ class Follower:
             host.follow_leader(request.leader)
             host.set_relay(request.relay)
             # The answer does not wait long, so that a slow disk does not look like a lost host.
-            sync = host.procedures.start_once("sync", lambda: self._accept_sync(request))
+            # An earlier term's request may still wait for a blob of its lost leader.
+            key = f"sync {request.term}"
+            sync = host.procedures.start_once(key, lambda: self._accept_sync(request))
             await self._runner.wait_until(sync.finished, lambda: sync.is_done, HEARTBEAT_INTERVAL_S)
         return host.get_report()
 
@@ -60,18 +67,28 @@ class Follower:
         if request.admission and request.admission[0] == host.incarnation:
             await writer.admit_at(request.admission[1])
 
-    async def serve_promise(self, request: messages.PromiseRequest) -> ReplicaReport:
+    async def _store_promise(self, request: messages.PromiseRequest) -> None:
+        if request.epoch <= self._host.promised_epoch:
+            raise UnavailableError(f"epoch {request.epoch} is already taken")
+        await self._runner.execute(instructions.StorePromise(request.epoch))
+        self._host.promise = request
+
+    async def serve_promise(self, request: messages.PromiseRequest) -> messages.PromiseResponse:
         """Durably refuse all epochs below that of `request`. Only one attempt gets each epoch."""
-        host = self._host
+        host, runner = self._host, self._runner
         if request != host.promise:
-            if request.epoch <= host.promised_epoch:
-                raise UnavailableError(f"epoch {request.epoch} is already taken")
-            await self._runner.execute(instructions.StorePromise(request.epoch))
-            host.promise = request
+            store = host.procedures.start_once(
+                request.attempt, lambda: self._store_promise(request)
+            )
+            if not await runner.wait_until(store.finished, lambda: store.is_done, LEADER_TIMEOUT_S):
+                # Otherwise this host would start a rival epoch while all disks are slow.
+                host.follow_leader(request.coordinator, _COORDINATOR_TIMEOUT_S)
+                return messages.PromiseResponse(None)
+            await runner.wait_for_result(store)
         if request.epoch != host.promised_epoch:
             raise UnavailableError(f"epoch {request.epoch} is superseded")
         host.follow_leader(request.coordinator, _COORDINATOR_TIMEOUT_S)
-        return host.get_report()
+        return messages.PromiseResponse(host.get_report())
 
     async def serve_start_etcd(self, request: messages.StartEtcdRequest) -> None:
         """Start an empty etcd member of the promised epoch."""

@@ -1,6 +1,7 @@
 """The variables of one host that all its protocol roles share."""
 
 import random
+from collections.abc import Mapping
 from typing import Protocol
 
 import msgspec
@@ -17,8 +18,11 @@ from qpunet.replication.protocol.messages import (
     Admission,
     PromiseRequest,
     ReplicaReport,
+    is_majority,
 )
 from qpunet.replication.protocol.procedures import ProcedureGroup, ProcedureRunner
+
+STALLED_DISK = "the disk does not complete writes"
 
 
 class _StateView(Protocol):
@@ -61,12 +65,20 @@ class BlobView(Protocol):
     def __contains__(self, digest: str, /) -> bool: ...
 
 
+class DiskProgress(msgspec.Struct, frozen=True):
+    """The last record and the last promise that a host has synced."""
+
+    head_position: Position
+    promised_epoch: int
+
+
 class HostSettings(msgspec.Struct, frozen=True):
     """The constants of one run of a host. `StorageSettings` describes the storage limits.
 
     Attributes:
         membership_index: a ledger index that was durable before this host started.
         engine_version: goes into the first record of each term, and so precedes all scheduling.
+        previous_progress: the last `HostState.progress` of the previous run, if that is known.
     """
 
     member: Member
@@ -74,6 +86,7 @@ class HostSettings(msgspec.Struct, frozen=True):
     min_free_bytes: int
     log_retention_s: float
     engine_version: int | None = None
+    previous_progress: DiskProgress | None = None
 
 
 class HostState:
@@ -85,6 +98,7 @@ class HostState:
         open_snapshot_count: the snapshots in installation, whose blobs are not yet known.
         trim_index: the log below it may be deleted.
         promise: the last request that this incarnation granted.
+        has_current_disk: this incarnation began with all that the previous run had synced.
     """
 
     def __init__(
@@ -105,6 +119,7 @@ class HostState:
         self.health = HostHealth()
         self.open_snapshot_count = 0
         self._relay: Member | None = None
+        self._previous_progress = settings.previous_progress
         self.start_incarnation()
 
     def create_token(self) -> str:
@@ -117,12 +132,45 @@ class HostState:
         self.trim_index = 0
         self.admission_position: Position | None = None
         self.is_admitted = False
+        self.has_current_disk = False
         self.highest_term = Position()
         self.promise: PromiseRequest | None = None
         self.missing_blobs: set[str] = set()
         self.lost_blobs: set[str] = set()
         self._leader: Member | None = None
         self._leader_deadline = 0.0
+
+    def check_disk(self) -> None:
+        """Set `has_current_disk` for the first incarnation. Any later one follows a fault."""
+        previous, self._previous_progress = self._previous_progress, None
+        self.has_current_disk = (
+            previous is not None
+            and self.replica.is_intact
+            and self.replica.head.position >= previous.head_position
+            and self.replica.promised_epoch >= previous.promised_epoch
+        )
+
+    @property
+    def progress(self) -> DiskProgress | None:
+        """What the disk holds, or None if it may lack something that this host acknowledged."""
+        if not (self.is_admitted or self.has_current_disk):
+            return None
+        return DiskProgress(self.replica.head.position, self.replica.promised_epoch)
+
+    def require_usable_disk(self, reports: Mapping[str, ReplicaReport]) -> None:
+        """Raise if this host's disk has stalled, unless no majority's `reports` are any better."""
+        if self.health.disk_state == "stalled" and is_majority(
+            self.replica.members,
+            (
+                name
+                for name, report in reports.items()
+                if name != self.member.name
+                and report.disk_state == "responsive"
+                and report.is_writable
+                and (report.admission == "admitted" or report.has_current_disk)
+            ),
+        ):
+            raise UnavailableError(STALLED_DISK)
 
     @property
     def term(self) -> Position:
@@ -197,4 +245,7 @@ class HostState:
             leader_name=leader.name if (leader := self.leader) else None,
             etcd=self.health.etcd,
             membership_index=self.settings.membership_index,
+            has_current_disk=self.has_current_disk,
+            disk_state=self.health.disk_state,
+            can_call_leader=self.health.unreachable_term != self.term,
         )

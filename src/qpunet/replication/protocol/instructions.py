@@ -149,7 +149,7 @@ class RetainBlobs(Operation[None]):
 
 
 class ProbeDisk(Operation[None]):
-    """Try a write, so that the next `HealthChanged` is current."""
+    """Try a write, so that the next `HealthChanged` is current. It ends even if that stalls."""
 
 
 class StartEtcd(Operation[None]):

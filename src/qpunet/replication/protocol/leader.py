@@ -43,6 +43,7 @@ class Leader:
 
     Attributes:
         has_lost_etcd: the term ended because etcd stopped answering.
+        is_unreachable: the term ended because a majority could not call this host.
     """
 
     def __init__(
@@ -54,7 +55,7 @@ class Leader:
     ) -> None:
         self.term = term
         self.replicator = Replicator(term, self._get_admission)
-        self.has_lost_etcd = False
+        self.has_lost_etcd = self.is_unreachable = False
         self._host = term.host
         self._replica = term.host.replica
         self._runner = term.host.runner
@@ -73,7 +74,7 @@ class Leader:
             self._write_records,
             self._count_on_request,
             self._monitor_quorum,
-            self._monitor_disk,
+            self._monitor_health,
             self._maintain_etcd,
             *further_tasks,
         ):
@@ -112,8 +113,13 @@ class Leader:
         while not self.replicator.has_majority(lambda report: report.is_writable):
             await self._runner.sleep(HEARTBEAT_INTERVAL_S)
 
-    async def _monitor_disk(self) -> None:
+    async def _monitor_health(self) -> None:
+        """Resign after a fault that stops commits, but not the heartbeats."""
         while self._host.health.is_writable:
+            self._host.require_usable_disk(self.replicator.list_reports(LEADER_TIMEOUT_S))
+            if self.replicator.has_majority(lambda report: not report.can_call_leader):
+                self.is_unreachable = True
+                raise UnavailableError("a majority of the hosts cannot call the leader")
             await self._runner.sleep(HEARTBEAT_INTERVAL_S)
         raise StorageFullError("the leader's disk cannot be written")
 

@@ -33,6 +33,7 @@ class LogWriter:
         self._host.start_incarnation()
         await self._runner.execute(instructions.OpenReplica())
         self._host.start_incarnation()
+        self._host.check_disk()
         self.find_missing_blobs()
         await self._runner.execute(instructions.ProbeDisk())
         self._runner.emit(instructions.PublishState(is_reset=True))

@@ -27,6 +27,8 @@ Admission = Literal["none", "pending", "admitted"]
 """A host that starts may have an old or empty disk, so it counts towards no majority. It becomes
 `pending` once it is told a position that covers everything that it may have acknowledged before,
 and `admitted` once it has synced that position."""
+DiskState = Literal["responsive", "slow", "stalled"]
+"""A `stalled` disk has had a write open for seconds. A `slow` one has lately needed a second."""
 
 
 def list_voters(members: Mapping[str, Member]) -> list[Member]:
@@ -77,6 +79,8 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
         has_blobs: it holds every blob that its records refer to.
         leader_name: the leader, or coordinator of a new epoch, that it has heard from lately.
         membership_index: a ledger index that it knows to be durable, even if its replica is older.
+        has_current_disk: it restarted, but its high-water mark proves that its disk lost nothing.
+        can_call_leader: false once its calls to the leader of `term` have failed for seconds.
     """
 
     member: Member
@@ -92,6 +96,9 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     leader_name: str | None
     etcd: EtcdReport
     membership_index: int = 0
+    has_current_disk: bool = False
+    disk_state: DiskState = "responsive"
+    can_call_leader: bool = True
 
 
 def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
@@ -160,6 +167,12 @@ class PromiseRequest(msgspec.Struct, frozen=True):
     coordinator: Member
     attempt: str
     previous_failure: str | None = None
+
+
+class PromiseResponse(msgspec.Struct, frozen=True, array_like=True):
+    """`report` is None while the host is still syncing the promise."""
+
+    report: ReplicaReport | None
 
 
 class StartEtcdRequest(msgspec.Struct, frozen=True):
@@ -239,7 +252,7 @@ LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
 SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
 RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])
 FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, RpcReply)
-PROMISE = Method("ledger.promise", PromiseRequest, ReplicaReport)
+PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
 CREATE_SNAPSHOT = Method("ledger.create_snapshot", NoneType, str)

@@ -1,5 +1,6 @@
 """A poll of all hosts, and the rule that says when they hold every durable record."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from qpunet.network.members import Member
@@ -28,34 +29,43 @@ class Poll:
         """The report with the highest position."""
         return find_highest_report(self.reports.values())
 
-    @property
-    def has_admitted_majority(self) -> bool:
-        """Whether a majority has been running since it was admitted, and so forgot nothing.
-
-        A host of an earlier generation may be a split brain, which has admitted itself.
-        """
+    def _list_names(self, predicate: Callable[[ReplicaReport], bool]) -> list[str]:
+        """A host of an earlier generation may be a split brain, which has admitted itself."""
         generation = get_generation(self.best.head.position.epoch)
-        names = (
+        return [
             name
             for name, report in self.reports.items()
-            if report.admission == "admitted"
-            and get_generation(report.head.position.epoch) == generation
-        )
-        return is_majority(self.members, names)
+            if predicate(report) and get_generation(report.head.position.epoch) == generation
+        ]
+
+    @property
+    def has_admitted_majority(self) -> bool:
+        """Whether a majority has been running since it was admitted, and so forgot nothing."""
+        return is_majority(self.members, self._list_names(lambda r: r.admission == "admitted"))
 
     def find_failure_reason(self, is_forced: bool) -> str | None:
         """Return why these hosts may lack a durable record, or None if they hold them all.
 
-        A restarted host may have an old disk, so one host more than a majority is required.
-        One that knows of a later membership than any of these logs completes no quorum for them.
+        Any minority of the hosts without a current disk may have lost data. Together with the
+        absent hosts they must not be a majority, which alone could have held a record. One host
+        more than a majority must also be intact, in case an empty disk is not the only fault.
+        A host that knows of a later membership than any of these logs completes no quorum for them.
         """
+        current_names = self._list_names(lambda r: r.admission == "admitted" or r.has_current_disk)
+        if is_majority(self.members, current_names):
+            return None
         voters = list_voters(self.members)
         head_index = self.best.head.position.index
         reports = [self.reports[voter.name] for voter in voters if voter.name in self.reports]
         intact_count = sum(r.is_intact and r.membership_index <= head_index for r in reports)
-        majority_size = get_majority_size(self.members)
-        required_count = majority_size if is_forced else min(len(voters), majority_size + 1)
-        if self.has_admitted_majority or intact_count >= required_count:
+        required_count = majority_size = get_majority_size(self.members)
+        if not is_forced:
+            uncertain_count = sum(report.member.name not in current_names for report in reports)
+            lost_count = len(voters) - len(reports) + min(uncertain_count, (len(voters) - 1) // 2)
+            required_count = max(
+                min(len(voters), majority_size + 1), intact_count + lost_count - majority_size + 1
+            )
+        if intact_count >= required_count:
             return None
         reason = f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, and "
         if intact_count >= majority_size:

@@ -1,0 +1,53 @@
+"""A `ledger_host_main` whose disk and RPC port a test can disturb from outside.
+
+Beside the host's state directory `NAME`:
+
+    NAME.sync_delay   each sync takes this many seconds, or ends once the file is deleted
+    NAME.unreachable  while it exists, the host answers no other host's call, but makes its own
+"""
+
+import asyncio
+import os
+import sys
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from qpunet.ledger.database import Database
+from qpunet.network.rpc import RpcEndpoint
+from tests.support.ledger_host_main import main
+
+
+def inject_faults(state_directory):
+    sync_file, run_transaction = os.fsync, Database._run_transaction
+    serve_call = RpcEndpoint.serve_call
+
+    def delay_sync():
+        start_time = time.monotonic()
+        with suppress(FileNotFoundError, ValueError):
+            path = state_directory.with_suffix(".sync_delay")
+            while time.monotonic() - start_time < float(path.read_text()):
+                time.sleep(0.05)
+
+    def sync_slowly(descriptor):
+        delay_sync()
+        sync_file(descriptor)
+
+    @contextmanager
+    def run_slow_transaction(database):
+        with run_transaction(database):
+            yield
+            delay_sync()
+
+    async def serve_unless_unreachable(endpoint, method_name, *arguments):
+        if state_directory.with_suffix(".unreachable").exists() and "test." not in method_name:
+            await asyncio.Event().wait()
+        return await serve_call(endpoint, method_name, *arguments)
+
+    os.fsync, Database._run_transaction = sync_slowly, run_slow_transaction
+    RpcEndpoint.serve_call = serve_unless_unreachable
+
+
+if __name__ == "__main__":
+    inject_faults(Path(sys.argv[1], sys.argv[2]))
+    main()
