@@ -28,12 +28,13 @@ async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
         load = asyncio.create_task(commit_batches())
         await asyncio.sleep(0.3)
         count_before = await cluster.count_batches(0)
+        position_before = (await cluster.read(0)).client_position
         backup_position = await back_up_cluster(cluster.directory, backup)
         load.cancel()
         await cluster.append(0, create_batch(key, 10**6))
         with pytest.raises(InvalidInputError, match="already exists"):
             await back_up_cluster(cluster.directory, backup)
-        old_position = (await cluster.read(0)).position
+        old_position = (await cluster.read(0)).client_position
         leader_directory = cluster.identities[await cluster.find_leader()].ledger_directory
     with pytest.raises(InvalidInputError, match="already holds"):
         await restore_backup(backup, tmp_path / "old")
@@ -41,12 +42,13 @@ async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
     for source, host_count in [(backup, 3), (leader_directory, 1)]:
         await restore_backup(source, tmp_path / f"new-{host_count}")
         async with LedgerCluster(tmp_path / f"new-{host_count}", host_count) as cluster:
-            view = await cluster.read(0, minimum=backup_position)
+            view = await cluster.read(0, minimum=position_before)
+            assert view.position.index > backup_position.index
             if source == backup:
                 with pytest.raises(UnavailableError, match="older backup"):
                     await cluster.read(0, minimum=old_position)
             else:
-                assert (await cluster.read(0, minimum=old_position)).position > old_position
+                assert (await cluster.read(0, minimum=old_position)).client_position > old_position
             assert list(view.members.values()) == [host.member for host in cluster.identities]
             assert await cluster.count_batches(0) >= count_before
             assert await cluster.get_blob(0, compute_digest(cluster.circuit)) == cluster.circuit

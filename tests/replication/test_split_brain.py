@@ -46,12 +46,13 @@ async def start_split_brain(cluster, key, restart_count=0):
 async def test_split_brain_refuses_later_clients_rejoins_and_leaves_a_backup(tmp_path):
     async with LedgerCluster(tmp_path / "real", 1) as cluster:
         key = await save_initial_member_and_grow(cluster)
-        position = (await cluster.read(1)).position
+        view = await cluster.read(1)
+        position = view.position
         cluster.send_signal(signal.SIGSTOP, 1, 2)
         cluster.kill(0)
         await start_split_brain(cluster, key, restart_count=2)
         with pytest.raises(UnavailableError, match="which this ledger lacks"):
-            await cluster.read(0, minimum=position)
+            await cluster.read(0, minimum=view.client_position)
         cluster.send_signal(signal.SIGCONT, 1, 2)
         await cluster.append(1, create_batch(key, 1))
         await cluster.wait_for_status(0, lambda s: s.is_ready and s.position > position)
@@ -88,15 +89,15 @@ async def test_one_member_stops_a_split_brain_for_good_and_forms_no_majority_wit
 async def test_neither_side_accepts_a_position_from_the_other_sides_history(tmp_path):
     async with LedgerCluster(tmp_path, 1) as cluster:
         key = await cluster.start_configuration()
-        common_position = (await cluster.read(0)).position
+        common_position = (await cluster.read(0)).client_position
         cluster.save_machine(0)
         await cluster.append(0, create_batch(key, 0))
-        position_before_growth = (await cluster.read(0)).position
+        position_before_growth = (await cluster.read(0)).client_position
         cluster.add_hosts(2)
         await cluster.wait_until_ready()
         cluster.kill(0, 1, 2)
         await start_split_brain(cluster, key)
-        split_brain_position = (await cluster.read(0, minimum=common_position)).position
+        split_brain_position = (await cluster.read(0, minimum=common_position)).client_position
         with pytest.raises(UnavailableError, match="which this ledger lacks"):
             await cluster.read(0, minimum=position_before_growth)
         cluster.start(1, 2)

@@ -28,6 +28,7 @@ class View(msgspec.Struct):
     committed_shots: dict[str, int]
     members: dict[str, Member]
     certificate_count: int
+    client_position: Position
 
 
 GET_STATUS = Method("test.get_status", NoneType, HostStatus)
@@ -49,7 +50,10 @@ async def run_host(data_directory, name, settings, services):
     async def read(arguments):
         position = await host.synchronize(*arguments)
         shots = {sweep.name: sweep.committed_shots for sweep in host.state.list_sweeps()}
-        return View(position, shots, host.state.members, len(host.state.certificates.rows))
+        state = host.state
+        return View(
+            position, shots, state.members, len(state.certificates.rows), state.client_position
+        )
 
     host.register(GET_STATUS, get_status)
     host.register(APPEND, lambda arguments: host.append(*arguments))

@@ -309,6 +309,21 @@ class SetEngineVersion(_Entry, frozen=True):
     version: int
 
 
+class LabelEpoch(_Entry, frozen=True):
+    """Gives its epoch the number that clients see, unless it has one. Every term starts with it.
+
+    Two histories with a common past, such as two restores of one backup, may count the same epochs.
+
+    Attributes:
+        increment: random, from 1 to `MAX_LABEL_INCREMENT`, and added to the previous number.
+    """
+
+    increment: int
+
+
+MAX_LABEL_INCREMENT = 1 << 32
+"""A label stays exact as a JavaScript number for about four million epochs."""
+
 Entry = (
     SubmitSweep
     | CancelSweep
@@ -332,6 +347,7 @@ Entry = (
     | SetMembers
     | RegisterCertificate
     | SetEngineVersion
+    | LabelEpoch
 )
 
 

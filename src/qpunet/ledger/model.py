@@ -21,7 +21,7 @@ SKIPPED = "skipped"
 
 
 class Position(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """A record's position in the ledger. `str` gives the token that clients send back."""
+    """A record's position in the ledger. Clients see `LedgerState.client_position`."""
 
     epoch: int = 0
     index: int = 0

@@ -57,6 +57,7 @@ class LedgerState:
         replacements: by the row key of the configuration that is being computed again.
         ended_keys: while there is a replacement, those whose sampling or estimate an entry ends.
         epoch_ends: the last index of each earlier epoch that has a record.
+        epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
         versions: under `engine`, that of the last `SetEngineVersion`.
         request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
         batch_formats: caches `get_batch_format` for running configurations.
@@ -71,6 +72,7 @@ class LedgerState:
         self.worker_credentials = ResidentTable("worker_credentials", WorkerCredential, source)
         self.hosts = ResidentTable("hosts", Member, source)
         self.epoch_ends = ResidentTable("epoch_ends", int, source)
+        self.epoch_labels = ResidentTable("epoch_labels", int, source)
         self.certificates = ResidentTable("certificates", Certificate, source)
         self.blob_references = ResidentTable("blob_references", int, source)
         self.versions = ResidentTable("versions", int, source)
@@ -129,6 +131,19 @@ class LedgerState:
             return position.index <= last_index
         # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
         return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
+
+    @property
+    def client_position(self) -> Position:
+        """`position` in the form that clients send back, which also names this history."""
+        epoch = self.position.epoch
+        return Position(self.epoch_labels.get(str(epoch)) or epoch, self.position.index)
+
+    def includes_client_position(self, position: Position) -> bool:
+        """Return whether `position` is this or an earlier `client_position` of this history."""
+        for epoch, label in reversed(self.epoch_labels.rows.items()):
+            if label == position.epoch:
+                return self.includes(Position(int(epoch), position.index))
+        return self.epoch_labels.get(str(position.epoch)) is None and self.includes(position)
 
     def has_request(self, request_id: str) -> bool:
         """Return whether an entry with `request_id` has been applied."""

@@ -21,6 +21,7 @@ from qpunet.ledger.entries import (
     EndConfiguration,
     EndEstimate,
     Entry,
+    LabelEpoch,
     Outcome,
     PublishEstimate,
     RecomputeConfiguration,
@@ -117,12 +118,23 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return _set_members(state, entry)
             case RegisterCertificate():
                 return _register_certificate(state, entry)
+            case LabelEpoch():
+                return _label_epoch(state, entry)
             case SetEngineVersion():
                 return upgrades.set_engine_version(state, entry)
             case _:
                 assert_never(entry)
     except RejectionError as error:
         return Outcome("rejected", str(error))
+
+
+def _label_epoch(state: LedgerState, entry: LabelEpoch) -> Outcome:
+    """Labels rise along one history, from above every epoch that clients saw without a label."""
+    epoch, labels = state.position.epoch, state.epoch_labels
+    if labels.get(str(epoch)) is not None:
+        return DUPLICATE
+    labels[str(epoch)] = max([epoch, *labels.rows.values()]) + entry.increment
+    return APPLIED
 
 
 def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:

@@ -321,12 +321,15 @@ class LedgerHost:
             delay_s = min(2 * delay_s, messages.POLL_TIMEOUT_S)
 
     async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
-        """Wait until `state` holds everything that any host showed or acknowledged before now."""
+        """Wait until `state` holds everything that any host showed or acknowledged before now.
+
+        `minimum` is a `client_position`, which the history must include.
+        """
         confirmations = [self._confirm_with_leader(timeout)]
         if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
             confirmations.append(self._confirm_with_peers())
         position = await run_first(*confirmations)
-        if minimum and not self.state.includes(minimum):
+        if minimum and not self.state.includes_client_position(minimum):
             raise UnavailableError(
                 f"the client has seen position {minimum}, which this ledger lacks: the cluster was "
                 "replaced, rolled back or restored from an older backup, so its counts may be lower"

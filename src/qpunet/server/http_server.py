@@ -44,7 +44,7 @@ class _ReplyMiddleware:
         async def send_message(message: Message) -> None:
             if message["type"] == "http.response.start":
                 headers = MutableHeaders(scope=message)
-                headers[POSITION_HEADER] = str(self._agent.host.state.position)
+                headers[POSITION_HEADER] = str(self._agent.host.state.client_position)
                 headers["X-Content-Type-Options"] = "nosniff"
                 self._record_request(scope, message["status"], time.monotonic() - started_at)
             # Encrypting a whole batch of samples at once would block the event loop.

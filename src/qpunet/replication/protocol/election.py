@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.entries import SetEngineVersion
+from qpunet.ledger.entries import MAX_LABEL_INCREMENT, Entry, LabelEpoch, SetEngineVersion
 from qpunet.ledger.records import Record
 from qpunet.network.members import Member
 from qpunet.replication.protocol import instructions, messages
@@ -238,7 +238,10 @@ class Election:
 
     async def _write_first_record(self, epoch: int) -> Record:
         previous, version = self._replica.head, self._host.settings.engine_version
-        entries = [] if version is None else [SetEngineVersion(version)]
+        entries: list[Entry] = []
+        if version is not None:  # A simulated ledger has neither an engine nor clients' positions.
+            increment = self._host.generator.randint(1, MAX_LABEL_INCREMENT)
+            entries = [SetEngineVersion(version), LabelEpoch(increment)]
         record = Record.create_first_of_term(previous, epoch, self._host.incarnation, entries)
         await self._runner.execute(instructions.AppendToEtcd(record, previous))
         await self._writer.store_records([record], epoch, None)

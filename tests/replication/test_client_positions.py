@@ -1,0 +1,69 @@
+"""A client's position names one history."""
+
+import pytest
+
+from qpunet.deployment.administration import back_up_cluster
+from qpunet.deployment.backup import restore_backup
+from qpunet.errors import UnavailableError
+from qpunet.ledger.entries import LabelEpoch
+from qpunet.ledger.model import Position
+from qpunet.ledger.records import Record, RecordId
+from qpunet.ledger.state import LedgerState
+from qpunet.ledger.transitions import apply_record
+from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_entries import create_batch
+
+
+class EmptySource:
+    def read_row(self, table_name, key):
+        return None
+
+    def read_rows(self, table_name):
+        return []
+
+
+def apply_terms(*terms):
+    """Return the state and its positions after one record for each (epoch, increment or None)."""
+    state, previous, positions = LedgerState(EmptySource(), Position()), RecordId(), []
+    for epoch, increment in terms:
+        entries = [LabelEpoch(increment)] if increment else []
+        apply_record(state, record := Record.create_first_of_term(previous, epoch, "", entries))
+        previous = record.id
+        positions.append(state.client_position)
+    return state, positions
+
+
+def test_positions_rise_along_one_history_and_stay_valid():
+    state, positions = apply_terms((5, None), (6, 900), (6, 7), (7, 1), (2000, 1))
+    assert positions == [
+        Position(*values) for values in [(5, 1), (906, 2), (906, 3), (907, 4), (2001, 5)]
+    ]
+    assert all(map(state.includes_client_position, [Position(), *positions]))
+    assert not state.includes_client_position(Position(906, 4))
+
+
+@pytest.mark.parametrize("other_increment", [None, 20], ids=["earlier release", "this release"])
+def test_equal_epochs_of_two_histories_are_told_apart(other_increment):
+    _, (common, other) = apply_terms((1, None), (2, other_increment))
+    state, _ = apply_terms((1, None), (2, 30), (2, 40), (3, 50))
+    assert state.includes_client_position(common)
+    assert not state.includes_client_position(other)
+
+
+@run_async
+async def test_second_restore_of_a_backup_refuses_the_first_ones_position(tmp_path):
+    async with LedgerCluster(tmp_path / "original", 1) as cluster:
+        key = await cluster.start_configuration()
+        common_position = (await cluster.read(0)).client_position
+        await back_up_cluster(cluster.directory, tmp_path / "backup")
+    for name in ("first", "second"):
+        await restore_backup(tmp_path / "backup", tmp_path / name)
+    async with LedgerCluster(tmp_path / "first", 3) as cluster:
+        await cluster.append(0, create_batch(key, 0))
+        position = (await cluster.read(0, minimum=common_position)).client_position
+    async with LedgerCluster(tmp_path / "second", 3) as cluster:
+        for index in range(1, position.index):
+            await cluster.append(0, create_batch(key, index))
+        await cluster.read(0, minimum=common_position)
+        with pytest.raises(UnavailableError, match="which this ledger lacks"):
+            await cluster.read(0, minimum=position)
