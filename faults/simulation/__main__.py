@@ -4,6 +4,7 @@ import gc
 import logging
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
@@ -14,6 +15,7 @@ import typer
 from faults.simulation.bugs import BUGS, DETECTABLE_BUG_NAMES, plant_bug
 from faults.simulation.checker import ViolationError
 from faults.simulation.schedule import run_schedule
+from faults.simulation.scripts import SCRIPTS
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
 _BugName = Annotated[str | None, typer.Option(help=", ".join(BUGS))]
@@ -40,11 +42,15 @@ def _run_seeds(seeds: range) -> Counter[str]:
 
 def _find_bug(seeds: range, name: str) -> bool:
     with plant_bug(name):
-        for seed in seeds:
+        schedules: dict[str, Callable[[], object]] = (
+            {"script": SCRIPTS[name]} if name in SCRIPTS else {}
+        )
+        schedules |= {f"seed {seed}": partial(run_schedule, seed) for seed in seeds}
+        for label, run in schedules.items():
             try:
-                run_schedule(seed)
+                run()
             except ViolationError as error:
-                print(f"{name}: seed {seed}: {error}", flush=True)
+                print(f"{name}: {label}: {error}", flush=True)
                 return True
     print(f"{name}: not found", flush=True)
     return False
@@ -66,10 +72,10 @@ def run_schedules(first_seed: int = 0, count: int = 2000, processes: int = 1) ->
 def find_bugs(
     first_seed: int = 0, count: int = 10_000, processes: int = 1, bug: _BugName = None
 ) -> None:
-    """Print the first seed that finds each planted bug, and exit with code 1 if one is missed."""
+    """Print the script or first seed that finds each planted bug. A miss gives exit code 1."""
     find_bug = partial(_find_bug, range(first_seed, first_seed + count))
     with ProcessPoolExecutor(processes, initializer=configure_process) as pool:
-        results = list(pool.map(find_bug, [bug] if bug else DETECTABLE_BUG_NAMES))
+        results = list(pool.map(find_bug, [bug] if bug else [*DETECTABLE_BUG_NAMES, *SCRIPTS]))
     raise typer.Exit(0 if all(results) else 1)
 
 

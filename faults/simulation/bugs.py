@@ -94,6 +94,7 @@ _RARE_BUG_NAMES = {
     "commit-of-earlier-epoch",
     "intact-during-poll",
     "old-disk-completes-quorum",
+    "old-disk-passes-as-current",
     "one-round-of-promises",
     "pending-from-earlier-term",
     "snapshot-before-blobs",

@@ -23,8 +23,8 @@ _OPERATOR_DELAY_S = 8.0
 _PROGRESS_TIMEOUT_S = 40.0
 
 
-def _create_cluster(world: World) -> Cluster:
-    [host_count] = world.generator.choices(range(1, MAX_HOST_COUNT + 1), _HOST_COUNT_WEIGHTS)
+def create_cluster(world: World, host_count: int) -> Cluster:
+    """Return the machines of a new cluster, on which no host runs yet."""
     members = {member.name: member for member in map(create_member, range(host_count))}
     record = Record.create_first_of_term(RecordId(), 0, "", [SetMembers(members)])
     disk = Disk()
@@ -42,7 +42,8 @@ class _Schedule:
     def __init__(self, world: World) -> None:
         self.counts = Counter[str]()
         self.is_finished = False
-        self.cluster = _create_cluster(world)
+        [host_count] = world.generator.choices(range(1, MAX_HOST_COUNT + 1), _HOST_COUNT_WEIGHTS)
+        self.cluster = create_cluster(world, host_count)
         self._world = world
         self._generator = world.generator
         self._process = Process(world)

@@ -12,6 +12,7 @@ import pytest
 from faults.simulation.bugs import DETECTABLE_BUG_NAMES, plant_bug
 from faults.simulation.checker import ViolationError
 from faults.simulation.schedule import run_schedule
+from faults.simulation.scripts import SCRIPTS
 
 SCHEDULE_COUNT = 2000
 SHARD_COUNT = 4
@@ -59,6 +60,13 @@ def test_simulation_finds_planted_bug(name):
         seed = find_violating_seed(range(first_seed, first_seed + 10_000))
     assert seed is not None
     assert find_violating_seed([seed]) is None
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_script_finds_planted_bug_and_passes_without_it(name):
+    SCRIPTS[name]()
+    with plant_bug(name), pytest.raises(ViolationError, match=r"^P[12]: "):
+        SCRIPTS[name]()
 
 
 def test_seed_gives_the_same_trace_in_every_process():
