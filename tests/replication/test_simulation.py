@@ -19,8 +19,9 @@ SHARD_COUNT = 4
 FIRST_SEEDS = {
     "read-before-first-commit": 850,
     "false-relay-reports": 857,
+    "read-without-confirmation": 111,
     "leader-ignores-later-term": 1135,
-    "bare-majority-cold-start": 2864,
+    "bare-majority-cold-start": 2311,
     "acknowledgement-of-other-log": 892,
 }
 """Where the search starts, to save time. After a change of the protocol it only takes longer."""
