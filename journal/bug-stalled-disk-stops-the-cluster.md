@@ -6,7 +6,7 @@
 attempt superseded the last every 4.3 s.
 
 **Cause.** Only a write that had *failed* counted, and heartbeats do not touch the disk. A coordinator waited 5 s for the stalled host's promise,
-but the others followed it for only 4 s. Storing a blob had no deadline.
+but the others followed it for only 4 s. Storing a blob had no deadline, and starting etcd synced a directory within a call of 2.5 s.
 
 **Fix.** `DiskMonitor` knows the age of the oldest open write, including a synced probe. A fixed deadline would depose each leader in turn when all disks
 are slow, so a host gives way, as leader, candidate or coordinator, only if a majority reports responsive disks. A host that is still syncing a promise says

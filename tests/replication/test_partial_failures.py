@@ -1,6 +1,5 @@
 """Hosts that keep sending heartbeats, but cannot write or cannot be called."""
 
-import asyncio
 import os
 import signal
 
@@ -73,6 +72,5 @@ async def test_leader_that_cannot_be_called_is_replaced(tmp_path):
         key = await cluster.start_configuration()
         leader = await cluster.find_leader()
         (tmp_path / f"host-{leader}.unreachable").touch()
-        reads = [cluster.read(index) for index in range(3) if index != leader]
-        await asyncio.gather(cluster.append(leader - 1, create_batch(key, 0)), *reads)
+        await cluster.append(leader - 1, create_batch(key, 0))
         assert await cluster.find_leader(leader - 1) != leader

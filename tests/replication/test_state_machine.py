@@ -207,6 +207,8 @@ def run_elections(machine, replica, get_report, duration_s):
                     messages.LIST_MEMBERS.name: replica.members,
                     messages.READ_LOG.name: messages.LogPage([], replica.head, 1),
                 }.get(instruction.method.name) or get_report(instruction.peer)
+                if instruction.method == messages.PROMISE:
+                    result = messages.PromiseResponse(result)
             is_endless = isinstance(instruction, instructions.MaintainEtcd)
             if isinstance(instruction, instructions.Operation) and not is_endless:
                 new_events.append(events.OperationFinished(instruction, result))

@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -31,6 +30,7 @@ from qpunet.replication.enrollment import Enrollment
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
 from qpunet.replication.join_file import JoinFileUpdater
+from qpunet.replication.leader_monitor import monitor_leader
 from qpunet.replication.protocol import events, messages, peer_confirmation
 from qpunet.replication.protocol.host_state import STALLED_DISK
 from qpunet.replication.protocol.messages import (
@@ -48,10 +48,6 @@ MAX_ENTRY_BYTES = 64 << 20
 """Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
-_SLOW_CALL_S = 2.0
-_UNREACHABLE_LEADER_S = 4.0
-"""How long every call to a leader that still sends heartbeats may fail before that is reported."""
-
 _PEER_CONFIRMATION_DELAY_S = 0.03
 """A working leader has usually confirmed a read by then."""
 
@@ -106,6 +102,7 @@ class LedgerHost:
             StorageMaintenance(driver, self._settings).run_periodically,
             driver.blobs.scrub,
             driver.disk.probe_periodically,
+            lambda: monitor_leader(driver),
             self._enrollment.join_cluster,
             self._enrollment.record_seeds,
             self._enrollment.record_membership,
@@ -232,12 +229,9 @@ class LedgerHost:
                 f"host {self.name} has no leader: {self._election.failure_reason}"
             )
         call = asyncio.ensure_future(driver.leader_calls.call(leader, method, request, timeout))
-        slow_time = time.monotonic() + _SLOW_CALL_S
         try:
             while not call.done() and driver.leader == leader:
                 await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
-                if time.monotonic() > slow_time or (call.done() and call.exception()):
-                    driver.tasks.start_once("check leader", self._check_leader)
             if not call.done():
                 raise UnavailableError(f"host {self.name} lost leader {leader.name}")
             return call.result()
@@ -247,20 +241,6 @@ class LedgerHost:
         finally:
             if not call.cancel() and not call.cancelled():
                 call.exception()  # Marks it as retrieved if this task was cancelled.
-
-    async def _check_leader(self) -> None:
-        """Keep `unreachable_term` current until the leader answers a call or is replaced."""
-        driver, term = self._driver, self.term
-        deadline = time.monotonic() + _UNREACHABLE_LEADER_S
-        while (leader := driver.leader) and self.term == term:
-            with suppress(UnavailableError):
-                await driver.rpc.call(leader, messages.REPORT, None, _SLOW_CALL_S)
-                break
-            if time.monotonic() > deadline:
-                driver.unreachable_term = term
-            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
-        driver.unreachable_term = None
-        await asyncio.sleep(_SLOW_CALL_S)  # Limits the load on a leader that is only busy.
 
     async def _wait_for_disk(self, operation: Coroutine[Any, Any, Response]) -> Response:
         """Return the result of `operation`, or raise once the disk hangs. It then still runs."""

@@ -21,7 +21,6 @@ from pathlib import Path
 
 from yarl import URL
 
-from qpunet.durable_files import create_private_directory
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.network.identity import HostIdentity
 from qpunet.processes.linux import exit_with_parent
@@ -155,7 +154,7 @@ class EtcdMember:
         if not self._program.exists():
             self._program = await asyncio.to_thread(find_etcd)
         _, self._minor_version, _ = await asyncio.to_thread(read_etcd_version, self._program)
-        create_private_directory(self._directory)
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # A sync could stall.
         with self._log_file.open("wb") as log_file:
             self._process = subprocess.Popen(
                 self._build_command(request),
