@@ -1,5 +1,6 @@
 import asyncio
 import hashlib
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -125,3 +126,16 @@ async def test_put_replaces_a_damaged_copy(tmp_path, damage_file):
     blobs = BlobStore(tmp_path)
     damage_file(blobs.get_path(await blobs.put(b"a")))
     assert await blobs.get(await blobs.put(b"a")) == b"a"
+
+
+@run_async
+async def test_pause_between_two_collections_is_no_retention_time(tmp_path, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr("qpunet.ledger.blobs.time", clock)
+    now = 0
+    blobs = BlobStore(tmp_path)
+    digest = await blobs.put(b"a")
+    for now in range(1000, 1031):
+        assert digest in blobs, now
+        blobs.collect_garbage(set(), retention_s=31)
+    assert digest not in blobs

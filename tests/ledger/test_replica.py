@@ -1,9 +1,8 @@
 import asyncio
 import random
-import resource
 import shutil
 import sqlite3
-from contextlib import asynccontextmanager, closing, contextmanager
+from contextlib import asynccontextmanager, closing
 
 import pytest
 
@@ -14,6 +13,7 @@ from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
+from tests.support.file_limits import limit_file_size
 from tests.support.ledger_cluster import run_async
 from tests.support.ledger_entries import create_sweep
 
@@ -213,17 +213,6 @@ async def test_a_deleted_file_gives_no_snapshot(directory, tmp_path):
         assert not (directory / DATABASE_NAME).exists()
 
 
-@contextmanager
-def limit_file_size(size):
-    """Make every write beyond offset `size` fail, as on a full copy-on-write file system."""
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-
-
 @run_async
 async def test_a_snapshot_that_cannot_take_the_promise_is_not_installed(directory, tmp_path):
     async with open_replica(directory) as replica:
@@ -258,3 +247,13 @@ async def test_a_snapshot_of_another_history_is_installed_only_after_a_backup(
         replica.apply_through(3 if is_applied else 1)
         await replica.install_snapshot(tmp_path / "snapshot", 2)
     assert (tmp_path / "fork").exists() == has_diverged
+
+
+@run_async
+async def test_an_unreadable_first_sector_gives_an_empty_replica(directory):
+    path = directory / DATABASE_NAME
+    path.unlink()
+    path.symlink_to("/proc/self/mem")  # Reading its first page fails with EIO.
+    async with open_replica(directory) as replica:
+        assert not replica.is_intact
+        await replica.promise_epoch(1)

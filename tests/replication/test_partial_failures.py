@@ -1,6 +1,8 @@
 """Hosts that keep sending heartbeats, but cannot write or cannot be called."""
 
 import os
+import random
+import resource
 import signal
 
 import pytest
@@ -74,3 +76,26 @@ async def test_leader_that_cannot_be_called_is_replaced(tmp_path):
         (tmp_path / f"host-{leader}.unreachable").touch()
         await cluster.append(leader - 1, create_batch(key, 0))
         assert await cluster.find_leader(leader - 1) != leader
+
+
+@run_async
+async def test_follower_that_cannot_call_the_leader_is_not_ready(tmp_path):
+    async with FaultyCluster(tmp_path, 2) as cluster:
+        leader = await cluster.find_leader()
+        (tmp_path / f"host-{leader}.unreachable").touch()
+        await cluster.wait_for_status(1 - leader, lambda s: "cannot call it" in (s.reason or ""))
+        (tmp_path / f"host-{leader}.unreachable").unlink()
+        await cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+@run_async
+async def test_host_without_space_for_a_blob_is_not_ready_and_does_not_lead(tmp_path, is_leader):
+    circuit = random.Random(0).randbytes(8 << 20)
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        full = (await cluster.find_leader() - (not is_leader)) % 3
+        limits = (6 << 20, resource.RLIM_INFINITY)
+        resource.prlimit(cluster.processes[full].pid, resource.RLIMIT_FSIZE, limits)
+        await cluster.append(full - 1, create_sweep("large", circuit=circuit), [circuit])
+        status = await cluster.wait_for_status(full, lambda s: "disk is full" in (s.reason or ""))
+        assert not status.is_ready

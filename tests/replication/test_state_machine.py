@@ -120,6 +120,16 @@ def test_blob_of_a_lost_leader_does_not_delay_the_next_term(machine, replica):
     assert store.records == [record]
 
 
+def test_follower_that_applies_nothing_for_long_is_stuck(machine, replica):
+    request = create_sync_request(replica, durable_index=2)
+    output = send_request(machine, messages.SYNC, request)
+    assert (machine.host.is_stuck(now=1), machine.host.is_stuck(now=60)) == (False, True)
+    [store] = find_instructions(output, instructions.StoreRecords)
+    run_async(replica.store_records)(store.records, store.epoch)
+    finish_operation(machine, store)
+    assert not machine.host.is_stuck(now=60)
+
+
 def start_download(machine, replica):
     """Return a request with a pending record, the leader's page, and the snapshot's download."""
     request = create_sync_request(replica, [create_sweep("a", circuit=b"X 0")])

@@ -20,6 +20,7 @@ from qpunet.network.compression import compress_blob, compute_digest, decompress
 
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_CACHE_SIZE = 1024
+_MAX_CLOCK_STEP_S = 2.0
 _SCRUB_INTERVAL_S = 3600.0
 _MAX_SCRUB_PAUSE_S = 10.0
 """After one blob. A failing sector may take a minute to read."""
@@ -44,7 +45,16 @@ class BlobStore:
         for path in directory.glob("*.partial"):
             path.unlink()
         sync_path(directory)  # A killed process may have renamed a blob without syncing that.
-        self._use_times = {path.stem: time.monotonic() for path in directory.glob("*.zst")}
+        self._clock_s, self._collection_time = 0.0, time.monotonic()
+        self._use_times = {path.stem: 0.0 for path in directory.glob("*.zst")}
+
+    def _read_clock(self) -> float:
+        """Return the seconds that count as retention time.
+
+        The clock stops if no collection runs, since a pause or a stalled disk also holds up the
+        record that is about to refer to a blob.
+        """
+        return self._clock_s + min(time.monotonic() - self._collection_time, _MAX_CLOCK_STEP_S)
 
     def __contains__(self, digest: str) -> bool:
         return digest in self._use_times
@@ -58,14 +68,14 @@ class BlobStore:
     def retain(self, digest: str) -> bool:
         """Restart a blob's retention time, and return whether the blob is present."""
         if digest in self and self.get_path(digest).exists():
-            self._use_times[digest] = time.monotonic()
+            self._use_times[digest] = self._read_clock()
             return True
         self._use_times.pop(digest, None)
         return False
 
     def retain_all(self) -> None:
         """Restart the retention time of every blob."""
-        self._use_times = dict.fromkeys(self._use_times, time.monotonic())
+        self._use_times = dict.fromkeys(self._use_times, self._read_clock())
 
     @contextmanager
     def pin(self, digests: Collection[str]) -> Iterator[None]:
@@ -79,7 +89,7 @@ class BlobStore:
                 if not self._pin_counts[digest]:
                     del self._pin_counts[digest]
                 if digest in self:
-                    self._use_times[digest] = time.monotonic()
+                    self._use_times[digest] = self._read_clock()
 
     async def put(self, data: bytes) -> str:
         """Store `data` durably, unless a correct copy is present, and return its digest."""
@@ -106,7 +116,7 @@ class BlobStore:
     async def _write(self, digest: str, compressed: bytes) -> None:
         create_private_directory(self._directory)
         await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
-        self._use_times[digest] = time.monotonic()
+        self._use_times[digest] = self._read_clock()
         self._unreadable_digests.discard(digest)
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
@@ -171,7 +181,8 @@ class BlobStore:
 
     def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
         """Delete the blobs that nothing has referenced, pinned or retained for `retention_s`."""
-        now = time.monotonic()
+        now = self._clock_s = self._read_clock()
+        self._collection_time = time.monotonic()
         for digest, use_time in list(self._use_times.items()):
             if digest in referenced_digests or digest in self._pin_counts:
                 self._use_times[digest] = now

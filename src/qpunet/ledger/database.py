@@ -33,6 +33,11 @@ _UNWRITABLE_CODES = (
     sqlite3.SQLITE_READONLY,
     sqlite3.SQLITE_PERM,
 )
+_READ_ERROR_CODES = (
+    sqlite3.SQLITE_IOERR_READ,
+    sqlite3.SQLITE_IOERR_SHORT_READ,
+    sqlite3.SQLITE_IOERR | 33 << 8,  # SQLITE_IOERR_CORRUPTFS, which earlier libraries lack.
+)
 
 _SCHEMA = f"""
 PRAGMA auto_vacuum = FULL;
@@ -219,7 +224,8 @@ class Database:
             has_bad_header = code == sqlite3.SQLITE_READONLY and all(
                 os.access(path, os.W_OK) for path in list_database_files(self.path) if path.exists()
             )
-            if code & 0xFF in _UNWRITABLE_CODES and not has_bad_header:
+            is_unreadable = has_bad_header or code in _READ_ERROR_CODES
+            if code & 0xFF in _UNWRITABLE_CODES and not is_unreadable:
                 raise StorageFullError(f"cannot write {self.path}: {error}") from error
             self._report_corruption()
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error

@@ -248,7 +248,8 @@ class Driver:
             case instructions.Call(peer, method, request, timeout_s):
                 return await self.rpc.call(peer, method, request, timeout_s)
             case instructions.StoreRecords(records, epoch):
-                with self.disk.track_write():
+                digests = {digest for record in records for digest in record.blob_digests}
+                with self.disk.track_write(), self.blobs.pin(digests):
                     await self.replica.store_records(records, epoch)
             case instructions.FetchBlobs(digests, first_source):
                 await self.transfer.fetch_blobs(digests, first_source)

@@ -68,15 +68,22 @@ class HighWaterMark:
 
     def __init__(self, identity: HostIdentity) -> None:
         self._mark = _Mark(str(identity.identity_directory))
+        self._path = get_mark_path(identity)
         self._descriptor: int | None = None
         try:
-            _prepare_directory((path := get_mark_path(identity)).parent)
-            self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-            stored = _read_mark(path) or self._mark
+            _prepare_directory(self._path.parent)
+            self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+            stored = _read_mark(self._path) or self._mark
             self._write_mark(replace(stored, identity_directory=self._mark.identity_directory))
         except OSError as error:
-            _logger.warning("a restart will count as a reboot: %s", error)
-            self.close()
+            self._discard_file(error)
+
+    def _discard_file(self, error: OSError) -> None:
+        """A mark that falls behind would let an old disk pass."""
+        _logger.warning("a restart will count as a reboot: %s", error)
+        with suppress(OSError):
+            self._path.unlink()
+        self.close()
 
     @property
     def progress(self) -> DiskProgress | None:
@@ -91,7 +98,10 @@ class HighWaterMark:
     def _write_mark(self, mark: _Mark) -> None:
         self._mark = mark
         if self._descriptor is not None:
-            os.pwrite(self._descriptor, msgspec.json.encode(mark).ljust(_RECORD_BYTES), 0)
+            try:
+                os.pwrite(self._descriptor, msgspec.json.encode(mark).ljust(_RECORD_BYTES), 0)
+            except OSError as error:
+                self._discard_file(error)
 
     def record_progress(self, progress: DiskProgress | None) -> None:
         """Store `progress`. The host must not have told any other host of it yet."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -32,7 +33,7 @@ from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
 from qpunet.replication.join_file import JoinFileUpdater
 from qpunet.replication.leader_monitor import monitor_leader
 from qpunet.replication.protocol import events, messages, peer_confirmation
-from qpunet.replication.protocol.host_state import STALLED_DISK
+from qpunet.replication.protocol.host_state import STALLED_DISK, UNWRITABLE_DISK
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     RETRY_DELAY_S,
@@ -164,9 +165,15 @@ class LedgerHost:
             reason = self._election.failure_reason
         elif self._host_state.promised_epoch > self.term.epoch:
             reason = f"epoch {self._host_state.promised_epoch} is starting"
+        elif not driver.disk.is_writable:
+            reason = UNWRITABLE_DISK
         elif driver.unreachable_term == self.term:
             reason = f"the host hears from leader {self.leader_name}, but cannot call it"
-        elif self._host_state.admission != "admitted" or self.state.position < self.term:
+        elif (
+            self._host_state.admission != "admitted"
+            or self.state.position < self.term
+            or self._host_state.is_stuck(time.monotonic())
+        ):
             reason = f"the host is catching up with leader {self.leader_name}"
         elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
             reason = "the host is joining the cluster"

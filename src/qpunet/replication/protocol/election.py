@@ -13,7 +13,7 @@ from qpunet.replication.protocol.epochs import EpochCoordinator
 from qpunet.replication.protocol.errors import EtcdUnavailableError
 from qpunet.replication.protocol.etcd_layout import get_etcd_size, list_etcd_hosts
 from qpunet.replication.protocol.generations import is_obsolete_sole_voter, matches_generation
-from qpunet.replication.protocol.host_state import HostState
+from qpunet.replication.protocol.host_state import UNWRITABLE_DISK, HostState
 from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.log_writer import LogWriter
 from qpunet.replication.protocol.membership import Membership
@@ -153,7 +153,7 @@ class Election:
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
         if not self._host.health.is_writable:
-            raise UnavailableError("the disk is full or cannot be written")
+            raise UnavailableError(UNWRITABLE_DISK)
         self._host.require_usable_disk(poll.reports)
         if self._runner.now < self._abstention_deadline:
             raise UnavailableError("the other hosts cannot call this one")

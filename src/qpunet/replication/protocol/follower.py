@@ -40,6 +40,7 @@ class Follower:
             host.highest_term = request.term
             host.follow_leader(request.leader)
             host.set_relay(request.relay)
+            host.note_durable_index(request.durable_index)
             # The answer does not wait long, so that a slow disk does not look like a lost host.
             # An earlier term's request may still wait for a blob of its lost leader.
             key = f"sync {request.term}"

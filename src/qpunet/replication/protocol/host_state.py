@@ -23,6 +23,8 @@ from qpunet.replication.protocol.messages import (
 from qpunet.replication.protocol.procedures import ProcedureGroup, ProcedureRunner
 
 STALLED_DISK = "the disk does not complete writes"
+UNWRITABLE_DISK = "the disk is full or cannot be written"
+_MAX_LAG_S = 10.0
 
 
 class _StateView(Protocol):
@@ -139,6 +141,8 @@ class HostState:
         self.lost_blobs: set[str] = set()
         self._leader: Member | None = None
         self._leader_deadline = 0.0
+        self._lag: tuple[int, float] | None = None
+        """An applied index that is behind the leader's, and since when this host has known that."""
 
     def check_disk(self) -> None:
         """Set `has_current_disk` for the first incarnation. Any later one follows a fault."""
@@ -208,6 +212,19 @@ class HostState:
         if leader != previous:
             self.set_relay(None)
             self.runner.emit(PublishStatus())
+
+    def note_durable_index(self, durable_index: int) -> None:
+        """Compare the leader's `durable_index` with this host's, for `is_stuck`."""
+        index = self.replica.state.position.index
+        if index >= durable_index:
+            self._lag = None
+        elif self._lag is None or self._lag[0] != index:
+            self._lag = index, self.runner.now
+
+    def is_stuck(self, now: float) -> bool:
+        """Return whether this host has been behind its leader for seconds, and applied nothing."""
+        index = self.replica.state.position.index
+        return self._lag is not None and self._lag[0] == index and now - self._lag[1] > _MAX_LAG_S
 
     def set_relay(self, relay: Member | None) -> None:
         """Call the leader through `relay` from now on."""

@@ -257,7 +257,8 @@ class Leader:
             if digests := request.entry.blob_digests:
                 await self._runner.execute(instructions.FetchBlobs(digests, request.origin))
         except StorageFullError as error:
-            raise UnavailableError(str(error)) from error  # A successor may have space.
+            self._runner.emit(instructions.RecordWriteFailure())  # A successor may have space.
+            raise UnavailableError(str(error)) from error
         return await self.propose_entry(request.entry, request.entry_json)
 
     def require_space(self) -> None:
