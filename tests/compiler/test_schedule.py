@@ -9,11 +9,13 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.serialized_plans import serialize_plan
+from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_rate
 from tests.support.simulation import (
     IDEAL_NETWORK,
     build_configuration,
+    compile_plan_file,
     compile_text,
     simulate_batch,
 )
@@ -24,6 +26,11 @@ def evaluate_text(text, partition, *layers):
     plan = {"partition": partition, "remote_gate": "gate", "packing": "none"}
     layer = {"network": {"qpu_count": max(partition) + 1}, "plan": plan}
     return compile_text(text, layer, *layers).plan.evaluation
+
+
+def evaluate_plan_file(text, plan, sections):
+    network = {"network": {"qpu_count": max(plan["placement"]) + 1}}
+    return compile_plan_file(text, plan, network, sections).plan.evaluation
 
 
 @pytest.mark.parametrize(
@@ -129,3 +136,51 @@ def test_deep_local_circuit_is_one_block_that_takes_its_longest_path():
     evaluation = evaluate_text(text, [0] * 4)
     assert len(evaluation.schedule.clocks) == 1
     assert evaluation.pilot.mean_duration_s == pytest.approx(1000 * 200e-6 + 500e-6)
+
+
+@pytest.mark.parametrize("comm_qubits", [1, 2])
+def test_slot_that_outlasts_its_source_gate_is_not_shared(comm_qubits):
+    text = "".join(f"MZZ 0 {qubit}\n" for qubit in range(1, 21))
+    plan = {
+        "version": 1,
+        "placement": [0] + [1] * 20,
+        "schedule": {"prefetch": False},
+        "gates": [{"gate": gate, "pair": gate // 2} for gate in range(40)],
+    }
+    sections = {"network": {"comm_qubits": comm_qubits}, "link": {"success_probability": 1}}
+    pilot = evaluate_plan_file(text, plan, sections).pilot
+    # A pair takes 1 ms. Its source is free 0.7 ms later, but a slot only after two measurements.
+    assert (pilot.mean_duration_s >= 20 * 0.002) == (comm_qubits == 1)
+    assert max(pilot.statistics.qpu_occupied_time) <= comm_qubits * pilot.statistics.duration
+
+
+def test_prefetch_does_not_overlap_a_much_slower_pair():
+    text = "R 0 1 2\nREPEAT 10 {\nCX 0 1\nCX 1 2\nCX 1 0\n}\nM 0 1 2"
+    link = {"success_probability": 1, "override": [{"qpus": [0, 1], "attempt_time": 0.05}]}
+    pilot = evaluate_plan_file(text, {"version": 1, "placement": [0, 1, 2]}, {"link": link}).pilot
+    is_fast = pilot.problem.routes.pair_times < 0.01
+    ages = pilot.trace[is_fast, TRACE_CONSUME] - pilot.trace[is_fast, TRACE_HERALD]
+    assert ages.max() * pilot.tick_s <= 0.001
+
+
+def test_prefetch_does_not_overlap_a_long_queue_at_another_qpu():
+    # QPU 0 serves 40 gates with QPU 3, and then the gate that precedes the one on link [1, 2].
+    text = "CX " + " ".join(map(str, range(80))) + "\nCX 80 81\nCX 81 82\n"
+    text += ("CZ " + " ".join(map(str, range(0, 80, 2))) + "\n") * 20
+    plan = {"version": 1, "placement": [0, 3] * 40 + [0, 1, 2]}
+    sections = {"network": {"comm_qubits": [1, 4, 4, 4]}, "link": {"success_probability": 1}}
+    evaluation = evaluate_plan_file(text, plan, sections)
+    (times,) = evaluation.pilot.trace[evaluation.request_pairs == 41] * evaluation.pilot.tick_s
+    assert times[TRACE_CONSUME].min() > 0.01
+    assert (times[TRACE_CONSUME] - times[TRACE_HERALD]).max() <= 0.002
+
+
+def test_repeater_is_charged_only_the_purification_of_its_own_hops():
+    topology = [[0, 1], [1, 2], [2, 3], [3, 4], [4, 5], [5, 0], [1, 6]]
+    plan = {"version": 1, "placement": list(range(7))}
+    for link, expected in (([1, 6], [0, 1, 2]), ([0, 1], [0, 1, 2]), (None, [0, 5, 4, 3, 2])):
+        links = [link] if link else [[0, 1], [1, 2]]
+        plan["purification"] = [{"qpus": qpus, "rounds": 2} for qpus in links]
+        text = "R 0 1 2 3 4 5 6\nCX 0 2"
+        evaluation = evaluate_plan_file(text, plan, {"network": {"topology": topology}})
+        assert evaluation.routes.qpus.tolist() == expected

@@ -9,7 +9,7 @@ from qpunet.circuit import model
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
+from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, PLACE, RELEASE, Routing
 from qpunet.compiler.verifier import InvalidPlanError, verify_plan
 from tests.support.simulation import build_configuration
 
@@ -134,3 +134,23 @@ def test_operation_before_its_predecessor(evaluation):
 def test_unscheduled_operation(evaluation):
     evaluation.graph.operation_tasks[0] = -1
     assert_rejected(evaluation, "operation 0 is not scheduled")
+
+
+@pytest.mark.parametrize(
+    ("text", "actions"),
+    [
+        ("H 0 1\nR 1\nM 0 1", [(2, RELEASE, 0, 0), (2, RELEASE, 1, 1), (2, PLACE, 1, 0)]),
+        ("H 0 1\nR 1\nM 0 1", [(3, RELEASE, 0, 0), (3, PLACE, 0, 2)]),
+        ("H 1\nR 1\nM 0 1", [(1, RELEASE, 0, 0), (1, RELEASE, 1, 1), (1, PLACE, 1, 0)]),
+    ],
+    ids=["slot_is_reused", "placed_without_reset", "before_first_operation"],
+)
+def test_release_of_a_qubit_that_is_still_needed(text, actions):
+    rows = [(position, kind, 0, qubit, qpu) for position, kind, qubit, qpu in actions]
+    network = {"qpu_count": 3, "data_qubits": 1}
+    evaluation = evaluate_routing(
+        parse_circuit(text),
+        Routing(np.array([0, 1], np.int32), np.array(rows, ACTION)),
+        Hardware.from_configuration(build_configuration("", {"network": network})),
+    )
+    assert_rejected(evaluation, "lacks its qubit's state")

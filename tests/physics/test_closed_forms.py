@@ -380,3 +380,46 @@ def test_repeater_makes_the_four_pairs_of_two_purified_hops_within_its_attempt_l
     }
     batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
     assert get_mean_attempt_times(batch) == pytest.approx(expected)
+
+
+def compute_purified_errors(fidelity, round_count):
+    """Return the probabilities of X, Z and Y after the DEJMPS recurrence on Werner pairs."""
+    i, x, y, z = fidelity, *[(1 - fidelity) / 3] * 3
+    for _ in range(round_count):
+        weights = np.array([i * i + y * y, x * x + z * z, 2 * x * z, 2 * i * y])
+        i, x, y, z = weights / weights.sum()
+    return np.array([x, z, y])
+
+
+@pytest.mark.parametrize(
+    ("fidelity", "round_count", "hop_count"),
+    [
+        (0.99, 3, 1),
+        (0.999, 3, 1),
+        (0.9995, 3, 1),
+        (0.9999, 2, 2),
+        (1 - 1e-8, 0, 3),
+        (1 - 1e-13, 0, 2),
+    ],
+)
+def test_tiny_errors_of_repeated_pairs_keep_their_relative_precision(
+    fidelity, round_count, hop_count
+):
+    link = {"fidelity": fidelity, "purification_rounds": round_count}
+    network = {"topology": "line", "comm_qubits": 8}
+    batch = simulate_choi_circuit(hop_count, network=network, link=link)
+    evaluation = batch.compiled.plan.evaluation
+    noisy = evaluation.noisy
+    (row,) = noisy.distributed.circuit.operations["argument"][noisy.pair_positions]
+    expected = hop_count * compute_purified_errors(fidelity, round_count)
+    if hop_count > 1:  # An X on one hop and a Z on the other make a Y.
+        expected[2] += hop_count * (hop_count - 1) * expected[0] * expected[1] / hop_count**2
+    np.testing.assert_allclose(noisy.distributed.circuit.channels1[row, 1:], expected, rtol=1e-4)
+    assert batch.statistics.infidelity >= 0
+
+
+def test_pure_amplitude_damping_has_second_order_phase_errors():
+    qpu = {"t1": 1e6, "t2": 2e6}
+    evaluation = simulate_cut("I[delay=1ms] 0", [0], 64, qpu=qpu).compiled.plan.evaluation
+    expected = [0, 1e-9 / 4, math.expm1(-0.5e-9) ** 2 / 4, 1e-9 / 4]
+    np.testing.assert_allclose(evaluation.group_channels, [expected], rtol=1e-6)

@@ -1,5 +1,6 @@
 """Compiles a circuit and runs one batch of it in this process."""
 
+import json
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,6 +38,13 @@ def build_configuration(text, *layers):
 
 def compile_text(text, *layers):
     return compile_configuration(build_configuration(text, *layers), text)
+
+
+def compile_plan_file(text, plan, *layers):
+    plan_text = plan if isinstance(plan, str) else json.dumps({"version": 1} | plan)
+    file = {"digest": hash_circuit_text(plan_text), "name": "cut.plan.json"}
+    configuration = build_configuration(text, *layers, {"plan": {"file": file}})
+    return compile_configuration(configuration, text, plan_file_text=plan_text.encode())
 
 
 @dataclass

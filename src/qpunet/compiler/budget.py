@@ -1,14 +1,66 @@
-"""Checks a plan's pilot run against `[budget]`. The timeline itself enforces the pair fidelity."""
+"""Checks a plan's mean cost against `[budget]`. The timeline itself enforces the pair fidelity."""
 
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.pilot import Pilot
+from qpunet.engine import timeline_format as columns
+from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.spec.configuration import Budget
 
 _ROUNDING_TOLERANCE = 1e-9
+_STANDARD_ERROR_COUNT = 5
+_MIN_GROUP_COUNT, _MAX_GROUP_COUNT, _GROUP_COUNT_FACTOR = 64, 16_384, 4
+"""Groups of `LANE_COUNT` shots. Their means are nearly normal."""
+_MAX_STEP_COUNT = 1 << 25
+"""No further groups run once their steps add up to this."""
+_FIRST_KEY = 1 << 32
+"""The pilot's own shots chose the plan, so they would favour it."""
+
+
+def _sample_group(sampler: ClockSampler, key: int, pilot: Pilot) -> Array:
+    """Return the mean ebits and seconds of one more group of shots."""
+    totals = sampler.totals
+    totals.links[:], totals.scalars[:] = 0, 0
+    sampler.run(key)
+    ebits = totals.links[:, columns.EBITS].sum() / LANE_COUNT + pilot.constants.direct_counts.sum()
+    return np.array([ebits, totals.scalars[columns.DURATION] / LANE_COUNT * pilot.tick_s])
+
+
+def bound_means(pilot: Pilot, budget: Budget) -> tuple[float, float]:
+    """Return upper confidence bounds on the mean ebits and seconds of a shot.
+
+    Shots with fixed seeds run until each bound is on one side of its limit for certain, or until
+    the work limit. No bound is below the pilot's mean, which stands for an unlimited quantity.
+    """
+    limits = np.array([np.inf if x is None else x for x in (budget.max_ebits, budget.max_duration)])
+    pilot_means = np.array([pilot.ebits_per_shot, pilot.mean_duration_s])
+    routes = pilot.problem.routes
+    is_open = np.isfinite(limits) & [not routes.is_direct.all(), len(routes.is_direct) > 0]
+    bounds, group_count = np.where(is_open, np.inf, pilot_means), _MIN_GROUP_COUNT
+    if is_open.any():
+        sampler, groups = ClockSampler(pilot.timeline, pilot.faults), list[Array]()
+    while is_open.any():
+        keys = range(_FIRST_KEY + len(groups), _FIRST_KEY + group_count)
+        groups += [_sample_group(sampler, key, pilot) for key in keys]
+        means = np.mean(groups, axis=0)
+        margins = _STANDARD_ERROR_COUNT * np.std(groups, axis=0, ddof=1) / np.sqrt(group_count)
+        bounds[is_open] = np.minimum(bounds, np.maximum(means + margins, pilot_means))[is_open]
+        is_open &= (bounds > limits) & (np.maximum(means - margins, pilot_means) <= limits)
+        group_count *= _GROUP_COUNT_FACTOR
+        step_count = group_count * len(pilot.timeline.steps)
+        is_open &= group_count <= _MAX_GROUP_COUNT and step_count <= _MAX_STEP_COUNT
+    return float(bounds[0]), float(bounds[1])
 
 
 def check_budget(ebits_per_shot: float, duration_s: float, budget: Budget) -> str | None:
     """Return the limits that the plan exceeds, with its values and what would help, or None."""
     violations = []
-    if budget.max_ebits is not None and ebits_per_shot > budget.max_ebits:
+    if (
+        budget.max_ebits is not None
+        and ebits_per_shot * (1 - _ROUNDING_TOLERANCE) > budget.max_ebits
+    ):
         violations.append(
             f"budget.max_ebits = {budget.max_ebits:.10g}, but the best plan found uses "
             f"{ebits_per_shot:.10g} ebits per shot; raise the budget to that, or use fewer "

@@ -32,8 +32,8 @@ from qpunet.errors import RefusalError
 from qpunet.kernels.jit import kernel
 
 _MIN_PROBABILITY = 1e-12
-"""The floor for an error that can occur although no pilot shot waited for it. The error model
-needs its edge, and the QPU program its site."""
+"""The probability of an error that can occur although no pilot shot waited for it. The error
+model needs its edge, and the QPU program its site."""
 _MAX_LOCAL_DURATION_S = 4e6
 """Picoseconds of one chain of operations must fit 63 bits."""
 _DEFAULT_OPTIONS = ScheduleOptions()
@@ -49,15 +49,21 @@ def _compute_constant_means(elapsed: Array, relaxation: Array, dephasing: Array)
     return means
 
 
+def _fill_zeros(means: Array, defaults: Array) -> Array:
+    return np.where(means > 0, means, defaults)
+
+
 @dataclass(frozen=True)
 class Evaluation:
     """A routing with everything that follows from it.
 
     Attributes:
+        circuit: the input, to which the routing's positions refer.
         protocols: the distributed circuit without link and waiting noise. The task graph and the
             waiting sites refer to its operations.
     """
 
+    circuit: Circuit
     hardware: Hardware
     routing: Routing
     protocols: DistributedCircuit
@@ -88,7 +94,7 @@ class Evaluation:
         """The mean Pauli channel of each group of waiting sites."""
         groups = self.waiting.groups
         rates, is_constant = self.waiting.rates[groups["decay_class"]], groups["stop"] == 0
-        means = np.maximum(self.pilot.idle_means, (rates > 0) * _MIN_PROBABILITY)
+        means = _fill_zeros(self.pilot.idle_means, (rates > 0) * _MIN_PROBABILITY)
         elapsed = groups["offset"][is_constant] / PICOSECONDS
         means[is_constant] = _compute_constant_means(elapsed, *rates[is_constant].T.copy())
         return np.stack([np.zeros(len(means)), means[:, 0], means[:, 1], means[:, 0]], axis=1)
@@ -106,7 +112,7 @@ class Evaluation:
         fresh, fresh_rows = np.unique(
             hardware.link_table["pair_errors"], return_inverse=True, axis=0
         )
-        errors = np.vstack([fresh, np.maximum(self.pilot.pair_errors, floors) * (floors > 0)])
+        errors = np.vstack([fresh, _fill_zeros(self.pilot.pair_errors, floors)])
         rows = len(fresh) + np.cumsum(~routes.is_direct) - 1
         rows[routes.is_direct] = fresh_rows[
             routes.hop_classes[routes.is_direct[routes.hop_requests]]
@@ -199,7 +205,9 @@ def evaluate_routing(
     check_links(routes, hardware)
     problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
     waiting, pilot = _simulate_waits(protocols, graph, problem)
-    return Evaluation(hardware, routing, protocols, graph, schedule, routes, waiting, pilot)
+    return Evaluation(
+        circuit, hardware, routing, protocols, graph, schedule, routes, waiting, pilot
+    )
 
 
 def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:

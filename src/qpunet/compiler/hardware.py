@@ -28,16 +28,28 @@ class LinkGraph(NamedTuple):
     """Links in compressed rows: QPU q has the entries `offsets[q]:offsets[q + 1]`.
 
     `costs` (float64) is the fault probability that a hop adds, which ranks routes of equal length.
+    `rounds` are its purification rounds, and it needs `rounds + 1` slots at each end.
     """
 
     offsets: Array
     neighbours: Array
     costs: Array
+    rounds: Array
 
 
 class RouteSearch(NamedTuple):
-    """The result of `search_routes`, by QPU. `depths` is -1 where the search did not arrive."""
+    """The result of `search_routes`.
 
+    What a repeater needs depends on both of its hops. The search therefore runs over states: QPU q
+    after a hop of r purification rounds is state `r * qpu_count + q`.
+
+    Attributes:
+        best_states: by QPU, the state at the end of its route, or -1.
+        depths, parents, costs: by state. `depths` is -1 where the search did not arrive.
+        queue: the states that it reached, by depth.
+    """
+
+    best_states: Array
     depths: Array
     parents: Array
     costs: Array
@@ -45,13 +57,16 @@ class RouteSearch(NamedTuple):
 
 
 @kernel
-def create_route_search(qpu_count: int) -> RouteSearch:
+def create_route_search(graph: LinkGraph) -> RouteSearch:
     """Allocate the arrays of a search."""
+    qpu_count = len(graph.offsets) - 1
+    state_count = qpu_count * (graph.rounds.max() + 1 if len(graph.rounds) else 1)
     return RouteSearch(
         np.empty(qpu_count, np.int32),
-        np.empty(qpu_count, np.int32),
-        np.empty(qpu_count, np.float64),
-        np.empty(qpu_count, np.int32),
+        np.empty(state_count, np.int32),
+        np.empty(state_count, np.int32),
+        np.empty(state_count, np.float64),
+        np.empty(state_count, np.int32),
     )
 
 
@@ -62,62 +77,94 @@ def _round_cost(cost: float) -> float:
 
 
 @int64_kernel
+def _is_detour(search: RouteSearch, state: int, next_state: int) -> bool:
+    """Return whether the hop from `state` reaches a QPU again in a loop, or with no gain."""
+    qpu_count = len(search.best_states)
+    qpu = next_state % qpu_count
+    for other in range(qpu, next_state + 1, qpu_count):
+        if 0 <= search.depths[other] <= search.depths[state]:
+            return True
+    while state >= 0 and state % qpu_count != qpu:
+        state = search.parents[state]
+    return state >= 0
+
+
+@int64_kernel
 def search_routes(
-    graph: LinkGraph, source: int, target: int, repeater_costs: Array, search: RouteSearch
+    graph: LinkGraph,
+    source: int,
+    target: int,
+    free_slots: Array,
+    repeater_costs: Array,
+    search: RouteSearch,
 ) -> int:
     """Find the cheapest of the shortest routes from `source`, to `target` or, for -1, to every QPU.
 
-    A route pays `repeater_costs[q]` to swap at QPU q, and inf forbids that. Returns the number of
-    QPUs reached, which `search.queue` lists by depth.
+    QPU q has `free_slots[q]` communication qubits for its hops, and a route pays
+    `repeater_costs[q]` to swap there. Returns the number of states reached.
     """
-    depths, parents, costs, queue = search
-    for qpu in range(len(depths)):
-        depths[qpu] = -1
+    best_states, depths, parents, costs, queue = search
+    qpu_count = len(best_states)
+    best_states[:], depths[:] = -1, -1
     depths[source], parents[source], costs[source], queue[0] = 0, -1, 0.0, source
+    best_states[source], missing_count, last_depth = source, qpu_count - 1 if target < 0 else 1, 0
     reached_count = 1
-    for position in range(len(depths)):
+    for position in range(len(queue)):
         if position == reached_count:
             break
-        qpu = queue[position]
-        if target >= 0 and depths[qpu] == depths[target]:
+        state = queue[position]
+        if missing_count == 0 and depths[state] >= last_depth:
             break
-        if reached_count == len(depths) and depths[qpu] == depths[queue[reached_count - 1]]:
-            break
-        base_cost = costs[qpu] + (_round_cost(repeater_costs[qpu]) if position else 0.0)
-        if base_cost == np.inf:
-            continue
+        qpu, depth = state % qpu_count, depths[state] + 1
+        spare_count = free_slots[qpu] - (state // qpu_count + 1 if position else 0)
+        base_cost = costs[state] + (_round_cost(repeater_costs[qpu]) if position else 0.0)
         for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
-            neighbour, cost = graph.neighbours[entry], base_cost + _round_cost(graph.costs[entry])
-            if depths[neighbour] < 0:
-                depths[neighbour], costs[neighbour] = depths[qpu] + 1, np.inf
-                queue[reached_count] = neighbour
+            neighbour, rounds = graph.neighbours[entry], graph.rounds[entry]
+            next_state, best = rounds * qpu_count + neighbour, best_states[neighbour]
+            if rounds >= min(spare_count, free_slots[neighbour]):
+                continue
+            if best >= 0 and depths[best] < depth and _is_detour(search, state, next_state):
+                continue
+            if depths[next_state] < 0:
+                depths[next_state], costs[next_state] = depth, np.inf
+                queue[reached_count] = next_state
                 reached_count += 1
-            if depths[neighbour] == depths[qpu] + 1 and cost < costs[neighbour]:
-                parents[neighbour], costs[neighbour] = qpu, cost
+            cost = base_cost + _round_cost(graph.costs[entry])
+            if cost < costs[next_state] or costs[next_state] == np.inf:
+                parents[next_state], costs[next_state] = state, cost
+            if best < 0 and (target < 0 or neighbour == target):
+                missing_count, last_depth = missing_count - 1, depth
+            if best < 0 or (depths[best] == depth and cost < costs[best]):
+                best_states[neighbour] = next_state
     return reached_count
 
 
 @kernel
 def _tabulate_routes(
-    graph: LinkGraph, repeater_costs: Array, link_classes: Array, times: Array, infidelities: Array
+    graph: LinkGraph, comm_qubits: Array, link_classes: Array, times: Array, infidelities: Array
 ) -> tuple[Array, Array, Array]:
     """Return hop counts, pair times and pair infidelities, each indexed [to, from]."""
-    count = len(repeater_costs)
+    count = len(comm_qubits)
     hop_count = np.full((count, count), -1, np.int32)
     pair_time = np.full((count, count), np.inf)
     infidelity = np.full((count, count), 0.75)
-    search = create_route_search(count)
+    search, repeater_costs = create_route_search(graph), np.zeros(count)
+    state_times, state_infidelities = np.empty(len(search.queue)), np.empty(len(search.queue))
     for end in range(count):
         hop_count[end, end], pair_time[end, end], infidelity[end, end] = 0, 0.0, 0.0
-        for qpu in search.queue[1 : search_routes(graph, end, -1, repeater_costs, search)]:
-            parent, depth = search.parents[qpu], search.depths[qpu]
-            link_class = link_classes[parent, qpu]
-            hop_count[end, qpu] = depth
+        state_times[end] = state_infidelities[end] = 0.0
+        reached_count = search_routes(graph, end, -1, comm_qubits, repeater_costs, search)
+        for state in search.queue[1:reached_count]:
+            qpu, parent, depth = state % count, search.parents[state], search.depths[state]
+            link_class = link_classes[parent % count, qpu]
             # The mean of the slowest of n equal hops grows like the harmonic series.
             time = times[link_class]
-            pair_time[end, qpu] = max(time, pair_time[end, parent] + time / depth)
-            previous, added = infidelity[end, parent], infidelities[link_class]
-            infidelity[end, qpu] = previous + added - previous * added * 4 / 3
+            state_times[state] = max(time, state_times[parent] + time / depth)
+            previous, added = state_infidelities[parent], infidelities[link_class]
+            state_infidelities[state] = previous + added - previous * added * 4 / 3
+            if state == search.best_states[qpu]:
+                hop_count[end, qpu], pair_time[end, qpu] = depth, state_times[state]
+                infidelity[end, qpu] = state_infidelities[state]
     return hop_count, pair_time, infidelity
 
 
@@ -257,6 +304,7 @@ class Hardware:
             np.searchsorted(first, np.arange(self.qpu_count + 1)),
             second.astype(np.int32),
             costs[self._hop_classes[first, second]],
+            self.purification_rounds[first, second].astype(np.int32),
         )
 
     @property
@@ -297,6 +345,7 @@ class Hardware:
         return self._compose_routes(self._hop_estimates[1].sum(axis=1))
 
     def _compose_routes(self, infidelities: Array) -> tuple[Array, Array, Array]:
-        costs = np.where(self.comm_qubits >= 2 * self.hop_end_slots, 0.0, np.inf)
         times = self._hop_estimates[0]
-        return _tabulate_routes(self.graph, costs, self._hop_classes, times, infidelities)
+        return _tabulate_routes(
+            self.graph, self.comm_qubits, self._hop_classes, times, infidelities
+        )

@@ -32,6 +32,7 @@ class Routes(NamedTuple):
         hop_attempt_counts: the pairs that each hop attempts at once.
         is_direct: by request, whether it has one hop and no purification.
         pair_times: the rough seconds that each request takes to deliver its pair.
+        pair_deviations: the rough standard deviation of that time.
     """
 
     offsets: Array
@@ -48,6 +49,7 @@ class Routes(NamedTuple):
     hop_attempt_counts: Array
     is_direct: Array
     pair_times: Array
+    pair_deviations: Array
 
     @property
     def hop_counts(self) -> Array:
@@ -71,9 +73,11 @@ def order_routes(distributed: DistributedCircuit, pairs: Array, hardware: Hardwa
     for entries in (hop_entries, hop_entries + 1):
         entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
     offsets, table = np.append(0, np.cumsum(lengths)), hardware.link_table
-    pair_times = np.zeros(len(lengths))
+    pair_times, pair_deviations = np.zeros(len(lengths)), np.zeros(len(lengths))
     hop_times = (table["attempt_time"] / table["success_probability"])[classes] * (1 << rounds)
     np.maximum.at(pair_times, hop_requests, hop_times)
+    hop_deviations = hop_times * np.sqrt(1 - table["success_probability"])[classes]
+    np.maximum.at(pair_deviations, hop_requests, hop_deviations)
     return Routes(
         offsets,
         qpus,
@@ -89,6 +93,7 @@ def order_routes(distributed: DistributedCircuit, pairs: Array, hardware: Hardwa
         hop_attempt_counts,
         (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1),
         pair_times,
+        pair_deviations,
     )
 
 

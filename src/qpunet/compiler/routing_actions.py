@@ -40,8 +40,8 @@ stay open."""
 STORE = 3
 """Move the primary qubit or copy on `qpu` from its communication slot to a free data slot."""
 RELEASE = 4
-"""Free the primary qubit's slot. The qubit has no copy, and its next operation, if any, is a
-`RESET`."""
+"""Free the primary qubit's slot. The qubit has no copy, and its next operation other than
+`NOISE1`, if any, is a `RESET`."""
 PLACE = 5
 """Give a released qubit a free data slot on `qpu`, before its `RESET`. Uses no pair."""
 PROMOTE_COPY = 6

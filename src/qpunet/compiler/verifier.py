@@ -1,9 +1,9 @@
 """Checks an evaluated plan before it runs, without using the code that built it.
 
-The physical operations show that gates are local, that no state is overwritten and that every cat
-copy is closed. The schedule shows that there is no wait cycle: every clock reads only earlier ones,
-every operation's clock waits for its predecessors, and every request follows the release of the
-communication qubits that it needs.
+The physical operations show that gates are local, that each finds the state of its input qubit,
+that no state is overwritten and that every cat copy is closed. The schedule shows that there is no
+wait cycle: every clock reads only earlier ones, every operation's clock waits for its predecessors,
+and every request follows the release of the communication qubits that it needs.
 """
 
 import numpy as np
@@ -14,7 +14,7 @@ from qpunet.circuit.products import enumerate_members
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.errors import QpunetError
-from qpunet.kernels.jit import leaf_kernel
+from qpunet.kernels.jit import kernel, leaf_kernel
 
 _UNUSED, _EMPTY, _PRIMARY_QUBIT, _COPY = range(4)
 """What a physical qubit holds. A half of a pair counts as a cat copy."""
@@ -25,6 +25,10 @@ _OCCUPANCY_PROBLEMS = {
     _OVERWRITES_STATE: "overwrites an occupied qubit",
     _LACKS_CORRECTION: "is a protocol measurement that no correction follows",
 }
+_IS_WRITTEN_ONCE = ~np.isin(
+    np.arange(256), (model.FEEDBACK, model.CORRELATED_TARGET, model.NOISE_COPY)
+)
+"""By kind. The others are repeated on cat copies."""
 
 
 class InvalidPlanError(QpunetError):
@@ -73,16 +77,17 @@ def _check_qubit_counts(evaluation: Evaluation) -> None:
 
 
 @leaf_kernel
-def _track_occupancy(operations: Array, states: Array, release_count: int) -> tuple[int, int]:
+def _track_occupancy(
+    operations: Array, is_ignored: Array, states: Array, release_count: int
+) -> tuple[int, int]:
     """Update `states` through `operations`. Return the first problem and its operation's index.
 
     A release leaves no operation behind, so up to `release_count` primary qubits may be
-    overwritten. Protocol noise is skipped, because that of a `TRANSFER` also covers the vacated
-    qubit.
+    overwritten.
     """
     for index, operation in enumerate(operations):
         kind, a = operation.kind, operation.a
-        if a < 0 or (kind == model.NOISE2 and operation.flags & model.PROTOCOL):
+        if is_ignored[index]:
             continue
         b = operation.b if model.HAS_SECOND_QUBIT[kind] else a
         for side, qubit in enumerate((a, b)):
@@ -110,14 +115,83 @@ def _track_occupancy(operations: Array, states: Array, release_count: int) -> tu
     return _VALID, 0
 
 
-def _check_occupancy(evaluation: Evaluation) -> None:
+def _find_ignored_operations(circuit: model.Circuit) -> Array:
+    """Return which operations need no state.
+
+    The noise of a `TRANSFER` also covers the vacated qubit, and a released qubit's has no errors.
+    """
+    operations = circuit.operations
+    is_ignored = (operations["kind"] == model.NOISE2) & (operations["flags"] & model.PROTOCOL > 0)
+    rows = np.flatnonzero(operations["kind"] == model.NOISE1)
+    is_ignored[rows] = circuit.channels1[:, 1:].sum(axis=1)[operations["argument"][rows]] == 0
+    return np.asarray(is_ignored | (operations["a"] < 0))
+
+
+def _check_occupancy(evaluation: Evaluation, is_ignored: Array) -> None:
     protocols = evaluation.protocols
     states = np.where(protocols.is_comm_qubit, _EMPTY, _UNUSED)
     release_count = int((evaluation.routing.actions["kind"] == routing_actions.RELEASE).sum())
-    problem, index = _track_occupancy(protocols.circuit.operations, states, release_count)
+    problem, index = _track_occupancy(
+        protocols.circuit.operations, is_ignored, states, release_count
+    )
     if problem != _VALID:
         raise _build_error(f"operation {index} {_OCCUPANCY_PROBLEMS[problem]}")
     _reject_any(states == _COPY, "the cat copy in qubit {} is never closed")
+
+
+@kernel
+def _find_wrong_state(
+    operations: Array, is_ignored: Array, input_qubits: Array, qubit_counts: tuple[int, int]
+) -> int:
+    """Return the first operation that does not act on the state of its input qubit, or -1.
+
+    Each physical qubit starts with a state of its own, and each reset makes a new one. Protocols
+    copy and move them.
+
+    Args:
+        input_qubits: shape (operation_count, 2): the input qubit of each operand, or -1.
+        qubit_counts: the numbers of physical and of input qubits.
+    """
+    states, expected_states = np.arange(qubit_counts[0]), np.full(qubit_counts[1], -1)
+    is_taken = np.zeros(qubit_counts[0] + len(operations), np.bool_)
+    destination = -1
+    for index, operation in enumerate(operations):
+        if is_ignored[index]:
+            continue
+        if operation.kind == model.PAIR:
+            destination = operation.b
+        elif operation.kind == model.TRANSFER:
+            states[operation.b] = states[operation.a]
+        elif operation.kind == model.GATE2 and operation.flags & model.PROTOCOL:
+            states[destination] = states[operation.a]
+        for side in range(2):
+            qubit, physical_qubit = input_qubits[index, side], operation.b if side else operation.a
+            if qubit < 0:
+                continue
+            if operation.kind == model.RESET:
+                states[physical_qubit], expected_states[qubit] = qubit_counts[0] + index, -1
+            state = states[physical_qubit]
+            if expected_states[qubit] < 0 and not is_taken[state]:
+                expected_states[qubit], is_taken[state] = state, True
+            if state != expected_states[qubit]:
+                return index
+    return -1
+
+
+def _check_states(evaluation: Evaluation, is_ignored: Array) -> None:
+    """Check that no qubit is used after its slot was released or given to another."""
+    source, circuit = evaluation.circuit, evaluation.protocols.circuit
+    operations = circuit.operations
+    is_input = _IS_WRITTEN_ONCE[operations["kind"]] & (operations["flags"] & model.PROTOCOL == 0)
+    inputs = source.operations[_IS_WRITTEN_ONCE[source.operations["kind"]]]
+    if not np.array_equal(operations["kind"][is_input], inputs["kind"]):
+        raise _build_error("the operations are not those of the input circuit")
+    input_qubits = np.full((len(operations), 2), -1, np.int32)
+    input_qubits[is_input, 0] = inputs["a"]
+    input_qubits[is_input, 1] = np.where(model.HAS_SECOND_QUBIT[inputs["kind"]], inputs["b"], -1)
+    counts = (circuit.qubit_count, source.qubit_count)
+    if (index := _find_wrong_state(operations, is_ignored, input_qubits, counts)) >= 0:
+        raise _build_error(f"operation {index} acts on a slot that lacks its qubit's state")
 
 
 def _check_request_order(evaluation: Evaluation) -> Array:
@@ -233,6 +307,8 @@ def verify_plan(evaluation: Evaluation) -> None:
     """Raise `InvalidPlanError` unless the plan is local, within capacity and free of deadlock."""
     _check_locality(evaluation)
     _check_qubit_counts(evaluation)
-    _check_occupancy(evaluation)
+    is_ignored = _find_ignored_operations(evaluation.protocols.circuit)
+    _check_occupancy(evaluation, is_ignored)
+    _check_states(evaluation, is_ignored)
     request_clocks = _check_request_order(evaluation)
     _check_reservations(evaluation, _check_operation_order(evaluation, request_clocks))

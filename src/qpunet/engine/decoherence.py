@@ -48,10 +48,15 @@ def compute_error_probabilities(
     elapsed: Any, relaxation_rate: Any, dephasing_rate: Any
 ) -> tuple[Any, Any]:
     """Return the probabilities of X (equal to Y) and of Z after a wait: a float or a vector."""
-    x_probability = elapsed * 0
-    if relaxation_rate > 0:
-        x_probability = compute_decay(elapsed * relaxation_rate) * 0.25
-    return x_probability, max(compute_decay(elapsed * dephasing_rate) * 0.5 - x_probability, 0.0)
+    if relaxation_rate <= 0:
+        return elapsed * 0, compute_decay(elapsed * dephasing_rate) * 0.5
+    # Near T2 = 2 T1, the usual form of the Z probability is a difference of nearly equal terms.
+    half_rate = relaxation_rate * 0.5
+    damping = compute_decay(elapsed * half_rate)
+    dephasing = compute_decay(elapsed * max(dephasing_rate - half_rate, 0.0))
+    return damping * (2 - damping) * 0.25, damping * damping * 0.25 + (
+        1 - damping
+    ) * dephasing * 0.5
 
 
 @inline_kernel

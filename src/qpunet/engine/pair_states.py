@@ -1,41 +1,55 @@
 """Bell-diagonal pairs in vectors of shots: ageing and purification.
 
-A pair's Pauli error is tracked as the eigenvalues of its channel, conditional on every purification
-outcome so far, and is drawn once on delivery. That gives the same joint distribution of times and
-errors as drawing it at the start.
+A pair's Pauli error is tracked as its probabilities, conditional on every purification outcome so
+far, and is drawn once on delivery. That gives the same joint distribution of times and errors as
+drawing it at the start. Each is a sum of products of probabilities, so float32 keeps its relative
+precision however small it is.
 
-Swapping and ageing only multiply eigenvalues, so they commute. A route therefore only adds up how
+Swapping and ageing only add independent errors, so they commute. A route therefore only adds up how
 long its pairs were stored, and `complete_pair` applies both at the end.
 """
 
+from typing import Any
+
 from qpunet.arrays import Array, Row
-from qpunet.engine.streams import compute_decay
+from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.kernels.jit import inline_kernel
 from qpunet.kernels.simd import Vector
 
-Eigenvalues = tuple[Vector, Vector, Vector]
-"""The float32 factors by which a pair's error shrinks its correlations XX, ZZ and YY."""
+PairErrors = tuple[Vector, Vector, Vector]
+"""The float32 probabilities of X, Z and Y errors."""
 
 
 @inline_kernel
-def compute_pauli_probabilities(pair: Eigenvalues) -> Eigenvalues:
-    """Return the probabilities of X, Z and Y errors."""
-    x, z, y = pair
-    return (1 + x - z - y) / 4, (1 - x + z - y) / 4, (1 - x - z + y) / 4
+def _expand_errors(errors: Any) -> tuple[Any, Any, Any, Any]:
+    """Return the probabilities of no error, X, Z and Y."""
+    x, z, y = errors[0], errors[1], errors[2]
+    return max(1 - x - z - y, 0.0), x, z, y
 
 
 @inline_kernel
-def age_pair(pair: Eigenvalues, ticks: Vector | float, decay: Row) -> Eigenvalues:
+def combine_errors(first: Any, second: Any) -> tuple[Any, Any, Any]:
+    """Return the product of two independent errors. Each is `PairErrors` or three floats."""
+    (i, x, z, y), (other_i, other_x, other_z, other_y) = (
+        _expand_errors(first),
+        _expand_errors(second),
+    )
+    return (
+        i * other_x + x * other_i + z * other_y + y * other_z,
+        i * other_z + z * other_i + x * other_y + y * other_x,
+        i * other_y + y * other_i + x * other_z + z * other_x,
+    )
+
+
+@inline_kernel
+def age_pair(pair: PairErrors, ticks: Vector | float, decay: Row) -> PairErrors:
     """Return the pair after float32 `ticks`. `decay` has the rates of a pair."""
-    x, z, y = pair
-    dephasing = 1 - compute_decay(ticks * decay.dephasing)
-    if decay.relaxation > 0:
-        z = z * (1 - compute_decay(ticks * decay.relaxation))
-    return x * dephasing, z, y * dephasing
+    x, z = compute_error_probabilities(ticks, decay.relaxation, decay.dephasing)
+    return combine_errors(pair, (x, z, x))
 
 
 @inline_kernel
-def purify_pairs(first: Eigenvalues, second: Eigenvalues, hop: Row) -> tuple[Vector, Eigenvalues]:
+def purify_pairs(first: PairErrors, second: PairErrors, hop: Row) -> tuple[Vector, PairErrors]:
     """Return the success probability and the resulting pair of one DEJMPS round.
 
     Local rotations exchange Y and Z errors, a CX at each end adds the first pair's X error to the
@@ -43,24 +57,25 @@ def purify_pairs(first: Eigenvalues, second: Eigenvalues, hop: Row) -> tuple[Vec
     and each measurement flips with the `protocol_error` of its QPU.
     """
     near_error, far_error = hop.protocol_errors[0], hop.protocol_errors[1]
-    gates = (1 - 16 / 15 * near_error) * (1 - 16 / 15 * far_error)
-    readout = (1 - 2 * near_error) * (1 - 2 * far_error)
-    success = (1 + gates * readout * first[2] * second[2]) / 2
-    scale = gates / (2 * success)
-    return success, (
-        scale * (first[0] * second[0] + readout * first[1] * second[1]),
-        scale * (first[2] + readout * second[2]),
-        scale * (first[1] * second[0] + readout * first[0] * second[1]),
-    )
+    # After a complete depolarization, each of the four errors passes with probability 1/8.
+    depolarization = 16 / 15 * (near_error + far_error * (1 - 16 / 15 * near_error))
+    flip = near_error * (1 - far_error) + far_error * (1 - near_error)
+    even, odd = (1 - depolarization) * (1 - flip), (1 - depolarization) * flip
+    i, x, z, y = _expand_errors(first)
+    other_i, other_x, other_z, other_y = _expand_errors(second)
+    # The second pair's errors, weighted by the chance to pass with each kind of the first's.
+    low, low_phase = other_i * even + other_x * odd, other_y * even + other_z * odd
+    high, high_phase = other_x * even + other_i * odd, other_z * even + other_y * odd
+    kept_i = i * low + y * low_phase + depolarization / 8
+    kept_z = i * low_phase + y * low + depolarization / 8
+    kept_x = x * high + z * high_phase + depolarization / 8
+    kept_y = x * high_phase + z * high + depolarization / 8
+    success = kept_i + kept_z + kept_x + kept_y
+    scale = 1 / success
+    return success, (kept_x * scale, kept_z * scale, kept_y * scale)
 
 
 @inline_kernel
-def scale_pair(pair: Eigenvalues, factors: Eigenvalues | Array) -> Eigenvalues:
-    """Return `pair` after an independent error with the eigenvalues `factors`."""
-    return pair[0] * factors[0], pair[1] * factors[1], pair[2] * factors[2]
-
-
-@inline_kernel
-def complete_pair(purified: Eigenvalues, constant: Array, age: Vector, decay: Row) -> Eigenvalues:
-    """Return a route's pair from its purified hops, its `constant` eigenvalues and total `age`."""
-    return age_pair(scale_pair(purified, constant), age, decay)
+def complete_pair(purified: PairErrors, constant: Array, age: Vector, decay: Row) -> PairErrors:
+    """Return a route's pair from its purified hops, its `constant` errors and its total `age`."""
+    return age_pair(combine_errors(purified, constant), age, decay)

@@ -20,7 +20,13 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.engine.heralding import count_attempts, to_ticks
 from qpunet.engine.link_totals import mask_lanes
-from qpunet.engine.pair_states import Eigenvalues, age_pair, complete_pair, purify_pairs, scale_pair
+from qpunet.engine.pair_states import (
+    PairErrors,
+    age_pair,
+    combine_errors,
+    complete_pair,
+    purify_pairs,
+)
 from qpunet.engine.streams import draw_words, to_coarse_exponential, to_uniform
 from qpunet.engine.timeline_format import (
     ATTEMPTS,
@@ -133,12 +139,12 @@ def _broadcast_integer(route: Route, value: int) -> Vector:
 
 
 @inline_int64_kernel
-def _load_pair(route: Route, slot: int) -> Eigenvalues:
+def _load_pair(route: Route, slot: int) -> PairErrors:
     return _load_field(route, slot, _X), _load_field(route, slot, _Z), _load_field(route, slot, _Y)
 
 
 @inline_int64_kernel
-def _store_pair(route: Route, slot: int, mask: Vector, time: Vector, pair: Eigenvalues) -> None:
+def _store_pair(route: Route, slot: int, mask: Vector, time: Vector, pair: PairErrors) -> None:
     _store_integer(route, slot, _TIME, mask, time)
     _store_field(route, slot, _X, mask, pair[0])
     _store_field(route, slot, _Z, mask, pair[1])
@@ -183,8 +189,8 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
 
 @inline_int64_kernel
 def _purify_fresh_pair(
-    route: Route, hop: int, mask: Vector, time: Vector, pair: Eigenvalues
-) -> tuple[Vector, Vector, Eigenvalues]:
+    route: Route, hop: int, mask: Vector, time: Vector, pair: PairErrors
+) -> tuple[Vector, Vector, PairErrors]:
     """Purify `pair` with the stored pair of each level, and store it where there is none.
 
     Returns the lanes in which it passed the top level, the time, and the pair in those lanes.
@@ -216,7 +222,7 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
     """Generate and purify from `time` until the hop's slot holds a pair of the top level."""
     keep_code_compact()
     link, first_level = route.hops[hop], len(route.hops)
-    values = link.eigenvalues
+    values = link.errors
     fresh = (broadcast(values[0]), broadcast(values[1]), broadcast(values[2]))
     for level in range(link.purification_rounds):
         _store_integer(route, first_level + level, _TIME, mask, -1)
@@ -344,31 +350,31 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
 
 
 @inline_kernel
-def _multiply_purified_hops(route: Route) -> Eigenvalues:
-    one = broadcast(np.float32(1))
-    product = (one, one, one)
+def _multiply_purified_hops(route: Route) -> PairErrors:
+    zero = broadcast(np.float32(0))
+    product = (zero, zero, zero)
     for hop in range(len(route.hops)):
         if route.hops[hop].purification_rounds:
-            product = scale_pair(product, _load_pair(route, hop))
+            product = combine_errors(product, _load_pair(route, hop))
     return product
 
 
 @inline_kernel
-def _is_usable(route: Route, purified: Eigenvalues, age: Vector, wait: Vector) -> Vector:
+def _is_usable(route: Route, purified: PairErrors, age: Vector, wait: Vector) -> Vector:
     """Return whether a route's pair with the total `age` is still usable `wait` ticks later."""
     hop, state = route.hops[0], route.state[0]
     is_usable = wait <= hop.cutoff
-    if state.min_pair_fidelity > 0:
+    if state.max_infidelity < 1:
         age += convert(wait, np.float32)
-        x, z, y = complete_pair(purified, hop.route_eigenvalues, age, state)
-        is_usable &= (1 + x + z + y) / 4 >= state.min_pair_fidelity
+        x, z, y = complete_pair(purified, hop.route_errors, age, state)
+        is_usable &= x + z + y <= state.max_infidelity
     return is_usable
 
 
 @inline_kernel
-def _find_usable_wait(route: Route, purified: Eigenvalues, age: Vector, unusable: Vector) -> Vector:
+def _find_usable_wait(route: Route, purified: PairErrors, age: Vector, unusable: Vector) -> Vector:
     """Return the longest wait below `unusable` after which a pair is usable, or 0, by bisection."""
-    if route.state[0].min_pair_fidelity == 0:
+    if route.state[0].max_infidelity >= 1:
         return _broadcast_integer(route, route.hops[0].cutoff)
     usable = _broadcast_integer(route, 0)
     while pack_mask(unusable - usable > 1):
@@ -379,7 +385,7 @@ def _find_usable_wait(route: Route, purified: Eigenvalues, age: Vector, unusable
 
 
 @inline_kernel
-def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Eigenvalues, Vector]:
+def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, PairErrors, Vector]:
     """Return the heralding time of the first pair that is usable at or after `ready`.
 
     The other results are its `purified` and its `age` at consumption, for `complete_pair`.

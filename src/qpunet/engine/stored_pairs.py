@@ -15,7 +15,7 @@ from qpunet.engine.error_samplers import AGEING_SUMS, MAX_INFIDELITIES
 from qpunet.engine.fault_format import IDLE_SITE, PACKED_SITE, PAIR, PAIR_CLASS, SPARSE_SITE
 from qpunet.engine.heralding import age_pairs
 from qpunet.engine.link_totals import count_sum_rows, mask_lanes, sum_ticks, update_maximum
-from qpunet.engine.pair_states import complete_pair, compute_pauli_probabilities
+from qpunet.engine.pair_states import complete_pair
 from qpunet.engine.repeaters import Route, deliver_pair, flush_counts, is_abandoned
 from qpunet.engine.streams import compute_decay
 from qpunet.engine.timeline_format import (
@@ -101,15 +101,15 @@ def store_direct_pair(
     for sampler in samplers:
         pair = to_pointer(sampler.pairs, PAIR)[request_index]
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
-        x, z, y = pair.eigenvalues[0], pair.eigenvalues[1], pair.eigenvalues[2]
+        x, z, y = pair.errors[0], pair.errors[1], pair.errors[2]
         if decay.dephasing != dephasing_rate:
             dephasing_rate, dephasing = decay.dephasing, compute_decay(age * decay.dephasing)
-        loss = dephasing * ((x + y) / 4)
+        loss = dephasing * ((1 - x - y) / 2 - z)
         if decay.relaxation > 0:
-            loss += compute_decay(age * decay.relaxation) * (z / 4)
+            loss += compute_decay(age * decay.relaxation) * (1 / 4 - (x + y) / 2)
         lanes = to_pointer(sampler.lanes, np.float32)
         store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
-        _update_max_infidelities(sampler, loss + (3.0 - x - z - y) / 4)
+        _update_max_infidelities(sampler, loss + (x + z + y))
         scratch.ageing_site[0].site = pair.site
         if pair.site_kind == PACKED_SITE:
             sample_packed_sites(sampler, times, sites, 1, scratch.times.dtype)
@@ -141,11 +141,10 @@ def deliver_repeated_pair(
     for sampler in samplers:
         row = to_pointer(sampler.pairs, PAIR)[request_index]
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
-        pair = complete_pair(purified, row.eigenvalues, age, decay)
-        infidelity = (3 - pair[0] - pair[1] - pair[2]) * 0.25
+        x, z, y = complete_pair(purified, row.errors, age, decay)
+        infidelity = min(x + z + y, 1.0)
         _add_infidelities(sampler, infidelity, shot_count)
         _update_max_infidelities(sampler, infidelity)
-        x, z, y = compute_pauli_probabilities(pair)
         if sampler.packed_site_count:
             draw_packed_errors(sampler, row.site, (x, z, y))
         if len(totals.pair_errors):

@@ -71,17 +71,17 @@ HOP = np.dtype(
         ("attempt_ticks", "f4"),
         ("purification_rounds", "i2"),
         ("parallel_attempts", "i2"),
-        ("eigenvalues", "f4", 3),
+        ("errors", "f4", 3),
         ("protocol_errors", "f4", 2),
-        ("route_eigenvalues", "f4", 3),
+        ("route_errors", "f4", 3),
     ]
 )
 """One link of a route. Row i serves the direct requests on link i, and the routes of repeated
 requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer.
 
 The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
-`Eigenvalues` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
-route has the `eigenvalues` of the request's `PAIR` as `route_eigenvalues`."""
+`PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
+route has the `errors` of the request's `PAIR` as `route_errors`."""
 
 DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
@@ -90,13 +90,13 @@ PARAMETERS = np.dtype(
     [(name, "i8") for name in ("protocol_time", "zero_address", "register_file_size", "link_count")]
     + [(name, "i8") for name in ("max_offset", "max_advance", "max_ticks")]
     + [("has_serial_hops", "i4")]
-    + [(name, "f4") for name in ("min_pair_fidelity", "relaxation", "dephasing")]
+    + [(name, "f4") for name in ("max_infidelity", "relaxation", "dephasing")]
 )
 """`protocol_time` is a two-qubit gate and a measurement: a swap, a purification round, and the
 least time for which a consumed pair keeps its slots. No offset or hold time exceeds `max_offset`.
 No step computes a time over `max_advance` after the latest clock, except for a repeated request.
 No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop at a time.
-The last three fields describe repeated pairs, and are 0 unless they affect times."""
+The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect times."""
 
 
 class Timeline(NamedTuple):

@@ -77,12 +77,12 @@ def _compute_pair_costs(hardware: Hardware, objective: str, qubit_count: int) ->
 
 
 def _find_previous_qpus(hardware: Hardware) -> Array:
-    search = create_route_search(hardware.qpu_count)
-    repeater_costs = np.where(hardware.comm_qubits >= 2 * hardware.hop_end_slots, 0.0, np.inf)
-    previous_qpus = np.empty_like(hardware.hop_count)
-    for source in range(hardware.qpu_count):
-        search_routes(hardware.graph, source, -1, repeater_costs, search)
-        previous_qpus[source] = np.where(search.depths > 0, search.parents, -1)
+    graph, count = hardware.graph, hardware.qpu_count
+    search, previous_qpus = create_route_search(graph), np.empty_like(hardware.hop_count)
+    for source in range(count):
+        search_routes(graph, source, -1, hardware.comm_qubits, np.zeros(count), search)
+        parents = search.parents[search.best_states] % count
+        previous_qpus[source] = np.where(hardware.hop_count[source] > 0, parents, -1)
     return previous_qpus
 
 
@@ -91,7 +91,9 @@ def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Plann
     is_reachable = np.isfinite(hardware.pair_time)
     demand = hardware.hop_end_slots
     spare_slots = (hardware.comm_qubits - demand)[:, None]
-    is_repeater = (hardware.comm_qubits >= 2 * demand) & (hardware.hop_count.max() > 1)
+    is_link = hardware.link_classes >= 0
+    min_demand = np.where(is_link, hardware.purification_rounds + 1, demand[:, None]).min(axis=1)
+    is_repeater = (hardware.comm_qubits >= 2 * min_demand) & (hardware.hop_count.max() > 1)
     return PlanningNetwork(
         data_slots=hardware.data_qubits.astype(np.int32),
         spare_slots=np.where(is_reachable, spare_slots, -1).astype(np.int32),
@@ -99,6 +101,21 @@ def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Plann
         pair_costs=_compute_pair_costs(hardware, objective, qubit_count),
         previous_qpus=_find_previous_qpus(hardware),
     )
+
+
+def find_connected_qpus(hardware: Hardware) -> Array:
+    """Return a mask of QPUs between any two of which there is a route.
+
+    The QPU that lacks routes to the most data qubits is left out first.
+    """
+    lacks_route, is_kept = hardware.hop_count < 0, np.ones(hardware.qpu_count, bool)
+    data_qubits = hardware.data_qubits.astype(np.int64)
+    missing_counts = lacks_route @ data_qubits
+    while (missing_counts * is_kept).any():
+        qpu = np.argmax(missing_counts * is_kept)
+        is_kept[qpu] = False
+        missing_counts -= lacks_route[:, qpu] * data_qubits[qpu]
+    return is_kept
 
 
 def compute_load_limits(data_slots: Array, qubit_count: int, max_imbalance: float) -> Array:

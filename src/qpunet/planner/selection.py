@@ -10,15 +10,17 @@ from qpunet.arrays import Array
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.model import GATE2, Circuit
 from qpunet.circuit.products import sort_products
-from qpunet.compiler.budget import check_budget
+from qpunet.compiler.budget import bound_means, check_budget
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import Evaluation, evaluate_routing
+from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
 from qpunet.planner.candidates import CandidateBuilder, Trial
 from qpunet.planner.generators import MODES, Generator
 from qpunet.planner.interactions import extract_interactions
+from qpunet.planner.network import find_connected_qpus
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
 from qpunet.planner.qubit_order import renumber_qubits, restore_routing
 from qpunet.planner.refinement.problem import Problem
@@ -141,20 +143,37 @@ class Planner:
         """Return the best plan found for `plan.objective` within the budget.
 
         If that search finds none, the planner searches for the quantities that the budget limits.
+        If some QPUs have no route between them, it then tries without those.
 
         Raises:
             InvalidInputError: an explicit partition does not match the circuit.
             RefusalError: the circuit does not fit, or no plan found meets the network's limits and
                 the budget.
         """
+        try:
+            return self._choose_within_budget(configuration)
+        except RefusalError:
+            hardware = Hardware.from_configuration(configuration)
+            is_kept = find_connected_qpus(hardware)
+            slot_counts = hardware.data_qubits * is_kept
+            # A single QPU would answer a question about a network with an uncut circuit.
+            can_retry = 1 < is_kept.sum() < len(is_kept)
+            can_retry &= slot_counts.sum(dtype=np.int64) >= self._circuit.qubit_count
+            if not can_retry or isinstance(configuration.plan.partition, tuple):
+                raise
+        variant = update_section(configuration, "network", data_qubits=tuple(slot_counts.tolist()))
+        plan = self._choose_within_budget(variant)
+        hardware = replace(plan.evaluation.hardware, data_qubits=hardware.data_qubits)
+        return replace(plan, evaluation=replace(plan.evaluation, hardware=hardware))
+
+    def _choose_within_budget(self, configuration: Configuration) -> SelectedPlan:
         budget, violations = configuration.budget, []
         limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
         fallbacks = [name for name, limit in limits.items() if limit is not None]
         for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
             variant = update_section(configuration, "plan", objective=objective)
             for plan in self._list_plans(variant):
-                ebits = plan.evaluation.pilot.ebits_per_shot
-                duration_s = plan.evaluation.pilot.mean_duration_s
+                ebits, duration_s = bound_means(plan.evaluation.pilot, budget)
                 if (violation := check_budget(ebits, duration_s, budget)) is None:
                     return plan
                 excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)

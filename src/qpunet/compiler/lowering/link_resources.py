@@ -7,6 +7,7 @@ from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
 from qpunet.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
+from qpunet.engine.pair_states import combine_errors
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
 from qpunet.kernels.jit import kernel
@@ -14,40 +15,46 @@ from qpunet.kernels.jit import kernel
 
 @kernel
 def _find_max_age(
-    rates: tuple[float, float], eigenvalues: Array, min_fidelity: float, cutoff: int
+    rates: tuple[float, float], errors: Array, min_fidelity: float, cutoff: int
 ) -> int:
     """Return the most ticks that a pair keeps `min_fidelity`, with a margin for float32."""
-    x, z, y = eigenvalues[0], eigenvalues[1], eigenvalues[2]
-    max_loss = max((1 - min_fidelity) * (1 - 1e-6) - 1e-7 - (3 - x - z - y) / 4, 0.0)
+    x, z, y = errors[0], errors[1], errors[2]
+    max_loss = max((1 - min_fidelity) * (1 - 1e-6) - (x + z + y), 0.0)
+    dephasing_weight, relaxation_weight = (
+        max((1 - x - y) / 2 - z, 0.0),
+        max(0.25 - (x + y) / 2, 0.0),
+    )
     usable_age, unusable_age = 0, cutoff + 1
     while unusable_age - usable_age > 1:
         age = (usable_age + unusable_age) // 2
-        loss = compute_decay(2.0 * age * rates[1]) * max(x + y, 0.0)
-        if (loss + compute_decay(2.0 * age * rates[0]) * max(z, 0.0)) / 4 <= max_loss:
+        loss = compute_decay(2.0 * age * rates[1]) * dephasing_weight
+        if loss + compute_decay(2.0 * age * rates[0]) * relaxation_weight <= max_loss:
             usable_age = age
         else:
             unusable_age = age
     return usable_age
 
 
-def _compute_eigenvalues(hardware: Hardware) -> Array:
-    """Return a fresh pair's eigenvalues for each row of the link table."""
-    errors = hardware.link_table["pair_errors"]
-    return np.asarray(1 - 2 * (errors.sum(axis=1, keepdims=True) - errors))
+@kernel
+def _combine_hops(requests: Array, hop_errors: Array, swap_errors: Array, errors: Array) -> None:
+    """Add to each request's `errors` those of its hops, and of the swap at the start of each."""
+    for hop, request in enumerate(requests):
+        # A swap has `protocol_error` on its CX and on each of its two results.
+        error, row = swap_errors[hop], errors[request]
+        swap = combine_errors((error * 4 / 15, error * 4 / 15, error * 4 / 15), (error, 0.0, 0.0))
+        swap = combine_errors(swap, (0.0, error, 0.0))
+        row[0], row[1], row[2] = combine_errors(row, combine_errors(swap, hop_errors[hop]))
 
 
 def build_pairs(routes: Routes, hardware: Hardware) -> Array:
     """Return the `PAIR` rows. The repeated requests have the sites 0, 1, 2 and so on."""
-    factors = _compute_eigenvalues(hardware)[routes.hop_classes]
-    factors[routes.hop_rounds > 0] = 1
-    # A swap at the start of a hop has `protocol_error` on its CX and on each of its two results.
-    errors = hardware.qpu_table["protocol_error"][routes.qpus[routes.hop_entries]]
-    errors[routes.hop_entries == routes.offsets[routes.hop_requests]] = 0
-    factors *= ((1 - 16 / 15 * errors) * (1 - 2 * errors))[:, None]
-    factors[:, 2] *= 1 - 2 * errors
-    pairs = np.zeros(len(routes.is_direct), PAIR)
-    first_hops = routes.offsets[:-1] - np.arange(len(pairs))
-    pairs["eigenvalues"] = np.multiply.reduceat(factors, first_hops)
+    hop_errors = hardware.link_table["pair_errors"][routes.hop_classes]
+    hop_errors[routes.hop_rounds > 0] = 0
+    swap_errors = hardware.qpu_table["protocol_error"][routes.qpus[routes.hop_entries]]
+    swap_errors[routes.hop_entries == routes.offsets[routes.hop_requests]] = 0
+    pairs, errors = np.zeros(len(routes.is_direct), PAIR), np.zeros((len(routes.is_direct), 3))
+    _combine_hops(routes.hop_requests, hop_errors, swap_errors, errors)
+    pairs["errors"] = errors
     pairs["site_kind"] = np.where(routes.is_direct, NO_SITE, PACKED_SITE)
     pairs["site"][~routes.is_direct] = np.arange(np.count_nonzero(~routes.is_direct))
     return pairs
@@ -56,13 +63,13 @@ def build_pairs(routes: Routes, hardware: Hardware) -> Array:
 def build_hops(
     routes: Routes, hardware: Hardware, tick_s: float, max_ticks: int, *, prefetch: bool
 ) -> tuple[Array, Array]:
-    """Return the `HOP` rows without `route_eigenvalues`, and the first row of each request."""
+    """Return the `HOP` rows without `route_errors`, and the first row of each request."""
     table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
-    eigenvalues = _compute_eigenvalues(hardware)
+    errors = table["pair_errors"].copy()
     rates = (tick_s / link.memory_t1, tick_s / link.memory_t2)
     cutoff = int(min(link.cutoff / tick_s * (1 + 1e-14), max_ticks))
     max_ages = np.array(
-        [_find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in eigenvalues]
+        [_find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in errors]
     )
     repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
     classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
@@ -76,7 +83,7 @@ def build_hops(
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
-    route_hops["eigenvalues"] = np.where(is_purified, eigenvalues[classes[link_count:]], 0)
+    route_hops["errors"] = np.where(is_purified, errors[classes[link_count:]], 0)
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified
     route_hops["purification_rounds"] = routes.hop_rounds[repeated]
     route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]

@@ -38,6 +38,9 @@ _MIN_TICKS_PER_DURATION = 500
 """Rounding to such ticks changes no duration by more than 0.1% of the shortest one."""
 _MAX_TICKS_PER_SUM_UNIT = 10**8
 """Keeps the sum of a lane group's int64 clocks within 63 bits."""
+_MAX_PAIR_TIME_RATIO, _MAX_QUEUEING_RATIO = 2, 4
+"""A prefetch does not overlap a request whose pair, or whose wait for slots, is expected to take
+longer than this many times its own pair."""
 
 
 @dataclass(frozen=True)
@@ -171,14 +174,17 @@ def to_ticks(picoseconds: Array | int, tick: int) -> Array:
 
 
 @kernel
-def _find_triggers(schedule: Schedule, leads: Array, protocol_time: int) -> Array:
+def _find_triggers(
+    schedule: Schedule, pair_times: Array, leads: Array, protocol_time: int
+) -> Array:
     """Return for each request a `TIME` about its lead before its qubits are ready.
 
     The search goes back through the inputs that are expected to be latest. If it meets a request,
-    the result is the time at which that one's qubits were ready.
+    the result is the time at which that one's qubits were ready, unless that is far too early.
     """
     clocks, triggers = schedule.clocks, np.zeros(len(leads), TIME)
     origins, times = np.zeros(len(clocks), TIME), np.zeros(len(clocks))
+    queueing_times = np.zeros(len(leads))
     for clock in range(1, len(clocks)):
         request, origin = clocks[clock].request, origins[clock]
         for source in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
@@ -189,13 +195,20 @@ def _find_triggers(schedule: Schedule, leads: Array, protocol_time: int) -> Arra
         if request < 0:
             continue
         trigger, notice = triggers[request], protocol_time * (origin.clock > 0)
-        if leads[request] == 0:
+        lead, previous = leads[request], clocks[origin.clock].request
+        if lead == 0:
             trigger.clock = len(clocks) + request
-        elif origin.clock == 0 or origin.offset >= leads[request]:
+        elif (
+            origin.clock == 0
+            or origin.offset >= lead
+            or pair_times[previous] > _MAX_PAIR_TIME_RATIO * lead
+            or queueing_times[previous] > _MAX_QUEUEING_RATIO * lead
+        ):
             trigger.clock = origin.clock
-            trigger.offset = max(origin.offset - leads[request], min(origin.offset, notice))
+            trigger.offset = max(origin.offset - lead, min(origin.offset, notice))
         else:
-            trigger.clock = len(clocks) + clocks[origin.clock].request
+            trigger.clock = len(clocks) + previous
+        queueing_times[request] = schedule.rough_times[request] - times[clock] - pair_times[request]
         origin.clock, origin.offset = clock, 0
         times[clock] = max(times[clock], schedule.rough_times[request])
     return triggers
@@ -250,10 +263,10 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
     """Copy to `timeline` the errors of repeated pairs, as far as they affect its times."""
     is_repeated, parameters = ~problem.routes.is_direct, timeline.parameters[0]
     if is_repeated.any() and problem.hardware.min_pair_fidelity:
-        parameters["min_pair_fidelity"] = problem.hardware.min_pair_fidelity
+        parameters["max_infidelity"] = 1 - problem.hardware.min_pair_fidelity
         first_hops = timeline.requests["hop_start"][is_repeated]
-        timeline.hops["route_eigenvalues"][first_hops] = faults.pairs["eigenvalues"][is_repeated]
-    if parameters["min_pair_fidelity"] or problem.routes.hop_rounds.any():
+        timeline.hops["route_errors"][first_hops] = faults.pairs["errors"][is_repeated]
+    if parameters["max_infidelity"] < 1 or problem.routes.hop_rounds.any():
         for name in ("relaxation", "dephasing"):
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
@@ -301,10 +314,12 @@ def lower_timeline(
     if problem.prefetch:
         requests["ready_address"] = zero_address + problem.ready_clocks * LANE_COUNT
         requests["herald_address"] = zero_address + problem.herald_clocks * LANE_COUNT
-        leads = routes.pair_times * PICOSECONDS
+        pair_times = routes.pair_times * PICOSECONDS
         # An early pair that is far more likely to expire than to be used only wastes attempts.
-        leads[4.0 * tick * hops["cutoff"][requests["hop_start"]] < leads] = 0
-        triggers = lower_times(_find_triggers(schedule, leads, get_protocol_time(hardware)))
+        leads = pair_times * (4.0 * tick * hops["cutoff"][requests["hop_start"]] >= pair_times)
+        triggers = lower_times(
+            _find_triggers(schedule, pair_times, leads, get_protocol_time(hardware))
+        )
         requests["trigger_address"], requests["trigger_offset"] = (
             triggers["address"],
             triggers["offset"],
@@ -338,7 +353,7 @@ def lower_timeline(
     )
     has_serial_hops = hardware.link.max_parallel_attempts == 1 and (routes.hop_counts > 1).any()
     timeline = Timeline(
-        np.array([(protocol_time, *sizes, has_serial_hops, 0, 0, 0)], formats.PARAMETERS),
+        np.array([(protocol_time, *sizes, has_serial_hops, 1, 0, 0)], formats.PARAMETERS),
         steps,
         inputs,
         requests,

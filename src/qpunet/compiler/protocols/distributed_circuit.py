@@ -52,9 +52,15 @@ class DistributedCircuit:
 
 
 def _describe_missing_route(hardware: Hardware, source: int, target: int) -> str:
-    demand = hardware.hop_end_slots[[source, target]].max()
+    prefix = f"the plan needs a pair between QPUs {source} and {target}, but no route has"
+    if len(np.unique(hardware.purification_rounds[hardware.link_classes >= 0])) > 1:
+        return (
+            f"{prefix} enough free network.comm_qubits: a QPU needs one for each of its hops, and "
+            "one more for each of their purification rounds"
+        )
+    demand = hardware.hop_end_slots.max()
     return (
-        f"the plan needs a pair between QPUs {source} and {target}, but no route has {demand} free "
+        f"{prefix} {demand} free "
         f"network.comm_qubits at each end and {2 * demand} at each QPU between them "
         f"(link.purification_rounds = {demand - 1})"
     )
@@ -83,10 +89,10 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
     router = Router(
         hardware.graph,
         hardware.hop_count,
-        create_route_search(qpu_count),
+        create_route_search(hardware.graph),
         np.empty(qpu_count),
         hardware.purification_rounds,
-        hardware.hop_end_slots,
+        np.empty(qpu_count, np.int32),
     )
     waits = circuit.waits
     sizes = (
@@ -116,7 +122,7 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         circuit,
         operations=writer.operations[: state["operation_count"]],
         qubit_labels=np.arange(len(groups), dtype=np.int32),
-        channels1=np.vstack([circuit.channels1, np.outer(errors, [0, 1, 0, 0])]),
+        channels1=np.vstack([circuit.channels1, np.outer(errors, [0, 1, 0, 0]), np.zeros(4)]),
         channels2=np.vstack([circuit.channels2, np.outer(errors / 15, [0] + [1] * 15)]),
         record_count=int(state["record_count"]),
     )

@@ -63,6 +63,9 @@ class Writer(NamedTuple):
             protocol noise, or -1.
         has_waited: by input qubit, whether it was in a delay or barrier. Its reset in another slot
             then waits for its old slot.
+        is_released: by input qubit.
+        empty_channel: the row of `channels1` that has no errors. It replaces the noise of a
+            released qubit, which has no effect and must not reach the next occupant of its slot.
     """
 
     state: Array
@@ -76,6 +79,8 @@ class Writer(NamedTuple):
     channels: Array
     waits: Array
     has_waited: Array
+    is_released: Array
+    empty_channel: int
 
 
 class Router(NamedTuple):
@@ -84,7 +89,7 @@ class Router(NamedTuple):
     search: RouteSearch
     repeater_costs: Array
     purification_rounds: Array
-    hop_end_slots: Array
+    free_slots: Array
 
 
 @int64_kernel
@@ -130,33 +135,31 @@ def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int])
 def _route_pair(writer: Writer, router: Router, source: int, target: int) -> bool:
     """Append the least congested shortest route with enough free communication qubits."""
     state, groups = writer.state[0], writer.slots.groups
-    is_direct = router.hop_count[source, target] == 1
-    for end in (source, target):
-        direct_demand = router.purification_rounds[source, target] + 1
-        demand = direct_demand if is_direct else router.hop_end_slots[end]
-        if groups[2 * end + 1].available_count < demand:
-            return False
-    parents = router.search.parents
-    if is_direct:
-        parents[source], parents[target] = target, -1
+    parents, qpu_count = router.search.parents, len(writer.loads)
+    if router.hop_count[source, target] == 1:
+        for end in (source, target):
+            if groups[2 * end + 1].available_count <= router.purification_rounds[source, target]:
+                return False
+        parents[source], parents[target], step = target, -1, source
     else:
         peak_load = 1.0
         for load in writer.loads:
             peak_load = max(peak_load, load)
         for qpu, load in enumerate(writer.loads):
-            has_slots = groups[2 * qpu + 1].available_count >= 2 * router.hop_end_slots[qpu]
-            router.repeater_costs[qpu] = (
-                _CONGESTION_WEIGHT * load / peak_load if has_slots else np.inf
-            )
-        search_routes(router.graph, target, source, router.repeater_costs, router.search)
-        if router.search.depths[source] < 0:
+            router.free_slots[qpu] = groups[2 * qpu + 1].available_count
+            router.repeater_costs[qpu] = _CONGESTION_WEIGHT * load / peak_load
+        search_routes(
+            router.graph, target, source, router.free_slots, router.repeater_costs, router.search
+        )
+        step = router.search.best_states[source]
+        if step < 0:
             return False
-    qpu = source
-    while qpu >= 0:
+    while step >= 0:
+        qpu = step % qpu_count
         writer.route_qpus[min(state.route_length, len(writer.route_qpus) - 1)] = qpu
         writer.loads[qpu] += 1 + (source != qpu != target)
         state.route_length += 1
-        qpu = parents[qpu]
+        step = parents[step]
     state.pair_count += 1
     writer.route_offsets[state.pair_count] = state.route_length
     return True
@@ -212,7 +215,9 @@ def _write_local_action(writer: Writer, action: Row) -> None:
     primary_qubit = int(writer.primary_qubits[qubit])
     if kind == routing_actions.RELEASE:
         free_slot(slots, primary_qubit)
+        writer.is_released[qubit] = True
     elif kind == routing_actions.PLACE:
+        writer.is_released[qubit] = False
         writer.primary_qubits[qubit] = allocate_slot(slots, 2 * qpu)
         if writer.has_waited[qubit]:
             _emit_wait(writer, primary_qubit, 0.0, False)
@@ -315,8 +320,10 @@ def _write_operation(writer: Writer, operation: Row) -> None:
         physical_code, a, b = _locate_gate(writer, operation)
     elif kind == model.NOISE2:
         b = writer.primary_qubits[qubit_b]
-    duration, flags = operation.duration, operation.flags
-    _emit_fields(writer, (kind, physical_code, duration, flags, a, b, operation.argument))
+    duration, flags, argument = operation.duration, operation.flags, operation.argument
+    if kind == model.NOISE1 and writer.is_released[qubit_a]:
+        argument = writer.empty_channel
+    _emit_fields(writer, (kind, physical_code, duration, flags, a, b, argument))
     if qubit_a >= 0 and writer.first_copies[qubit_a] >= 0:
         _update_copies(writer, operation, qubit_a, code & 3)
     if kind in (model.GATE2, model.NOISE2) and writer.first_copies[qubit_b] >= 0:
@@ -399,4 +406,6 @@ def create_writer(
         channels,
         np.empty(sizes[2], QUBIT_WAIT),
         np.zeros(circuit.qubit_count, np.bool_),
+        np.zeros(circuit.qubit_count, np.bool_),
+        len(circuit.channels1) + int(rows.max()) + 1,
     )

@@ -85,6 +85,7 @@ def _list_schedule(
     successors: tuple[Array, Array],
     slots: _Slots,
     pair_times: Array,
+    pair_deviations: Array,
     priorities: Array,
 ) -> RequestOrder:
     tasks, (successor_rows, successor_offsets) = graph.tasks, successors
@@ -116,7 +117,8 @@ def _list_schedule(
             times[task], order[request_count] = start + pair_times[pair], task
             request_count += 1
             draws = convert(to_coarse_exponential(draw_words(np.uint64(0), pair)), np.float64)
-            _take_slots(slots, pair, starts + draws * pair_times[pair] + tasks[task].durations[0])
+            duration = (draws - 1.0) * pair_deviations[pair] + pair_times[pair]
+            _take_slots(slots, pair, starts + duration + tasks[task].durations[0])
         for index in successor_rows[successor_offsets[task] : successor_offsets[task + 1]]:
             row = graph.dependencies[index]
             if row.offset != ORDER_ONLY:
@@ -144,4 +146,5 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
     )
     successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
     priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
-    return _list_schedule(graph, successors, slots, pair_times, priorities)
+    deviations = routes.pair_deviations * PICOSECONDS
+    return _list_schedule(graph, successors, slots, pair_times, deviations, priorities)

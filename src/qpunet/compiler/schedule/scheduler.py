@@ -6,12 +6,12 @@ from pathlib import Path
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit import model
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes, order_routes
-from qpunet.compiler.schedule.clocks import INPUT, Schedule, assign_clocks
+from qpunet.compiler.schedule.blocks import assign_clocks
+from qpunet.compiler.schedule.clocks import INPUT, Schedule
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests
 from qpunet.compiler.schedule.slots import Pools, lock_comm_qubits, size_pools
@@ -20,12 +20,11 @@ from qpunet.compiler.schedule.tasks import (
     TaskGraph,
     add_dependencies,
     find_tasks,
-    get_operation_times,
     get_protocol_time,
 )
 
 _BLOCK_TOLERANCE = 1 / 8
-"""The share of the shortest mean pair time by which a block may delay a local task."""
+"""The share of the shortest mean pair time by which all blocks together may delay a task."""
 _MAX_RELATIVE_RESOLUTION = 1 / 50
 
 
@@ -51,7 +50,8 @@ def _schedule_tasks(
 ) -> dict[str, Array]:
     """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
     order = order_requests(graph, routes, pools)
-    schedule = assign_clocks(graph, order, routes.pair_times * PICOSECONDS, limits)
+    pair_times, deviations = routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS
+    schedule = assign_clocks(graph, order, pair_times, deviations, limits)
     arrays = group_steps(schedule, graph.tasks, routes)._asdict()
     del arrays["resolution"]
     return arrays
@@ -69,10 +69,7 @@ def schedule_circuit(
         graph.tasks, routes.offsets, routes.qpus, routes.slot_counts, lock_offsets
     )
     graph = add_dependencies(graph, locks)
-    pair_times, times = routes.pair_times * PICOSECONDS, get_operation_times(hardware)
-    # A reset and a change of basis always wait until their qubit is needed.
-    tolerance = int(times[model.RESET_TIME] + times[model.ONE_QUBIT_GATE_TIME])
-    tolerance = max(tolerance, int(pair_times.min(initial=2.0**62) * _BLOCK_TOLERANCE))
+    tolerance = int((routes.pair_times * PICOSECONDS).min(initial=2.0**62) * _BLOCK_TOLERANCE)
     limits = (tolerance, get_protocol_time(hardware), _choose_resolution(routes, hardware))
     # Without its operations, the graph is equal in circuits that differ only in noise or basis.
     task_graph = graph._replace(

@@ -14,7 +14,12 @@ from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.tasks import DEPENDENCY, ORDER_ONLY, add_dependency
+from qpunet.compiler.schedule.tasks import (
+    DEPENDENCY,
+    ORDER_ONLY,
+    add_dependency,
+    get_protocol_time,
+)
 from qpunet.kernels.jit import kernel
 
 _SPARE_SLOT_FACTOR = 4
@@ -41,14 +46,21 @@ def size_pools(
 ) -> Pools:
     """Return the pools for `routes` in the order of pairs."""
     operations, qpu_count = distributed.circuit.operations, hardware.qpu_count
-    # A qubit is the source of one ready request at a time.
+    # A qubit is the source of one ready request at a time, and of the next at least a protocol time
+    # later. An end that takes longer than that holds the slots of several of them.
+    remote_tasks = tasks[tasks["pair"] >= 0]
+    hold_times = np.zeros(len(routes.qpus), np.int64)
+    for side, entries in enumerate((routes.offsets[:-1], routes.offsets[1:] - 1)):
+        hold_times[entries[remote_tasks["pair"]]] = remote_tasks["durations"][:, side]
+    overlaps = -(-hold_times // max(get_protocol_time(hardware), 1))
+    overlaps = overlaps.clip(1, len(routes.qpus) + 1)
     sources = operations["a"][np.flatnonzero(operations["kind"] == model.PAIR) + 1]
     keys = sources[routes.requests].astype(np.int64) * qpu_count + routes.qpus
     keys, key_indices = np.unique(keys, return_inverse=True)
     peaks, totals = np.zeros((2, 2, qpu_count), np.int64)
     for row, counts in enumerate((routes.slot_counts, routes.attempt_counts)):
         source_peaks = np.zeros(len(keys), np.int64)
-        np.maximum.at(source_peaks, key_indices, counts)
+        np.maximum.at(source_peaks, key_indices, counts if row else counts * overlaps)
         peaks[row] = np.bincount(keys % qpu_count, source_peaks, qpu_count)
         totals[row] = np.bincount(routes.qpus, counts, qpu_count)
     comm_counts = np.bincount(distributed.qubit_qpus[distributed.is_comm_qubit], None, qpu_count)

@@ -8,7 +8,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.products import sort_products
-from qpunet.compiler.budget import check_budget
+from qpunet.compiler.budget import bound_means, check_budget
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import MissingRouteError
@@ -90,7 +90,7 @@ def read_plan_file(
     assert configuration.plan.file is not None
     with locate_plan_errors(configuration.plan.file.name):
         plan = _evaluate_plan_file(parse_plan_file(text), circuit, hardware)
-    pilot = plan.evaluation.pilot
-    if violation := check_budget(pilot.ebits_per_shot, pilot.mean_duration_s, configuration.budget):
+    budget = configuration.budget
+    if violation := check_budget(*bound_means(plan.evaluation.pilot, budget), budget):
         raise RefusalError(violation)
     return plan

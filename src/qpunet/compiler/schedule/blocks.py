@@ -1,0 +1,386 @@
+"""Chooses the tasks that share a clock, and when qubits are prepared.
+
+A local task stays pending until a measurement, a barrier or a request needs it. It then runs in one
+block with its pending ancestors, which keeps the steps few. Unconnected tasks never share a block.
+
+Every task has a deadline, from the rough times of a schedule without blocks. A block is split if,
+after the delays of all earlier blocks, it would miss one by more than the tolerance. Delays
+therefore do not add up.
+
+A preparation is a task that is neither urgent nor exact, on qubits that have had nothing but
+preparations since their reset or the start. It stays pending until its qubits are used. If it is
+too long to start then, it starts from an earlier clock.
+"""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.schedule import clocks
+from qpunet.compiler.schedule.clocks import PENDING, ClockBuilder, Schedule, collect_block, get_rows
+from qpunet.compiler.schedule.order import RequestOrder
+from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
+from qpunet.kernels.sorting import sort_by_key
+
+_MEASUREMENT_SLACK = 4
+"""How long a block may delay a measurement, in mean times that a ready request waits for slots. It
+halves the steps of a busy network for 2% more errors; see journal/link-timeline.md."""
+_MAX_PREPARATION_DELAY = 1 / 8
+"""A preparation that starts before a pair has arrived waits for it. It rather starts afterwards if
+that delays its use by at most this share of the standard deviation of the pair's time."""
+
+
+@inline_int64_kernel
+def _is_pending(builder: ClockBuilder, task: int) -> bool:
+    return bool(builder.schedule.task_times[task].clock == PENDING)
+
+
+@int64_kernel
+def _find_use(builder: ClockBuilder, task: int) -> tuple[int, int]:
+    """Return the clock and the offset at which the latest placed predecessor of `task` ends."""
+    latest, latest_end = 0, 0
+    for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+        before = builder.schedule.task_times[row.before]
+        if before.clock != PENDING and row.offset != ORDER_ONLY:
+            time = builder.clock_times[before.clock] + before.offset + row.offset
+            if time >= builder.clock_times[latest] + latest_end:
+                latest, latest_end = before.clock, before.offset + row.offset
+    return latest, latest_end
+
+
+@int64_kernel
+def _find_previous_request(builder: ClockBuilder, clock: int, first_clock: int) -> int:
+    """Return the clock of the last request at its QPUs that ends before that of `clock` starts.
+
+    Returns `first_clock` if there is none after it.
+    """
+    schedule, tasks, times = builder.schedule, builder.graph.tasks, builder.clock_times
+    own = tasks[schedule.request_tasks[schedule.clocks[clock].request]]
+    start = times[clock] - builder.pair_times[own.pair]
+    for other in range(clock - 1, first_clock, -1):
+        request = schedule.clocks[other].request
+        if request >= 0 and times[first_clock] < times[other] <= start:
+            for qpu in tasks[schedule.request_tasks[request]].qpus:
+                if qpu in (own.qpus[0], own.qpus[1]):
+                    return other
+    return first_clock
+
+
+@int64_kernel
+def _find_earlier_clock(builder: ClockBuilder, clock: int, limit: float) -> tuple[int, int, float]:
+    """Go back from `clock` through what it waits for, to a clock that can be read by `limit`.
+
+    Returns that clock, the time between the two if pairs took none, and the largest standard
+    deviation among those pairs.
+    """
+    keep_code_compact()
+    schedule, times, gap, deviation = builder.schedule, builder.clock_times, 0, 0.0
+    while clock > 0 and times[clock] + clocks.get_min_offset(builder, clock) > limit:
+        earlier, offset = clocks.find_latest_input(builder, clock)
+        if schedule.clocks[clock].request >= 0:
+            pair = builder.graph.tasks[schedule.request_tasks[schedule.clocks[clock].request]].pair
+            deviation = max(deviation, builder.pair_deviations[pair])
+            if times[clock] - times[earlier] - offset > 2 * builder.pair_times[pair]:
+                previous = _find_previous_request(builder, clock, earlier)
+                if times[previous] > times[earlier] + offset:
+                    earlier, offset = previous, builder.state[0].protocol_time
+        clock, gap = earlier, gap + offset
+    return clock, gap, deviation
+
+
+@int64_kernel
+def _find_max_lateness(builder: ClockBuilder, block: Array, extra_delay: float) -> float:
+    """Return the tolerance, or the lateness that `block` inherits plus `extra_delay` if more."""
+    keep_code_compact()
+    progress, lateness = builder.progress, float(builder.state[0].tolerance)
+    for task in block:
+        start = 0.0
+        for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+            before = builder.schedule.task_times[row.before]
+            if before.clock == PENDING:
+                start = max(start, progress[row.before].earliest_start + row.offset)
+            else:
+                start = max(start, builder.clock_times[before.clock] + before.offset + row.offset)
+        progress[task].earliest_start = start
+        lateness = max(lateness, start - progress[task].deadline + extra_delay)
+    return lateness
+
+
+@int64_kernel
+def _try_placing(builder: ClockBuilder, block: Array, extra_delay: float) -> bool:
+    """Give `block` one clock unless that delays it too much. A single task is never refused."""
+    keep_code_compact()
+    max_lateness = _find_max_lateness(builder, block, extra_delay) if len(block) > 1 else np.inf
+    clock = clocks.find_covering_clock(builder, block)
+    if clock >= 0 and clocks.try_block(builder, block, clock, max_lateness):
+        return True
+    clocks.add_block_inputs(builder, block)
+    return clocks.try_block(builder, block, -1, max_lateness)
+
+
+@int64_kernel
+def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int) -> bool:
+    """Time `block` to end when the other predecessors of `user` do, unless that is too late.
+
+    `user` can start `duration` after the last task of `block` starts.
+    """
+    keep_code_compact()
+    times, protocol_time = builder.schedule.task_times, builder.state[0].protocol_time
+    use_clock, use_offset = _find_use(builder, user)
+    if use_clock == 0 and clocks.find_covering_clock(builder, block) == 0:
+        return _try_placing(builder, block, 0.0)  # `postpone_tasks` does the rest.
+    use_time = builder.clock_times[use_clock] + use_offset
+    max_lateness = _find_max_lateness(builder, block, 0.0)
+    max_lateness = max(max_lateness, use_time - builder.progress[user].deadline)
+    clocks.add_block_inputs(builder, block)
+    duration += times[block[-1]].offset
+    limit = use_time - duration
+    for task in block:
+        limit = min(limit, builder.progress[task].deadline + max_lateness - times[task].offset)
+    clock, gap, _ = _find_earlier_clock(builder, use_clock, limit)
+    offset, max_offset = gap + use_offset - duration, limit - builder.clock_times[clock]
+    if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
+        offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
+    clocks.add_input(builder, clock, max(offset, clocks.get_min_offset(builder, clock)), False)
+    return clocks.try_block(builder, block, -1, max_lateness)
+
+
+@int64_kernel
+def _place_preparations(builder: ClockBuilder, user: int, start: int) -> None:
+    """Place the pending predecessors of `user`, which are preparations, the latest one first."""
+    keep_code_compact()
+    progress = builder.progress
+    while True:
+        root, duration, latest_end = -1, 0, -np.inf
+        for row in builder.graph.dependencies[get_rows(builder.graph, user)]:
+            if _is_pending(builder, row.before):
+                _find_max_lateness(
+                    builder, builder.block[collect_block(builder, row.before, start)], 0.0
+                )
+                end = progress[row.before].earliest_start + row.offset
+                if end > latest_end:
+                    root, duration, latest_end = row.before, row.offset, end
+        if root < 0:
+            return
+        block = builder.block[collect_block(builder, root, start)]
+        if _try_preparing(builder, block, duration, user):
+            continue
+        for task in block:
+            if task == root or progress[task].lead == 0:
+                part = builder.block[collect_block(builder, task, start + len(block))]
+                if not _try_placing(builder, part, 0.0):
+                    for index in range(len(part)):
+                        _try_placing(builder, part[index : index + 1], 0.0)
+
+
+@int64_kernel
+def _place_with_preparations(builder: ClockBuilder, task: int, start: int) -> None:
+    """Place `task`, whose pending ancestors are all preparations."""
+    keep_code_compact()
+    block, duration = builder.block[collect_block(builder, task, start)], 0
+    for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+        if _is_pending(builder, row.before):
+            duration = max(duration, builder.progress[row.before].preparation_time)
+    clock, offset = _find_use(builder, task)
+    limit = builder.clock_times[clock] + offset - duration
+    deviation = _find_earlier_clock(builder, clock, limit)[2] if duration else 0.0
+    if not _try_placing(builder, block, deviation * _MAX_PREPARATION_DELAY):
+        _place_preparations(builder, task, start)
+        _try_placing(builder, builder.block[collect_block(builder, task, start)], 0.0)
+
+
+@int64_kernel
+def _place_task(builder: ClockBuilder, task: int) -> None:
+    """Give a time to the pending `task`, which is no preparation, and to its pending ancestors."""
+    keep_code_compact()
+    block = builder.block[collect_block(builder, task, 0)]
+    if not _try_placing(builder, block, 0.0):
+        for member in block:
+            if not builder.progress[member].is_preparation:
+                _place_with_preparations(builder, member, len(block))
+
+
+@int64_kernel
+def _place_predecessors(builder: ClockBuilder, task: int) -> None:
+    keep_code_compact()
+    for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+        if _is_pending(builder, row.before) and not builder.progress[row.before].is_preparation:
+            _place_task(builder, row.before)
+    _place_preparations(builder, task, 0)
+
+
+@inline_int64_kernel
+def _schedule_local_task(builder: ClockBuilder, task: int) -> None:
+    row, own = builder.graph.tasks[task], builder.progress[task]
+    if row.is_exact:
+        _place_predecessors(builder, task)
+    own.block_deadline = own.deadline
+    for dependency in builder.graph.dependencies[get_rows(builder.graph, task)]:
+        if not _is_pending(builder, dependency.before):
+            continue
+        before = builder.progress[dependency.before]
+        delay = max(before.depth, own.use_time - before.block_deadline)
+        if delay > builder.state[0].tolerance and not before.is_preparation:
+            _place_task(builder, dependency.before)
+        else:
+            own.depth = max(own.depth, before.depth)
+            own.block_deadline = min(own.block_deadline, before.block_deadline)
+    own.depth += row.durations[0]
+    # A qubit whose reset is still pending does not decohere yet.
+    is_exposed = row.reset_task < 0 or not _is_pending(builder, row.reset_task)
+    if row.is_exact or (row.is_urgent and is_exposed):
+        _place_task(builder, task)
+
+
+@inline_int64_kernel
+def _schedule_remote_task(builder: ClockBuilder, task: int, request: int) -> None:
+    _place_predecessors(builder, task)
+    block = builder.block[collect_block(builder, task, 0)]
+    clocks.add_block_inputs(builder, block)
+    state, schedule = builder.state[0], builder.schedule
+    if state.input_count == schedule.clocks[state.clock_count - 1].input_stop:
+        clocks.add_input(builder, 0, 0, False)
+    clock = clocks.add_clock(builder, request, -1)
+    consumption = builder.clock_times[clock] + builder.pair_times[builder.graph.tasks[task].pair]
+    builder.clock_times[clock] = max(consumption, schedule.rough_times[request])
+    clocks.start_block(builder, block, clock)
+
+
+@leaf_kernel
+def _assign_clocks(builder: ClockBuilder, order: Array) -> None:
+    tasks, times, progress = builder.graph.tasks, builder.schedule.task_times, builder.progress
+    request = 0
+    for task in order:
+        if tasks[task].pair < 0:
+            _schedule_local_task(builder, task)
+        else:
+            _schedule_remote_task(builder, task, request)
+            request += 1
+            if tasks[task].release_task >= 0:
+                releaser = progress[tasks[task].release_task]
+                progress[task].next_release, releaser.first_release = releaser.first_release, task
+        owner = progress[task].first_release
+        while owner >= 0:
+            clocks.add_input(builder, times[owner].clock, 0, True)
+            # Both ends of the stay are inputs, even if they have the same clock.
+            builder.last_reads[times[owner].clock] = builder.previous_reads[
+                builder.state[0].input_count - 1
+            ]
+            clocks.add_input(
+                builder, times[task].clock, times[task].offset + tasks[owner].release_offset, True
+            )
+            clocks.add_clock(builder, -1, owner)
+            owner = progress[owner].next_release
+
+
+@kernel
+def _find_preparations(
+    graph: TaskGraph, rough_times: Array, protocol_time: int, progress: Array
+) -> None:
+    """Fill in `is_preparation`, `preparation_time`, `use_time` and `lead`."""
+    tasks, successor_counts = graph.tasks, np.zeros(len(graph.tasks), np.int32)
+    for task, row in enumerate(tasks):
+        own = progress[task]
+        own.is_preparation = row.pair < 0 and not (row.is_urgent or row.is_exact)
+        for dependency in graph.dependencies[get_rows(graph, task)]:
+            before = progress[dependency.before]
+            successor_counts[dependency.before] += 1
+            own.is_preparation &= before.is_preparation or not dependency.has_state
+            if before.is_preparation:
+                own.preparation_time = max(own.preparation_time, before.preparation_time)
+        own.preparation_time += row.durations[0]
+        # A remote or exact task never shares a block, so nothing can wait to join it.
+        own.use_time = np.inf if row.pair >= 0 or row.is_exact else rough_times[task]
+    for dependency in graph.dependencies[::-1]:
+        before, after = progress[dependency.before], progress[dependency.after]
+        if before.is_preparation:
+            before.use_time = max(before.use_time, after.use_time)
+            if successor_counts[dependency.before] == 1:
+                before.lead = min(after.lead + dependency.offset, protocol_time)
+
+
+@kernel
+def _rank_tasks(
+    graph: TaskGraph,
+    order: RequestOrder,
+    pair_times: Array,
+    measurement_slack: float,
+    progress: Array,
+) -> Array:
+    """Fill in the deadlines, and return keys that sort each task before the first request that
+    needs it. A task that frees a slot counts as needed by the next request.
+    """
+    tasks, request_count = graph.tasks, len(order.request_tasks)
+    keys, earliest_keys = np.empty(len(tasks), np.int32), np.zeros(len(tasks), np.int32)
+    for task, row in enumerate(tasks):
+        slack = 0.0 if row.is_exact else measurement_slack if row.is_urgent else np.inf
+        keys[task], progress[task].deadline = 2 * request_count, order.rough_times[task] + slack
+    for request, task in enumerate(order.request_tasks):
+        keys[task], earliest_keys[task] = 2 * request + 1, 2 * request + 2
+        progress[task].deadline = order.rough_times[task] - pair_times[tasks[task].pair]
+    for row in graph.dependencies:
+        earliest_keys[row.after] = max(earliest_keys[row.after], earliest_keys[row.before])
+    for row in tasks:
+        if row.release_task >= 0 and tasks[row.release_task].pair < 0:
+            keys[row.release_task] = earliest_keys[row.release_task]
+    for row in graph.dependencies[::-1]:
+        if tasks[row.before].pair < 0:
+            keys[row.before] = min(keys[row.before], keys[row.after] & ~1)
+            before = progress[row.before]
+            before.deadline = min(before.deadline, progress[row.after].deadline - row.offset)
+    return keys
+
+
+def assign_clocks(
+    graph: TaskGraph,
+    order: RequestOrder,
+    pair_times: Array,
+    pair_deviations: Array,
+    times: tuple[int, int, int],
+) -> Schedule:
+    """Return the schedule of `graph`.
+
+    Args:
+        pair_times, pair_deviations: in picoseconds, the rough mean and standard deviation of each
+            pair's time.
+        times: in picoseconds, how long blocks may delay a task, the protocol time and the
+            schedule's resolution.
+    """
+    task_count, request_count = len(graph.tasks), len(order.request_tasks)
+    input_capacity = len(graph.dependencies) + task_count + 2 * request_count
+    schedule = Schedule(
+        np.zeros(task_count, clocks.TIME),
+        order.request_tasks,
+        order.rough_times[order.request_tasks],
+        np.empty(task_count + request_count + 1, clocks.CLOCK),
+        np.empty(input_capacity, clocks.INPUT),
+        times[2],
+    )
+    schedule.task_times["clock"], schedule.clocks[0] = PENDING, (0, -1, -1)
+    builder = ClockBuilder(
+        np.array([(1, 0, *times[:2])], clocks.STATE),
+        graph,
+        schedule,
+        np.zeros(task_count, clocks.PROGRESS),
+        np.zeros(len(schedule.clocks)),
+        pair_times,
+        pair_deviations,
+        np.full(len(schedule.clocks), -1, np.int32),
+        np.empty(input_capacity, np.int32),
+        np.empty(len(graph.dependencies), np.int64),
+        np.empty(3 * task_count, np.int32),
+        np.empty(task_count, np.int32),
+    )
+    builder.progress["first_release"] = -1
+    slack = _MEASUREMENT_SLACK * order.mean_queueing_time
+    keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
+    _find_preparations(graph, order.rough_times, times[1], builder.progress)
+    _assign_clocks(builder, sort_by_key(keys, 2 * request_count + 1)[0])
+    latest_starts = np.full(task_count, np.iinfo(np.int64).max)
+    clocks.postpone_tasks(graph, schedule.task_times, builder.shifts, latest_starts)
+    state = builder.state[0]
+    return schedule._replace(
+        clocks=schedule.clocks[: state["clock_count"]].copy(),
+        inputs=schedule.inputs[: state["input_count"]].copy(),
+    )

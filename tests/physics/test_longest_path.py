@@ -1,0 +1,152 @@
+"""The times of a shot, against a longest-path calculation that shares no code with the compiler."""
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit import model
+from qpunet.circuit.generators import generate_circuit_text
+from qpunet.compiler.evaluation import change_options
+from qpunet.compiler.schedule import ScheduleOptions
+from tests.support.simulation import compile_text
+
+ONE_QUBIT_S, TWO_QUBIT_S, MEASUREMENT_S, RESET_S = 10e-6, 200e-6, 500e-6, 50e-6
+PROTOCOL_S = TWO_QUBIT_S + MEASUREMENT_S
+DURATIONS_S = {"H": ONE_QUBIT_S, "R": RESET_S, "M": MEASUREMENT_S, "MR": MEASUREMENT_S}
+
+
+def evaluate_text(text, partition, link, qpu=None):
+    """Return the evaluation without prefetching, on QPUs at which no request queues."""
+    sections = {
+        "network": {"qpu_count": max(partition) + 1, "comm_qubits": 64, "data_qubits": 100},
+        "link": link,
+        "qpu": qpu or {},
+        "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
+    }
+    return change_options(compile_text(text, sections).plan.evaluation, ScheduleOptions(False))
+
+
+def compute_measurement_ends(text, partition, pair_time_s):
+    """Return when each measurement ends if each operation starts as soon as its qubits are free.
+
+    A remote gate waits for both qubits and then for its pair. Both are free a protocol time later.
+    """
+    free_times, ends = np.zeros(len(partition)), []
+    for instruction in stim.Circuit(text).flattened():
+        qubits = [target.value for target in instruction.targets_copy()]
+        if instruction.name in ("CX", "CZ"):
+            for pair in zip(qubits[::2], qubits[1::2], strict=True):
+                is_remote = partition[pair[0]] != partition[pair[1]]
+                duration_s = pair_time_s + PROTOCOL_S if is_remote else TWO_QUBIT_S
+                free_times[list(pair)] = free_times[list(pair)].max() + duration_s
+        elif instruction.name in DURATIONS_S:
+            for qubit in qubits:
+                free_times[qubit] += DURATIONS_S[instruction.name]
+                ends += [free_times[qubit]] * instruction.name.startswith("M")
+                free_times[qubit] += RESET_S * (instruction.name == "MR")
+    return np.array(ends)
+
+
+def get_end_times(evaluation, kind):
+    """Return the end of each input operation of `kind` in the pilot's first shot, in seconds."""
+    operations, graph = evaluation.protocols.circuit.operations, evaluation.graph
+    rows = (operations["kind"] == kind) & (operations["flags"] & model.PROTOCOL == 0)
+    starts, pilot = evaluation.schedule.task_times[graph.operation_tasks[rows]], evaluation.pilot
+    clocks_s = pilot.traced_clocks[starts["clock"], 0] * pilot.tick_s
+    return clocks_s + (starts["offset"] + graph.operation_offsets[rows]) * 1e-12
+
+
+def assert_longest_path(text, partition, pair_time_s):
+    link = {"success_probability": 1, "attempt_time": pair_time_s}
+    ends = get_end_times(evaluate_text(text, partition, link), model.MEASURE)
+    expected = compute_measurement_ends(text, partition, pair_time_s)
+    assert (ends - expected).min() > -1e-9
+    assert (ends - expected).max() < pair_time_s / 8 + 1e-9
+
+
+def generate_rounds(generator, partition, remote_share):
+    """Return a long circuit that repeats random rounds, with a few gates across the QPUs."""
+    partition, lines = np.array(partition), []
+    for _ in range(6):
+        body = []
+        for _ in range(generator.integers(20, 60)):
+            first = generator.integers(len(partition))
+            name = generator.choice(["CX", "H", "M", "R", "MR"], p=[0.6, 0.15, 0.1, 0.1, 0.05])
+            is_partner = (partition == partition[first]) != (generator.random() < remote_share)
+            second = generator.choice(np.setdiff1d(np.flatnonzero(is_partner), first))
+            body.append(f"CX {first} {second}" if name == "CX" else f"{name} {first}")
+        first, second = (generator.choice(np.flatnonzero(partition == qpu)) for qpu in (0, 1))
+        lines += [f"CZ {first} {second}", "REPEAT 40 {", *body, "}"]
+    return "\n".join([*lines, "M " + " ".join(map(str, range(len(partition))))])
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_random_long_circuit_keeps_to_its_longest_path(seed):
+    generator = np.random.default_rng(seed)
+    partition = np.repeat(np.arange(2 + seed % 2), generator.integers(4, 9)).tolist()
+    text = generate_rounds(generator, partition, [0, 0.02, 0.2][seed % 3])
+    assert_longest_path(text, partition, int(generator.integers(1, 21)) * 1e-3)
+
+
+@pytest.mark.parametrize("pair_time_s", [0.002, 0.004, 0.007, 0.01])
+def test_local_rounds_after_a_remote_gate_keep_to_their_longest_path(pair_time_s):
+    circuit = stim.Circuit.generated("surface_code:rotated_memory_z", distance=5, rounds=200)
+    text = str(circuit).replace("TICK", "R 64\nCZ 1 64\nTICK", 1)
+    assert_longest_path(text, [0] * 64 + [1], pair_time_s)
+
+
+@pytest.mark.parametrize("success_probability", [0.05, 0.1, 0.2])
+@pytest.mark.parametrize("qpu", [{}, {"two_qubit_gate_time": 130e-6, "measurement_time": 570e-6}])
+def test_local_rounds_after_random_waits_take_as_long_as_uncut(success_probability, qpu):
+    durations_s = []
+    for qpu_count in (1, 2):
+        for round_count in (30, 130):
+            text = generate_circuit_text("surface_code:transversal_cnot_z", 5, round_count, 0)
+            sections = {
+                "network": {"qpu_count": qpu_count, "data_qubits": 100 // qpu_count},
+                "link": {"success_probability": success_probability},
+                "qpu": qpu,
+                "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
+            }
+            durations_s.append(compile_text(text, sections).plan.evaluation.pilot.mean_duration_s)
+    uncut_s, cut_s = np.diff(durations_s)[::2]
+    assert cut_s == pytest.approx(uncut_s, rel=0.03)
+
+
+BUSY_CHAIN = "R 0 1\nREPEAT 50 {\nCX 0 1\nCX 1 0\n}\n"
+PREPARATIONS = {
+    "bell_pair": ("R 2 3\nH 2\nCX 2 3\nCZ 0 2\nCX 2 3\nM 2 3", 0.3e-3),
+    "delay": ("R 2\nI[delay=3ms] 2\nCZ 0 2\nM 2 3", 3.1e-3),
+    "long_delay": ("R 2\nI[delay=60ms] 2\nCZ 0 2\nM 2 3", 60.1e-3),
+    "remote_use": ("R 2\nH 2\nCZ 1 2\nM 2 3", 0.1e-3),
+    "reused_qubit": ("R 2\nM 2\nR 2\nH 2\nCZ 0 2\nM 2 3", 0.1e-3),
+}
+
+
+@pytest.mark.parametrize("pair_time_s", [0.001, 0.004, 0.02, 0.05])
+@pytest.mark.parametrize("name", PREPARATIONS)
+def test_qubit_is_reset_at_most_one_pair_before_its_preparation_must_start(name, pair_time_s):
+    text, preparation_s = PREPARATIONS[name]
+    link = {"success_probability": 1, "attempt_time": pair_time_s}
+    evaluation = evaluate_text(BUSY_CHAIN + text, [0, 1, 0, 0], link)
+    use_s = RESET_S + 100 * (pair_time_s + PROTOCOL_S)
+    lead_s = use_s - (get_end_times(evaluation, model.RESET)[-1] - RESET_S)
+    assert lead_s < preparation_s + (pair_time_s + PROTOCOL_S) * (preparation_s > PROTOCOL_S)
+    remaining_s = (pair_time_s + PROTOCOL_S) * (name == "remote_use") + 2 * TWO_QUBIT_S
+    assert evaluation.pilot.mean_duration_s <= use_s + remaining_s + MEASUREMENT_S + pair_time_s / 8
+
+
+def test_long_preparation_does_not_wait_through_a_queue_of_requests():
+    # Further gates on the other qubits put the last gate at the end of the queue.
+    others = " ".join(map(str, range(2, 78, 2)))
+    gates = "CX " + " ".join(map(str, range(80))) + f"\nCZ {others} 0 2" * 3
+    sections = {
+        "network": {"qpu_count": 2, "comm_qubits": 1},
+        "link": {"success_probability": 1, "attempt_time": 0.01},
+        "plan": {"partition": [0, 1] * 40 + [0], "remote_gate": "gate", "packing": "none"},
+    }
+    text = f"{gates}\nR 80\nI[delay=5ms] 80\nCZ 78 80\nM 80"
+    evaluation = compile_text(text, sections).plan.evaluation
+    (reset_s,), (end_s,) = (get_end_times(evaluation, k) for k in (model.RESET, model.MEASURE))
+    assert end_s > 0.4
+    assert end_s - reset_s < 0.005 + 2 * 0.0107
