@@ -8,7 +8,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.batch_size import choose_batch_size
 from qpunet.compiler.cache import StageCache
-from qpunet.errors import QpunetError, RefusalError
+from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.simulation import build_configuration, compile_text, simulate_batch
 
@@ -132,3 +132,10 @@ def test_cache_builds_each_key_once(tmp_path):
     second[5000] = 1
     keys = [("a", first), ("a", second), ("b", first), ("a", first)]
     assert [get_value(*key) for key in keys] == [1, 2, 3, 1]
+
+
+def test_missing_postselected_detector_is_rejected_with_the_plan():
+    text = "CX 0 1\nM 0 1\nDETECTOR rec[-1]"
+    compile_text(text, NETWORK, {"postselected_detectors": [0]})
+    with pytest.raises(InvalidInputError, match="has index 1, but the circuit has 1 detectors"):
+        compile_text(text, NETWORK, {"postselected_detectors": [1]})

@@ -11,13 +11,11 @@ from qpunet import Sweep
 from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.spec.configuration import hash_circuit_text
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
 from tests.support.simulation import (
     IDEAL_NETWORK,
-    build_configuration,
+    compile_plan_file,
     compile_text,
     simulate_batch,
 )
@@ -31,13 +29,6 @@ PLANS = [
 ]
 CIRCUIT = "H 0\nCX 0 2 0 4\nMX 0\nR 0\nCX 0 2\nM 0 2 4"
 NETWORK = {"qpu_count": 2, "data_qubits": 3, "comm_qubits": 2}
-
-
-def compile_plan_file(text, plan, *layers):
-    plan_text = plan if isinstance(plan, str) else json.dumps({"version": 1} | plan)
-    file = {"digest": hash_circuit_text(plan_text), "name": "cut.plan.json"}
-    configuration = build_configuration(text, *layers, {"plan": {"file": file}})
-    return compile_configuration(configuration, text, plan_file_text=plan_text.encode())
 
 
 def compile_small_plan(plan, **sections):
@@ -254,6 +245,71 @@ def test_saved_plan_applies_to_any_number_of_rounds(plan, alternate_rounds):
         applied = compile_plan_file(generate_memory(rounds), saved.export_plan(), sections)
         expected = saved.summary["ebits_per_shot"] / 8 * rounds
         assert applied.summary["ebits_per_shot"] == pytest.approx(expected, rel=tolerance)
+
+
+def build_steane_memory(round_count, measurement):
+    checks, lines = [[0, 1, 2, 3], [1, 2, 4, 5], [2, 3, 5, 6]], []
+    for basis, ancillas in (("Z", [7, 8, 9]), ("X", [10, 11, 12])):
+        for qubits in zip(*checks, strict=True):
+            pairs = zip(*((qubits, ancillas) if basis == "Z" else (ancillas, qubits)), strict=True)
+            lines.append("CX " + " ".join(f"{control} {target}" for control, target in pairs))
+        lines += [f"{name}{basis} " + " ".join(map(str, ancillas)) for name in measurement]
+    body = "\n".join(lines)
+    return (
+        f"R 0 1 2 3 4 5 6 7 8 9\nRX 10 11 12\nREPEAT {round_count} {{\n{body}\n}}\nM 0 1 2 3 4 5 6"
+    )
+
+
+@pytest.mark.parametrize("measurement", [["MR"], ["M", "R"]])
+@pytest.mark.parametrize(("qpu_count", "data_qubits"), [(2, 7), (3, 5)])
+def test_plan_that_releases_finished_qubits_applies_to_more_rounds(
+    measurement, qpu_count, data_qubits
+):
+    sections = IDEAL_NETWORK | {"network": {"qpu_count": qpu_count, "data_qubits": data_qubits}}
+    options = {"plan": {"remote_gate": "state", "effort": 0.1}}
+    plan_text = compile_text(build_steane_memory(3, measurement), sections, options).export_plan()
+    assert '"release"' in plan_text
+    for round_count in (1, 2, 4, 7):
+        text = build_steane_memory(round_count, measurement)
+        batch = simulate_batch(compile_plan_file(text, plan_text, sections), 256)
+        assert_same_support(batch.get_samples("measurements"), sample_measurements(text, 256))
+
+
+def test_last_round_keeps_the_reset_entries_that_free_its_slots():
+    """Qubit 0 leaves QPU 0 at its reset, and qubit 2 needs that slot later in the same round."""
+    gates = [{"gate": 1, "protocol": "state", "operand": 2, "slot": "data"}]
+    resets = [{"qubit": 0, "next_gate": 2, "qpu": 1}]
+    plan = {"gate_count": 4, "placement": [0, 0, 1], "gates": gates, "resets": resets}
+    network = {"network": {"qpu_count": 2, "data_qubits": 2}}
+    compiled = compile_plan_file("CX 0 1\nMR 0\nCX 1 2\nM 0 1 2", plan, network)
+    assert compiled.summary["state_teleport_count"] == 1
+
+
+def test_last_round_ignores_the_close_of_a_copy_that_no_later_gate_needs():
+    close = {"action": "close", "qubit": 0, "qpu": 1}
+    gates = [{"gate": 0, "keep": True}, {"gate": 1, "after": [close]}]
+    plan = {"gate_count": 4, "placement": [0, 1, 1], "gates": gates}
+    compiled = compile_plan_file("CX 0 1 1 2", plan, {"network": NETWORK})
+    assert compiled.summary["ebits_per_shot"] == 1
+
+
+def test_noise_of_a_released_qubit_does_not_reach_the_next_occupant_of_its_slot():
+    text = "CX 0 1\nM 0\nCX 1 2\nX_ERROR(1) 0\nM 1 2"
+    entry = {"gate": 1, "protocol": "state", "operand": 2, "slot": "data"}
+    entry["before"] = [{"action": "release", "qubit": 0, "qpu": 0}]
+    network = {"network": {"qpu_count": 2, "data_qubits": 2}}
+    plan = {"placement": [0, 0, 1], "gates": [entry]}
+    compiled = compile_plan_file(text, plan, IDEAL_NETWORK, network)
+    assert not simulate_batch(compiled, 64).get_samples("measurements").any()
+    assert "X_ERROR(1)" not in compiled.export()
+
+
+def test_saved_plan_keeps_a_release_whose_qubit_returns_to_the_same_qpu():
+    before = [{"action": "release", "qubit": 0, "qpu": 0}]
+    plan = {"resets": [{"qubit": 0, "next_gate": 2, "qpu": 0, "before": before}]}
+    compiled = compile_small_plan(plan)
+    replayed = compile_small_plan(compiled.export_plan())
+    np.testing.assert_array_equal(replayed.plan.routing.actions, compiled.plan.routing.actions)
 
 
 def test_plan_of_one_round_repeats_in_every_round():

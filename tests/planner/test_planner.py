@@ -102,16 +102,17 @@ def test_budget_is_met_by_another_objective_or_refused_with_the_best_value():
 def test_duration_budget_is_met_by_the_fastest_plan():
     text = generate_memory(5)
     fastest = get_duration(compile_text(text, NETWORK, {"plan": {"objective": "duration"}}))
-    assert (
-        get_duration(compile_text(text, NETWORK, {"budget": {"max_duration": fastest}})) <= fastest
-    )
+    limit = fastest * 1.02  # The pilot's mean is uncertain by a few tenths of a per cent.
+    assert get_duration(compile_text(text, NETWORK)) > limit
+    assert get_duration(compile_text(text, NETWORK, {"budget": {"max_duration": limit}})) <= limit
     with pytest.raises(RefusalError, match="max_duration"):
         compile_text(text, NETWORK, {"budget": {"max_duration": fastest / 2}})
 
 
-def test_disconnected_network_is_refused():
+def test_disconnected_network_is_refused_if_the_circuit_needs_all_of_it():
+    network = {"qpu_count": 3, "topology": [[0, 1]], "data_qubits": 8}
     with pytest.raises(RefusalError, match="no route"):
-        compile_text(generate_memory(3), {"network": {"qpu_count": 3, "topology": [[0, 1]]}})
+        compile_text(generate_memory(3), {"network": network})
 
 
 def test_plan_does_not_depend_on_the_cache_or_on_other_configurations(tmp_path):
@@ -135,5 +136,54 @@ def test_sweep_over_fidelity_adds_only_its_trials_to_the_cache(tmp_path):
     for fidelity in (0.95, 0.99):
         configuration = build_configuration(text, NETWORK, {"link": {"fidelity": fidelity}})
         compile_configuration(configuration, text, tmp_path)
-        entry_counts.append(sum(not path.suffix for path in tmp_path.iterdir()))
+        entry_counts.append(len(list(tmp_path.iterdir())))
     assert entry_counts[0] + 1 == entry_counts[1] > 2
+
+
+@pytest.mark.parametrize("partition", ["auto", "graph", "contiguous"])
+@pytest.mark.parametrize(
+    "network",
+    [
+        {"qpu_count": 3, "topology": [[0, 2]]},
+        {"qpu_count": 5, "topology": [[0, 3], [1, 2], [2, 4]]},
+        {"qpu_count": 3, "topology": "line", "comm_qubits": 1},
+    ],
+)
+def test_qpus_without_a_route_stay_empty_if_the_circuit_needs_none_of_them(partition, network):
+    text = "CX " + " ".join(f"{first} {second}" for first in range(8) for second in range(first))
+    plan = {"partition": partition, "remote_gate": "gate", "effort": 0.1}
+    compiled = compile_text(text, {"network": network | {"data_qubits": 5}, "plan": plan})
+    assert len(set(compiled.plan.routing.placement.tolist())) == network["qpu_count"] // 2 + 1
+    assert {qpu["data_qubits"] for qpu in compiled.summary["qpus"]} == {5}
+    too_few = {"data_qubits": 3 if network["qpu_count"] == 3 else 2}
+    with pytest.raises(RefusalError):
+        compile_text(text, {"network": network | too_few, "plan": plan})
+
+
+@pytest.mark.parametrize("partition", ["graph", "hypergraph", "contiguous", "tiles", "random"])
+@pytest.mark.parametrize(
+    ("data_qubits", "max_imbalance", "expected"),
+    [
+        ([2, 2, 2, 6], "inf", [0, 0, 0, 6]),
+        ([1, 3, 1, 3], "inf", [0, 3, 0, 3]),
+        ([3, 2, 1, 1, 1], 0.1, None),
+    ],
+)
+def test_named_partition_uses_the_fewest_or_all_of_unequal_qpus(
+    partition, data_qubits, max_imbalance, expected
+):
+    network = {"qpu_count": len(data_qubits), "data_qubits": data_qubits}
+    plan = {"partition": partition, "remote_gate": "gate", "max_imbalance": max_imbalance}
+    compiled = compile_text("CX 0 1 2 3 4 5 1 2 3 4", {"network": network, "plan": plan})
+    loads = np.bincount(compiled.plan.routing.placement, minlength=len(data_qubits))
+    assert loads.all() if expected is None else loads.tolist() == expected
+
+
+def test_plan_does_not_depend_on_evictions_from_the_cache_of_sorted_products(monkeypatch):
+    text = generate_circuit_text("honeycomb_code:memory_z", 4, 6, 0.001)
+    sections = {"network": {"qpu_count": 5}, "plan": {"effort": 0.2}}
+    expected = compile_text(text, sections).serialized_plan
+    monkeypatch.setattr(
+        "qpunet.planner.refinement.problem.lru_cache", lambda _: lambda build: build
+    )
+    assert compile_text(text, sections).serialized_plan == expected

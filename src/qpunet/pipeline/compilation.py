@@ -39,7 +39,7 @@ from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
 from qpunet.decoding.decoders import check_installed
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
-from qpunet.decoding.readout import build_readout
+from qpunet.decoding.readout import build_readout, resolve_postselection
 from qpunet.errors import RefusalError
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
@@ -280,6 +280,7 @@ def compile_configuration(
     """
     circuit_text = _get_circuit_text(configuration, circuit_text)
     circuit = parse_circuit(circuit_text)
+    resolve_postselection(configuration.postselected_detectors, len(circuit.detectors))
     hardware, used_search_result = Hardware.from_configuration(configuration), None
     if serialized_plan is None and configuration.plan.file:
         if plan_file_text is None:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from qpunet.circuit.alternation import alternate_rounds
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.estimation.prediction import predict_error_rate
+from qpunet.estimation.prediction import measure_distances, predict_error_rate
 from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
 from qpunet.planner.selection import update_section
 from qpunet.spec.aliases import Document
@@ -14,12 +14,21 @@ MIN_GAIN = 2
 _SETTINGS = (("circuit", "alternate_rounds", True), ("link", "purification_rounds", "auto"))
 
 
+def _lowers_distance(compiled: CompiledConfiguration, variant: CompiledConfiguration) -> bool:
+    """Return whether fewer faults flip some observable in the cut of `variant`."""
+    before, after = (
+        measure_distances(item.plan.evaluation.distributed.circuit) for item in (compiled, variant)
+    )
+    return any(distance < before.get(index, 0) for index, distance in after.items())
+
+
 def list_suggestions(
     compiled: CompiledConfiguration, cache_directory: Path | None
 ) -> list[Document]:
     """Plan with each setting that is off, and return those that gain more than `MIN_GAIN`.
 
-    The gain is the ratio of the plans' `predicted_error_rate`.
+    The gain is the ratio of the plans' `predicted_error_rate`. A setting that lowers the distance
+    of an observable is left out, because its gain turns into a loss at lower noise.
     """
     configuration, rate = compiled.configuration, compiled.summary["predicted_error_rate"]
     if not rate or configuration.plan.file:
@@ -37,7 +46,7 @@ def list_suggestions(
                 cache_directory,
             )
             other = predict_error_rate(variant.plan.evaluation.distributed.circuit, variant.circuit)
-            if other and rate > MIN_GAIN * other:
+            if other and rate > MIN_GAIN * other and not _lowers_distance(compiled, variant):
                 suggestions.append(
                     {"key": f"{section}.{key}", "value": value, "predicted_gain": rate / other}
                 )

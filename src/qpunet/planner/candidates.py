@@ -185,7 +185,8 @@ class CandidateBuilder:
         temperature, work, seed, is_final, mixes_modes = refinement
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
-        problem = self.problem.sort_products(solution.placement)
+        first_placement = solution.placement
+        problem = self.problem.sort_products(first_placement)
         is_fine = is_final or not problem.has_repetitions
         may_move = is_fine or len(phases.placements) > 1
         may_move |= is_fixed and (candidate.refinement_count > 0 or problem.has_products)
@@ -210,7 +211,9 @@ class CandidateBuilder:
                 seed=seed,
             )
         placement = enforce_load_limits(solution.placement, limits.initial_maximum)
-        if (resorted := self.problem.sort_products(placement)) is not problem:
+        # Equal placements may give distinct problems, because threads share the cache of those.
+        if self.problem.has_products and not np.array_equal(placement, first_placement):
+            resorted = self.problem.sort_products(placement)
             solution = solution._replace(placement=placement)
             solution = _transfer_solution(
                 solution, problem.interactions, resorted.interactions, phases, mode

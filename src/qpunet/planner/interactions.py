@@ -16,6 +16,7 @@ from qpunet.circuit.model import (
     GATE1,
     GATE2,
     MEASURE,
+    NOISE1,
     NOISE2,
     PROBE,
     RESET,
@@ -43,7 +44,7 @@ class Interactions(NamedTuple):
         reset_positions: int32 per pin: the last `RESET` before the next pin, or the
             operation count.
         release_positions: int32 per pin that ends a lifetime: the position from which the qubit has
-            no operation until `reset_positions`. The operation count for other pins.
+            no operation but `NOISE1` until `reset_positions`. The operation count for other pins.
     """
 
     positions: Array
@@ -116,7 +117,7 @@ def _scan_operations(operations: Array, interactions: Interactions, cursors: _Cu
     for position in range(end):
         operation = operations[position]
         kind, qubit = operation["kind"], operation["a"]
-        if qubit < 0:
+        if qubit < 0 or kind == NOISE1:
             continue
         if kind == GATE2:
             for _ in range(2):

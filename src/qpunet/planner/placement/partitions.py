@@ -24,10 +24,21 @@ _BASE_PIN_COUNT, _PINS_PER_QUBIT = 16_000, 8
 
 
 def _compute_even_loads(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
-    """Return loads that sum to `qubit_count`: in proportion to the limits, or filling in order."""
-    ends = np.cumsum(load_limits, dtype=np.int64)
-    ends = -(-ends * qubit_count // max(ends[-1], 1)) if is_spread else ends.clip(max=qubit_count)
-    return np.diff(ends, prepend=0)
+    """Return loads that sum to `qubit_count`: in proportion to the limits, or filling in order.
+
+    Exactly the QPUs of `_select_qpus` get qubits.
+    """
+    qpus = _select_qpus(load_limits, qubit_count, is_spread)
+    ends = np.cumsum(load_limits[qpus], dtype=np.int64)
+    ends = (
+        -(-ends * qubit_count // ends.max(initial=1)) if is_spread else ends.clip(max=qubit_count)
+    )
+    loads = np.zeros(len(load_limits), np.int64)
+    loads[qpus] = np.diff(ends, prepend=0)
+    for qpu in qpus[loads[qpus] == 0] if qubit_count else ():
+        loads[np.argmax(loads)] -= 1
+        loads[qpu] = 1
+    return loads
 
 
 def partition_contiguously(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
@@ -108,7 +119,7 @@ def _initialize_partitioner() -> Any:
 
 
 def _select_qpus(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
-    """Return the QPUs to partition over, because Mt-KaHyPar uses every block that it is given."""
+    """Return the QPUs that get qubits: as many as possible, or the fewest, and the largest ones."""
     order = np.argsort(-load_limits, kind="stable")
     if is_spread:
         count = min(np.count_nonzero(load_limits), qubit_count)

@@ -1,6 +1,5 @@
 """Expands a plan file's gate and reset entries to routing actions, and checks each action."""
 
-import functools
 import itertools
 import sys
 from collections import deque
@@ -30,7 +29,13 @@ from qpunet.planner.interactions import (
     Interactions,
     extract_interactions,
 )
-from qpunet.planner.plan_files.repetition import find_cycle, find_period, repeat_entries
+from qpunet.planner.plan_files.repetition import (
+    append_period,
+    count_repeatable_gates,
+    find_cycle,
+    find_period,
+    repeat_entries,
+)
 from qpunet.planner.plan_files.schema import ACTION_KINDS, Action, GateEntry, PlanFile
 from qpunet.planner.routing.slots import NO_QPU, apply_action, create_slots
 from qpunet.spec.validation import format_value
@@ -59,6 +64,7 @@ class _Expander:
 
     Args:
         restart_period: the number of gates after which the qubits return to `placement`.
+        is_adapted: whether `plan_file` was made for another number of rounds.
     """
 
     def __init__(
@@ -69,7 +75,9 @@ class _Expander:
         hardware: Hardware,
         plan_file: PlanFile,
         restart_period: int = sys.maxsize,
+        is_adapted: bool = False,
     ) -> None:
+        self.is_adapted = is_adapted
         self.placement: list[int] = placement.tolist()
         self.restart_period, self.is_restarting = restart_period, False
         self.plan_file, self.hardware = plan_file, hardware
@@ -82,7 +90,7 @@ class _Expander:
         self.actions: list[tuple[int, int, int, int, int]] = []
         self.sources: list[str] = []
         self.entry_name = ""
-        self.position = 0
+        self.position, self.operation_count = 0, len(circuit.operations)
         self.last_pins = [NO_PIN] * circuit.qubit_count
         self.return_qpus: dict[int, int] = {}
         self.opened_pairs: set[int | str] = set()
@@ -176,6 +184,13 @@ class _Expander:
             kind, qubit = ACTION_KINDS[action.action], self.qubits_by_label.get(action.qubit)
             if qubit is None:
                 raise self._build_error(f"the circuit does not use qubit {action.qubit}")
+            pin = self.last_pins[qubit]
+            is_finished = pin != NO_PIN and self.interactions.next_pins[pin] == NO_PIN
+            is_absent = kind in (CLOSE_COPY, STORE) and not self.state.get_slot_kind(
+                qubit, action.qpu
+            )
+            if self.is_adapted and is_finished and is_absent:
+                continue  # The copy closed after its last gate, and no further round needs it.
             bases = {self.pin_qubits[pin]: self.interactions.bases[pin] for pin in pins}
             if problem := self._find_problem(kind, qubit, action.qpu, bases):
                 raise self._build_error(f"qubit {action.qubit} {problem}")
@@ -259,8 +274,8 @@ class _Expander:
             for qubit, qpu in enumerate(self.placement)
             if state.get_slot_kind(qubit, qpu) != "data"
         }
-        if NO_QPU in state.locations:
-            raise self._build_error("a qubit is released; save the plan from more rounds")
+        for qubit in np.flatnonzero(state.locations == NO_QPU).tolist():
+            self.return_qpus[qubit] = targets.pop(qubit)
         while targets:
             # If all targets are full, a qubit leaves one of them and waits in a comm slot.
             ready = [qubit for qubit, qpu in targets.items() if state.free_counts[qpu]]
@@ -280,6 +295,8 @@ class _Expander:
             self._add_explicit_actions("before", self.plan_file.resets[index].before, range(0))
         elif self.is_restarting and self.state.free_counts[self.placement[qubit]]:
             qpu = self.placement[qubit]
+        elif self.is_restarting and qpu == NO_QPU:
+            qpu = int(np.argmax(self.state.free_counts))
         elif qpu == NO_QPU:
             raise self._build_error('the qubit is released, so it needs an entry in "resets"')
         if (location := self.state.locations[qubit]) != qpu:
@@ -287,6 +304,11 @@ class _Expander:
                 self._add_action(RELEASE, qubit, location)
             self._add_action(PLACE, qubit, qpu)
         self.last_pins[qubit] = NO_PIN
+
+    def expand_all(self) -> tuple[Array, list[str]]:
+        """Return the results of `expand_entries`."""
+        deque(self.expand_gates(), maxlen=0)
+        return np.array(self.actions, ACTION), self.sources
 
     def describe_state(self) -> Hashable:
         """Return everything on which the expansion of later entries depends."""
@@ -296,6 +318,8 @@ class _Expander:
         """Expand the entries in order, and yield the number of finished gates after each gate."""
         indices = self._index_entries()
         for position, gate, pin in iterate_events(self.interactions):
+            if position >= self.operation_count:
+                break
             self.position, index = position, indices.pop((gate, pin), None)
             if pin == NO_PIN:
                 if self.is_restarting:
@@ -313,6 +337,17 @@ class _Expander:
             )
 
 
+def _find_reset_gates(interactions: Interactions, labels: Array) -> dict[tuple[int, int], int]:
+    """Return the gate that follows each reset, by its qubit's Stim index and next gate."""
+    reset_gates, finished_count = {}, 0
+    for _, gate, pin in iterate_events(interactions):
+        if pin == NO_PIN:
+            finished_count = gate + 1
+        else:
+            reset_gates[int(labels[interactions.qubits[pin]]), gate] = finished_count
+    return reset_gates
+
+
 def expand_entries(
     plan_file: PlanFile, circuit: Circuit, placement: Array, hardware: Hardware
 ) -> tuple[Array, list[str]]:
@@ -323,22 +358,31 @@ def expand_entries(
         RefusalError: an entry needs a QPU or a slot that `hardware` lacks.
     """
     interactions = extract_interactions(circuit)
-    build_expander = functools.partial(_Expander, circuit, interactions, placement, hardware)
     planned_count, gate_count = plan_file.gate_count, len(interactions.positions)
+    if planned_count is None or planned_count == gate_count:
+        return _Expander(circuit, interactions, placement, hardware, plan_file).expand_all()
+    period, cycle = find_period(interactions.qubits, planned_count), range(planned_count)
+    if planned_count < min(period, gate_count):
+        raise InvalidInputError(
+            f"gate_count = {planned_count} is one round, but the circuit's rounds alternate"
+        )
     restart_period = sys.maxsize
-    if planned_count is not None and planned_count != gate_count:
-        period, cycle = find_period(interactions.qubits, planned_count), range(planned_count)
-        if planned_count < min(period, gate_count):
-            raise InvalidInputError(
-                f"gate_count = {planned_count} is one round, but the circuit's rounds alternate"
-            )
-        if planned_count < gate_count:
-            expander = build_expander(plan_file)
-            counts = itertools.chain([0], itertools.islice(expander.expand_gates(), planned_count))
-            states = [expander.describe_state() for count in counts if count % period == 0]
-            if not (cycle := find_cycle(states, period)):
-                cycle = range(restart_period := planned_count // period * period)
-        plan_file = repeat_entries(plan_file, cycle, gate_count)
-    expander = build_expander(plan_file, restart_period)
-    deque(expander.expand_gates(), maxlen=0)
-    return np.array(expander.actions, ACTION), expander.sources
+    if planned_count < gate_count:
+        planned_count = count_repeatable_gates(plan_file, planned_count, period)
+        expander = _Expander(circuit, interactions, placement, hardware, plan_file)
+        counts = itertools.chain([0], itertools.islice(expander.expand_gates(), planned_count))
+        states = [expander.describe_state() for count in counts if count % period == 0]
+        if not (cycle := find_cycle(states, period)):
+            cycle = range(restart_period := planned_count // period * period)
+
+    def expand_repeated(interactions: Interactions) -> tuple[Array, list[str]]:
+        reset_gates = _find_reset_gates(interactions, circuit.qubit_labels)
+        entries = repeat_entries(plan_file, cycle, gate_count, reset_gates)
+        arguments = (placement, hardware, entries, restart_period)
+        return _Expander(circuit, interactions, *arguments, is_adapted=True).expand_all()
+
+    try:
+        return expand_repeated(interactions)
+    except (InvalidInputError, RefusalError):
+        # The last round may rely on qubits that change QPU at a reset after their last gate.
+        return expand_repeated(append_period(circuit, interactions, period))

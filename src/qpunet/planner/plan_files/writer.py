@@ -152,10 +152,13 @@ class _PlanFileWriter:
     def add_reset(self, next_gate: int, position: int, qubit: int) -> None:
         if rows := self.rows_by_position.pop(position, []):
             self._apply_rows(rows)
-            for kind in (PLACE, RELEASE):
-                if rows and rows[-1][:2] == (kind, qubit):
-                    rows.pop()
-            qpu, before = int(self.state.locations[qubit]), self._convert_rows(rows)
+            qpu = int(self.state.locations[qubit])
+            if rows[-1] == (PLACE, qubit, qpu):
+                rows.pop()
+            # An entry implies the release only if the qubit changes its QPU.
+            if rows and rows[-1][:2] == (RELEASE, qubit) and rows[-1].qpu != qpu:
+                rows.pop()
+            before = self._convert_rows(rows)
             self.resets.append(ResetEntry(self.labels[qubit], next_gate, qpu, before))
 
 
