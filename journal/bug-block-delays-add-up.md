@@ -25,3 +25,7 @@ computed from Stim's instructions, and the time of local rounds after random wai
 
 Link CPU time of the baseline plan on 48 QPUs, best of three in each of three alternations on a loaded machine: 43, 63
 and 44 us a shot before, and 44, 50 and 68 after. The load hides any difference below about 50%.
+
+The search follows its pilots, so the default plans changed too. Sampled X plus Z rates, from `planner reference`, each
+about ±7%: 1.27e-3 before and 1.04e-3 after on 48 QPUs (7.61 and 7.79 s a shot), and 2.07e-3 and 1.28e-3 on 64 (7.07 and
+6.78 s). That is within the planner's scatter. `graph` with `state` on 40 QPUs went from 19.2 to 21.0 s.

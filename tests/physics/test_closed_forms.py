@@ -419,7 +419,7 @@ def test_tiny_errors_of_repeated_pairs_keep_their_relative_precision(
 
 
 def test_pure_amplitude_damping_has_second_order_phase_errors():
-    qpu = {"t1": 1e6, "t2": 2e6}
+    qpu = {"t1": 1e9, "t2": 2e9}
     evaluation = simulate_cut("I[delay=1ms] 0", [0], 64, qpu=qpu).compiled.plan.evaluation
-    expected = [0, 1e-9 / 4, math.expm1(-0.5e-9) ** 2 / 4, 1e-9 / 4]
+    expected = [0, 1e-12 / 4, math.expm1(-0.5e-12) ** 2 / 4, 1e-12 / 4]
     np.testing.assert_allclose(evaluation.group_channels, [expected], rtol=1e-6)
