@@ -1,9 +1,12 @@
 """Sweeps give their fault-free results when processes die, pause or restart under them."""
 
 import contextlib
+import http.client
 import itertools
+import select
 import shutil
 import signal
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
@@ -169,11 +172,52 @@ def test_a_configuration_whose_subprocess_keeps_being_killed_completes(cluster, 
                 subprocess.send_signal(fault)
                 killed_pids.add(subprocess.pid)
         assert cluster.client.get_progress(sweep_id)["state"] != "failed"
-        return len(killed_pids) > 12
+        return len(killed_pids) > 30
 
     wait_until(kill_subprocesses)
     barriers.compilation.open()
     assert compute_outcomes(sweep) == get_outcomes(cluster.client.wait_for_results(sweep_id))
+
+
+def test_a_replay_passes_another_users_queued_replays(cluster, barriers):
+    def request_replay(client, sweep_id):
+        url = urlsplit(cluster.settings.endpoints[0])
+        connection = http.client.HTTPConnection(url.hostname, url.port, timeout=120)
+        path = f"/v1/sweeps/{sweep_id}/configurations/0/batches/0/samples?kind=detectors"
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {client.settings.token}"}
+        )
+        return connection
+
+    cluster.start()
+    (_, busy), (_, other) = cluster.add_user(), cluster.add_user()
+    busy_id, other_id = (
+        busy.run(create_sweep(shots=1, link={"fidelity": fidelity})).sweep_id
+        for fidelity in (0.951, 0.952)
+    )
+    assert request_replay(other, other_id).getresponse().status == 200  # Its programs now exist.
+    barriers.compilation.close()
+    replays = [request_replay(busy, busy_id) for _ in range(60)]
+    wait_until(lambda: len(barriers.compilation.list_blocked_processes()) >= 2)
+    assert request_replay(other, other_id).getresponse().status == 200
+    assert not select.select([replay.sock for replay in replays], [], [], 0)[0]
+    for replay in replays:
+        replay.close()
+
+
+def test_cancelling_a_sweep_spares_an_identical_one(cluster, barriers):
+    cluster.start()
+    client, (_, other_client), seed = cluster.client, cluster.add_user(), next(SEEDS)
+    barriers.last_batch.close()
+    endless_id = other_client.submit(create_sweep(seed=seed, shots=10**9))
+    shot_count = cluster.wait_for_shots(endless_id)["committed_shots"] + 2_000_000
+    sweep_id = client.submit(sweep := create_sweep(seed=seed, shots=shot_count))
+    assert cluster.wait_for_shots(sweep_id)["state"] == "running"
+    other_client.cancel(endless_id)
+    barriers.last_batch.open()
+    results = client.wait_for_results(sweep_id)
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    assert results.configurations[0]["reused_shots"] > 0
 
 
 def test_cancelling_ends_a_compilation(cluster, barriers):

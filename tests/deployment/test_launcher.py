@@ -154,16 +154,21 @@ def test_down_refuses_a_directory_without_a_cluster(tmp_path):
 
 
 @contextlib.contextmanager
-def pause_busy_decoder(client):
-    """Pause the only decoder node of a machine that has batches to decode."""
-    rows = client.get_cluster_status()["processes"]
-    decoders = [psutil.Process(row["pid"]) for row in rows if row["role"] == "decoder"]
-    running = wait_until(lambda: [d for d in decoders if d.status() == psutil.STATUS_RUNNING])
-    running[0].suspend()
+def pause_leased_decoder(client, sweep, other_directory):
+    """Submit `sweep`, and yield its ID once a machine whose only decoder is paused has a batch."""
+    run_qpunet("cluster", "drain", "--data-dir", other_directory)
+    status = client.get_cluster_status()
+    [host_name] = (host["host"] for host in status["hosts"] if host["state"] != "draining")
+    rows = (row for row in status["processes"] if row["host"] == host_name)
+    [decoder] = (psutil.Process(row["pid"]) for row in rows if row["role"] == "decoder")
+    decoder.suspend()
     try:
-        yield
+        sweep_id = client.submit(sweep)
+        wait_until(lambda: any(u["running_batches"] for u in client.get_cluster_status()["users"]))
+        run_qpunet("cluster", "drain", "--undo", "--data-dir", other_directory)
+        yield sweep_id
     finally:
-        running[0].resume()
+        decoder.resume()
 
 
 @pytest.mark.xdist_group("shared_cluster")
@@ -189,8 +194,7 @@ def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_clu
         assert get_outcomes(client.run(sweep)) == expected_outcomes
         sweep = create_sweep(shots=2_000_000, batch_size=8192, seed=1)  # Nothing to reuse.
         expected_outcomes = get_outcomes(shared_cluster.client.run(sweep))
-        sweep_id = client.submit(sweep)
-        with pause_busy_decoder(client):
+        with pause_leased_decoder(client, sweep, second) as sweep_id:
             assert get_outcomes(client.wait_for_results(sweep_id)) == expected_outcomes
 
     assert read_json_output("user", "revoke", "ada", config=client_file) == {"name": "ada"}

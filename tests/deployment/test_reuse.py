@@ -32,15 +32,3 @@ def test_configurations_with_equal_programs_run_once_within_a_sweep(shared_clust
     results = shared_cluster.client.run(sweep)
     assert get_outcomes(results) == compute_outcomes(sweep)
     assert sum(list_reused_shots(results)) == 2 * 500_001
-
-
-def test_cancelling_a_sweep_spares_an_identical_one(shared_cluster):
-    client, (_, other_client) = shared_cluster.client, shared_cluster.add_user()
-    endless_id = other_client.submit(create_sweep(seed=1404, shots=10**9))
-    shot_count = shared_cluster.wait_for_shots(endless_id)["committed_shots"] + 2_000_000
-    sweep_id = client.submit(sweep := create_sweep(seed=1404, shots=shot_count))
-    shared_cluster.wait_for_shots(sweep_id)
-    other_client.cancel(endless_id)
-    results = client.wait_for_results(sweep_id)
-    assert get_outcomes(results) == compute_outcomes(sweep)
-    assert list_reused_shots(results)[0] > 0

@@ -240,17 +240,19 @@ def test_killed_nodes_fail_no_configuration(build_plugin_program, tmp_path, monk
 
 def test_the_memory_limit_is_for_each_batch_of_a_node(tmp_path):
     program = build_program(tmp_path / "program", distance=7, rounds=7, batch_size=1 << 19)
-    limit_bytes = 2 * program.estimate_memory_bytes(program.batch_size)
+    limit_bytes = int(1.3 * program.estimate_memory_bytes(program.batch_size))
 
     async def run():
         pool_options = {"counts": (1, 1, 1), "memory_limit_bytes": limit_bytes}
         async with start_pool(tmp_path / "sockets", **pool_options) as pool:
             alone = await pool.run_batch(program, 0, program.batch_size)
-            batches = (pool.run_batch(program, 0, program.batch_size, user=u) for u in "abcdefgh")
+            batches = (
+                pool.run_batch(program, 0, program.batch_size, user=u) for u in "abcdefghijkl"
+            )
             return alone, await asyncio.gather(*batches)
 
     alone, results = asyncio.run(run())
-    assert [remove_costs(result) for result in results] == [remove_costs(alone)] * 8
+    assert [remove_costs(result) for result in results] == [remove_costs(alone)] * 12
 
 
 def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path):

@@ -10,7 +10,7 @@ import pytest
 from qpunet.deployment.client_file import HEARTBEAT_HEADER
 from qpunet.deployment.launcher import ClusterSize
 from qpunet.server.admission import RateLimiter
-from tests.support.cluster import RunningCluster, create_sweep, wait_until
+from tests.support.cluster import RunningCluster, create_sweep
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
 
@@ -86,16 +86,6 @@ def test_long_polls_hold_no_slot(shared_cluster, start_request):
         assert read_status(start_request(client, "GET /v1/sweeps?limit=1")) == 200
         assert count_replies(polls) == 0
     assert {read_status(poll) for poll in polls} == {200}
-
-
-def test_a_replay_passes_another_users_queued_replays(shared_cluster, start_request):
-    (_, busy), (_, other) = shared_cluster.add_user(), shared_cluster.add_user()
-    sweep_id = busy.run(create_sweep(shots=1)).sweep_id
-    target = f"GET /v1/sweeps/{sweep_id}/configurations/0/batches/0/samples?kind=detectors"
-    replays = [start_request(busy, target) for _ in range(60)]
-    wait_until(lambda: count_replies(replays))
-    assert read_status(start_request(other, target)) == 200
-    assert count_replies(replays) < 50
 
 
 def test_endless_headers_are_refused(shared_cluster, start_request):
