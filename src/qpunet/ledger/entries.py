@@ -36,7 +36,17 @@ class _Entry(msgspec.Struct, frozen=True, tag=True):
         return self
 
 
-class RequestEntry(_Entry, frozen=True, kw_only=True):
+class CallerEntry(_Entry, frozen=True, kw_only=True):
+    """An entry that a user may have asked for.
+
+    Attributes:
+        caller_token_hash: the entry is rejected if this token is revoked when it is applied.
+    """
+
+    caller_token_hash: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class RequestEntry(CallerEntry, frozen=True, kw_only=True):
     """An entry whose delayed copy could undo a later change.
 
     Attributes:
@@ -46,8 +56,13 @@ class RequestEntry(_Entry, frozen=True, kw_only=True):
     request_id: str | None = None
 
 
-class SubmitSweep(_Entry, frozen=True):
-    """Adds a sweep. Reusing `idempotency_key` for different contents is rejected."""
+class SubmitSweep(CallerEntry, frozen=True):
+    """Adds a sweep. Reusing `idempotency_key` for different contents is rejected.
+
+    Attributes:
+        shared_values: by digest, the texts that `configurations` refer to. See `shared_values`.
+        max_queued_count: the sweep is rejected if its owner would have more queued configurations.
+    """
 
     owner: str
     idempotency_key: str
@@ -55,6 +70,8 @@ class SubmitSweep(_Entry, frozen=True):
     configurations: list[ConfigurationSpec]
     swept_keys: tuple[str, ...] = ()
     submitted_at: float = 0.0
+    shared_values: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    max_queued_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def sweep_id(self) -> str:
@@ -64,8 +81,11 @@ class SubmitSweep(_Entry, frozen=True):
 
     @property
     def fingerprint(self) -> str:
-        """The digest of everything but `submitted_at`."""
-        return hashlib.sha256(msgspec.json.encode(replace(self, submitted_at=0.0))).hexdigest()
+        """The digest of what was submitted."""
+        contents = SubmitSweep(
+            self.owner, self.idempotency_key, self.name, self.configurations, self.swept_keys
+        )
+        return hashlib.sha256(msgspec.json.encode(contents)).hexdigest()
 
     @property
     def blob_digests(self) -> set[str]:
@@ -274,13 +294,13 @@ class RevokeUser(RequestEntry, frozen=True):
     keeps_administrator: bool = False
 
 
-class AddWorkerCredential(_Entry, frozen=True):
+class AddWorkerCredential(RequestEntry, frozen=True):
     """Adds the credential of a worker file. A delayed copy cannot undo its revocation."""
 
     credential: WorkerCredential
 
 
-class RevokeWorkerCredential(_Entry, frozen=True):
+class RevokeWorkerCredential(RequestEntry, frozen=True):
     """Revokes the credential of a worker file for good."""
 
     token_hash: str
@@ -360,5 +380,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
 APPLIED = Outcome("applied")
 DUPLICATE = Outcome("duplicate")
+UNKNOWN_CALLER = "the token is unknown or revoked"
+"""A reason for which a `CallerEntry` is rejected."""
 UNKNOWN_USER = "the user does not exist"
 """A reason for which `RevokeUser` is rejected."""

@@ -55,6 +55,7 @@ def finish_configuration(
     if status.committed_shots:
         state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
+    state.digest_pages.release_hash(format_row_key(key))
     update_status(state, replace(status, state=final_state, reason=reason, outcome_digest=digest))
     if final_state != "completed":
         estimates.stop_estimate(state, key, final_state, reason)

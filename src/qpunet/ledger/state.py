@@ -2,7 +2,11 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from qpunet.ledger.caches import BoundedCache
+from qpunet.ledger.digest_pages import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
+from qpunet.ledger.digest_pages import DigestPageTable
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import (
     Audit,
@@ -23,15 +27,13 @@ from qpunet.ledger.model import (
     User,
     hash_token,
 )
+from qpunet.ledger.shared_values import insert_shared_values
 from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
-from qpunet.spec.batches import BatchResult, combine_digests
+from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
-
-DIGEST_PAGE_SIZE = 256
-"""Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
 
 
 def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
@@ -78,10 +80,11 @@ class LedgerState:
         self.versions = ResidentTable("versions", int, source)
         self.request_outcomes = Table("request_outcomes", Outcome, source)
         self.specs = Table("specs", ConfigurationSpec, source, cache, expansion=1)
+        self.shared_values = Table("shared_values", str, source, cache, expansion=1)
         self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
         self.plans = Table("plans", Plan, source, cache, expansion=1)
         self.totals = Table("totals", Totals, source, cache)
-        self.digest_pages = Table("digest_pages", dict[int, str], source, cache)
+        self.digest_pages = DigestPageTable(source, cache)
         self.held_results = Table("held_results", BatchResult, source, cache)
         self.estimates = Table("estimates", EstimateStatus, source, cache, expansion=2)
         self.estimate_runs = Table("estimate_runs", dict[int, RunResult], source, cache)
@@ -171,7 +174,9 @@ class LedgerState:
 
     def get_spec(self, key: ConfigurationKey) -> ConfigurationSpec:
         """Return an existing configuration as it was submitted."""
-        return self.specs[format_row_key(key)]
+        spec = self.specs[format_row_key(key)]
+        text = insert_shared_values(spec.configuration_json, self.shared_values.__getitem__)
+        return replace(spec, configuration_json=text)
 
     def get_plan(self, key: ConfigurationKey) -> Plan | None:
         """Return a configuration's plan, or None if none is committed."""
@@ -208,19 +213,24 @@ class LedgerState:
 
     def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
         """Return the shot digests of an existing configuration's committed batches, in order."""
+        digests: dict[int, str] = {}
+        for page_index in self.list_digest_pages(key):
+            digests.update(self.digest_pages.list_digests(format_row_key(key), page_index))
+        return digests
+
+    def list_digest_pages(self, key: ConfigurationKey) -> list[int]:
+        """Return the indices of the pages that may hold an existing configuration's digests."""
         status = self._get_existing_status(key)
         page_indices = {index // DIGEST_PAGE_SIZE for index in status.later_batches}
         page_indices.update(range(-(-status.prefix_length // DIGEST_PAGE_SIZE)))
-        digests: dict[int, str] = {}
-        for page_index in sorted(page_indices):
-            page = self.digest_pages.get(format_row_key(key, page_index)) or {}
-            digests.update(sorted(page.items()))
-        return digests
+        return sorted(page_indices)
 
     def get_outcome_digest(self, key: ConfigurationKey) -> str:
         """Return the hash of an existing configuration's committed shot digests."""
         final_digest = self._get_existing_status(key).outcome_digest
-        return final_digest or combine_digests(self.get_batch_digests(key).values())
+        return final_digest or self.digest_pages.compute_outcome_digest(
+            format_row_key(key), self.list_digest_pages(key)
+        )
 
     def get_estimate(self, key: ConfigurationKey) -> EstimateStatus | None:
         """Return a configuration's estimate, or None if none was requested."""

@@ -1,5 +1,6 @@
 """The table of sweeps. An ended sweep keeps only its ID in memory."""
 
+import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -30,6 +31,9 @@ class SweepTable(Table[StoredSweep]):
         """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
         self._packed_ids: dict[str | None, bytearray] = defaultdict(bytearray)
         """By owner, the concatenated IDs, oldest first. None has those of all owners."""
+        self._last_record_index = -1
+        self._last_record_ids: dict[str | None, list[str]] = {}
+        """By owner, the sorted IDs that end `_packed_ids` and were submitted in one record."""
         sweeps = [self._decode(data)[0] for _, data in source.read_rows(self.name)]
         for sweep in sorted(sweeps, key=_get_order_key):
             self._update_indices(sweep, None)
@@ -68,8 +72,7 @@ class SweepTable(Table[StoredSweep]):
     def _update_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
         if previous is None:
             assert len(sweep.sweep_id) == _ID_LENGTH
-            for owner in (None, sweep.owner):
-                self._packed_ids[owner] += sweep.sweep_id.encode()
+            self._insert_id(sweep)
         if previous is None or previous.state_counts is not sweep.state_counts:
             self.state_counts.update(sweep.state_counts)
             self.state_counts.subtract(previous.state_counts if previous else ())
@@ -83,6 +86,20 @@ class SweepTable(Table[StoredSweep]):
             self.active[sweep.sweep_id] = sweep
         else:
             self.active.pop(sweep.sweep_id, None)
+
+    def _insert_id(self, sweep: StoredSweep) -> None:
+        """Keep the order of `_get_order_key`, which a host that loads its replica has too."""
+        if sweep.submission_index != self._last_record_index:
+            self._last_record_index, self._last_record_ids = sweep.submission_index, {}
+        for owner in (None, sweep.owner):
+            record_ids, packed_ids = (
+                self._last_record_ids.setdefault(owner, []),
+                self._packed_ids[owner],
+            )
+            later_count = len(record_ids) - bisect.bisect(record_ids, sweep.sweep_id)
+            bisect.insort(record_ids, sweep.sweep_id)
+            offset = len(packed_ids) - later_count * _ID_LENGTH
+            packed_ids[offset:offset] = sweep.sweep_id.encode()
 
     def _update_active_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
         previous_count = previous.state_counts.get("queued", 0) if previous else 0

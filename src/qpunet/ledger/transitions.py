@@ -9,9 +9,11 @@ from qpunet.ledger import disputes, estimates, replacements, sampling, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
+    UNKNOWN_CALLER,
     UNKNOWN_USER,
     AddUser,
     AddWorkerCredential,
+    CallerEntry,
     CancelSweep,
     CommitBatch,
     CommitEstimateRun,
@@ -65,12 +67,24 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
 
 
 def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
+    if isinstance(entry, CallerEntry) and _is_unauthorized(state, entry):
+        return Outcome("rejected", UNKNOWN_CALLER)
     if not isinstance(entry, RequestEntry) or entry.request_id is None:
         return _apply_entry(state, entry)
     if recorded := state.request_outcomes.get(entry.request_id):
         return recorded if recorded.status == "rejected" else DUPLICATE
     outcome = state.request_outcomes[entry.request_id] = _apply_entry(state, entry)
     return outcome
+
+
+def _is_unauthorized(state: LedgerState, entry: CallerEntry) -> bool:
+    """A copy of an applied request keeps its outcome, even if it revoked its caller."""
+    if entry.caller_token_hash is msgspec.UNSET:
+        return False
+    if isinstance(entry, RequestEntry) and entry.request_id and state.has_request(entry.request_id):
+        return False
+    caller = state.users.get(entry.caller_token_hash)
+    return caller is None or caller.is_revoked
 
 
 def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
@@ -155,6 +169,16 @@ def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
     return Outcome("applied", reason)
 
 
+def check_queue_limit(state: LedgerState, entry: SubmitSweep) -> None:
+    """Raise RejectionError if the new sweep of `entry` would overfill its owner's queue."""
+    queued_count = len(entry.configurations) + state.sweeps.queued_counts[entry.owner]
+    if entry.max_queued_count is not msgspec.UNSET and queued_count > entry.max_queued_count:
+        raise RejectionError(
+            f"{entry.owner} would have {queued_count:,} queued configurations, but the limit is "
+            f"{entry.max_queued_count:,}"
+        )
+
+
 def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
     sweep_id, fingerprint = entry.sweep_id, entry.fingerprint
     if existing := state.get_sweep(sweep_id):
@@ -166,6 +190,9 @@ def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
         )
     if min((spec.shots for spec in entry.configurations), default=0) < 1:
         raise RejectionError("a sweep needs at least 1 configuration, each with shots >= 1")
+    check_queue_limit(state, entry)
+    for digest, text in (entry.shared_values or {}).items():
+        state.shared_values[digest] = text
     revision = state.position.index
     state.sweeps[sweep_id] = StoredSweep(
         sweep_id=sweep_id,
@@ -245,7 +272,9 @@ def _revoke_user(state: LedgerState, entry: RevokeUser) -> Outcome:
 
 def _add_worker_credential(state: LedgerState, entry: AddWorkerCredential) -> Outcome:
     token_hash = entry.credential.token_hash
-    if state.worker_credentials.get(token_hash):
+    if existing := state.worker_credentials.get(token_hash):
+        if (validity := existing.get_state(entry.credential.created_at)) != "valid":
+            raise RejectionError(f"the token for a worker file is {validity}; choose a new one")
         return DUPLICATE
     if state.users.get(token_hash):
         raise RejectionError("the token for a worker file belongs to a user")
