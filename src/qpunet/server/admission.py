@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import Literal
@@ -37,6 +38,9 @@ _SLOT_COUNTS: dict[_RequestKind, int] = {
 
 _MAX_WRITE_BYTES = 1 << 20
 """A larger body, or one of unknown size, is an upload."""
+
+_MAX_UNSENT_BYTES = 256 << 20
+"""While a user's clients leave this much of their replies unread, further reads get 429."""
 
 _PACED_KINDS = ("read", "status")
 _MAX_PAUSE_FACTOR = 15
@@ -155,6 +159,11 @@ def _classify_request(scope: Scope) -> _RequestKind:
     return "replay" if scope["path"].endswith(("/samples", "/plan-file")) else "read"
 
 
+def _create_retry_response(detail: str, delay_s: float) -> JsonResponse:
+    headers = {"Retry-After": str(math.ceil(delay_s))}
+    return JsonResponse({"detail": detail}, status.HTTP_429_TOO_MANY_REQUESTS, headers)
+
+
 class Admission:
     """An ASGI application that limits, queues and supervises the requests to `app`."""
 
@@ -164,6 +173,7 @@ class Admission:
         self._limiter = RateLimiter(request_rate or DEFAULT_REQUEST_RATE)
         self._queues: dict[tuple[str | None, _RequestKind], _SlotQueue] = {}
         self._requests: set[OpenRequest] = set()
+        self._unsent_bytes: Counter[str | None] = Counter()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         """The replica may be stale here, so routes authenticate the token again."""
@@ -175,11 +185,9 @@ class Admission:
             await self._app(scope, receive, send)
         elif user_name and (delay_s := self._limiter.acquire(user_name, time.monotonic())):
             detail = f"{user_name} exceeds the limit of {self._limiter.rate} requests a second"
-            headers = {"Retry-After": str(math.ceil(delay_s))}
-            response = JsonResponse({"detail": detail}, status.HTTP_429_TOO_MANY_REQUESTS, headers)
-            await response(scope, receive, send)
+            await _create_retry_response(detail, delay_s)(scope, receive, send)
         else:
-            await self._run_request(self._create_request(scope, user_name), scope, receive, send)
+            await self._run_request(user_name, scope, receive, send)
 
     def _create_request(self, scope: Scope, user_name: str | None) -> OpenRequest:
         kind = _classify_request(scope)
@@ -194,19 +202,29 @@ class Admission:
         )
 
     async def _run_request(
-        self, request: OpenRequest, scope: Scope, receive: Receive, send: Send
+        self, user_name: str | None, scope: Scope, receive: Receive, send: Send
     ) -> None:
+        request = self._create_request(scope, user_name)
+
         async def send_outside_slot(message: Message) -> None:
             """A client that reads slowly holds no slot."""
             self._requests.discard(request)
             await request.release_slot()
-            await send(message)
+            self._unsent_bytes[user_name] += (size := len(message.get("body", b"")))
+            try:
+                await send(message)
+            finally:
+                self._unsent_bytes[user_name] -= size
 
         scope["state"]["open_request"] = request
         self._requests.add(request)
         try:
             async with request.run_in_slot():
-                await self._app(scope, receive, send_outside_slot)
+                app = self._app
+                if scope["method"] == "GET" and self._unsent_bytes[user_name] > _MAX_UNSENT_BYTES:
+                    detail = f"the clients of {user_name} have not read their earlier replies"
+                    app = _create_retry_response(detail, 1)
+                await app(scope, receive, send_outside_slot)
         except TimeoutError:
             if request.decline_reason is None:
                 raise

@@ -92,6 +92,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.agent = agent
     app.state.views = SweepViews(agent.host)
     app.state.metrics = Metrics(agent)
+    app.state.submission_locks = {}
     app.state.replay_slots = asyncio.Semaphore(_MAX_CONCURRENT_REPLAYS)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:

@@ -11,9 +11,10 @@ from fastapi import Depends, Header, Request
 from starlette.requests import ClientDisconnect
 
 from qpunet.deployment.client_file import IDEMPOTENCY_HEADER
-from qpunet.ledger.entries import Outcome, RequestEntry
+from qpunet.ledger.entries import UNKNOWN_CALLER, Outcome, RequestEntry
+from qpunet.ledger.model import User
 from qpunet.replication.host import LedgerHost
-from qpunet.server.context import AgentDependency, CurrentUser
+from qpunet.server.context import AgentDependency, CurrentUser, reject_token
 
 IdempotencyHeader = Annotated[
     str,
@@ -25,13 +26,21 @@ IdempotencyHeader = Annotated[
 ]
 
 
-class RequestChanges:
-    """The ledger, as one request of the user `user_name` writes to it."""
+def require_valid_caller(outcome: Outcome) -> Outcome:
+    """Return `outcome`, or reply 401 if the token was revoked while the request was open."""
+    if outcome.reason == UNKNOWN_CALLER:
+        raise reject_token(UNKNOWN_CALLER)
+    return outcome
 
-    def __init__(self, request: Request, host: LedgerHost, user_name: str, key: str) -> None:
+
+class RequestChanges:
+    """The ledger, as one request of `user` writes to it."""
+
+    def __init__(self, request: Request, host: LedgerHost, user: User, key: str) -> None:
         self._request = request
         self._host = host
-        self._identity = [user_name, request.method, request.scope["path"], key] if key else None
+        self._token_hash = user.token_hash
+        self._identity = [user.name, request.method, request.scope["path"], key] if key else None
 
     async def append(self, entry: RequestEntry, *parameters: object) -> Outcome:
         """Return the outcome of `entry`, or the one that an earlier copy of the request got.
@@ -45,13 +54,14 @@ class RequestChanges:
             entry = msgspec.structs.replace(entry, request_id=digest.hexdigest()[:32])
         elif self._request.state.connection.transport.is_closing():
             raise ClientDisconnect  # Without a key, only this shows that the client has moved on.
-        return await self._host.append(entry)
+        entry = msgspec.structs.replace(entry, caller_token_hash=self._token_hash)
+        return require_valid_caller(await self._host.append(entry))
 
 
 async def _create_changes(
     request: Request, agent: AgentDependency, user: CurrentUser, key: IdempotencyHeader = ""
 ) -> RequestChanges:
-    return RequestChanges(request, agent.host, user.name, key)
+    return RequestChanges(request, agent.host, user, key)
 
 
 ChangesDependency = Annotated[RequestChanges, Depends(_create_changes)]

@@ -10,6 +10,7 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.client_file import POSITION_HEADER
 from qpunet.errors import UnavailableError
+from qpunet.ledger.entries import UNKNOWN_CALLER
 from qpunet.ledger.model import Position, User
 from qpunet.server.views import SweepViews
 
@@ -33,13 +34,14 @@ _PositionHeader = Annotated[
 ]
 
 
-def _reject_token(message: str) -> HTTPException:
+def reject_token(message: str) -> HTTPException:
+    """Return the error that gives status 401 with `message`."""
     return HTTPException(status.HTTP_401_UNAUTHORIZED, message, {"WWW-Authenticate": "Bearer"})
 
 
 async def _get_token(credentials: _Credentials) -> str:
     if credentials is None:
-        raise _reject_token("the request needs the header `Authorization: Bearer <token>`")
+        raise reject_token("the request needs the header `Authorization: Bearer <token>`")
     return credentials.credentials
 
 
@@ -48,7 +50,7 @@ _Token = Annotated[str, Depends(_get_token)]
 
 def _identify_user(request: Request, agent: Agent, token: str) -> User:
     if (user := agent.host.state.authenticate(token)) is None:
-        raise _reject_token("the token is unknown or revoked")
+        raise reject_token(UNKNOWN_CALLER)
     request.state.user_name = user.name
     return user
 
@@ -60,11 +62,14 @@ async def _authenticate_user(
 
     A host that repairs its replica starts again from an older state, which no read may return.
     """
-    await agent.host.synchronize(Position.parse(position))
+    await agent.host.synchronize(minimum := Position.parse(position))
+    request.state.checked_position = minimum
     request.state.open_request.needs_ledger = request.method != "GET"
     state = agent.host.state
     try:
         yield _identify_user(request, agent, token)
+        if request.method == "GET":  # A long poll may have outlasted the token.
+            _identify_user(request, agent, token)
     finally:
         if request.method == "GET" and agent.host.state is not state:
             raise UnavailableError(f"{agent.host.name} replaced its replica during the request")

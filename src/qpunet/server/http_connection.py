@@ -71,7 +71,8 @@ class HttpConnection(_UpgradeDecliningProtocol):
         self._accepted = accepted
         self._workers = workers
         self._header_byte_count: int | None = None
-        """Of the request whose headers are arriving, or None between requests and in a body."""
+        """Since a request's start, its headers' end or its body's last byte. None between them."""
+        self._has_progressed = False
 
     def record_use(self, user_name: str | None) -> None:
         """Count this connection towards the share of `user_name`. None is no valid token."""
@@ -87,10 +88,13 @@ class HttpConnection(_UpgradeDecliningProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
-        """httptools buffers headers of any size, before a token can be checked."""
+        """httptools buffers headers and trailers of any size, before a token can be checked."""
+        self._has_progressed = False
         super().data_received(data)
         if self._header_byte_count is not None and not self.transport.is_closing():
-            self._header_byte_count += len(data)
+            self._header_byte_count = (
+                0 if self._has_progressed else self._header_byte_count + len(data)
+            )
             if self._header_byte_count > _MAX_HEADER_BYTES:
                 self.send_400_response(f"the headers exceed {_MAX_HEADER_BYTES:,} bytes")
 
@@ -99,8 +103,16 @@ class HttpConnection(_UpgradeDecliningProtocol):
         super().on_message_begin()
 
     def on_headers_complete(self) -> None:
-        self._header_byte_count = None
+        self._has_progressed = True
         super().on_headers_complete()
+
+    def on_body(self, body: bytes) -> None:
+        self._has_progressed = True
+        super().on_body(body)
+
+    def on_message_complete(self) -> None:
+        self._header_byte_count = None
+        super().on_message_complete()
 
     def _should_upgrade(self) -> bool:
         return self.cycle is None and self._get_upgrade() == UPGRADE_PROTOCOL.encode()

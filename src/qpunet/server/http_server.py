@@ -28,10 +28,21 @@ _HANDSHAKE_RATE = 125
 _KEEP_ALIVE_S = 75
 _DRAIN_TIMEOUT_S = 0.5
 _BODY_CHUNK_SIZE = 1 << 19
+_SEND_TIMEOUT_S = 60
+
+
+async def _send_or_abort(scope: Scope, send: Send, message: Message) -> None:
+    """Drop a connection whose client has stopped reading, which frees the rest of its reply."""
+    abort = scope["state"]["connection"].transport.abort
+    timer = asyncio.get_running_loop().call_later(_SEND_TIMEOUT_S, abort)
+    try:
+        await send(message)
+    finally:
+        timer.cancel()
 
 
 class _ReplyMiddleware:
-    """Adds the ledger position to every reply, records the request, and splits a large body."""
+    """Adds the ledger position to a reply, records the request, and splits a large body."""
 
     def __init__(self, app: ASGIApp, agent: Agent, metrics: Metrics) -> None:
         self._app = app
@@ -44,15 +55,19 @@ class _ReplyMiddleware:
         async def send_message(message: Message) -> None:
             if message["type"] == "http.response.start":
                 headers = MutableHeaders(scope=message)
-                headers[POSITION_HEADER] = str(self._agent.host.state.client_position)
+                # A client that adopted any other position could leave the history that it has seen.
+                state, checked = self._agent.host.state, scope["state"].get("checked_position")
+                if checked is not None and state.includes_client_position(checked):
+                    headers[POSITION_HEADER] = str(state.client_position)
                 headers["X-Content-Type-Options"] = "nosniff"
                 self._record_request(scope, message["status"], time.monotonic() - started_at)
             # Encrypting a whole batch of samples at once would block the event loop.
             while len(body := memoryview(message.get("body", b""))) > _BODY_CHUNK_SIZE:
-                await send({**message, "body": body[:_BODY_CHUNK_SIZE], "more_body": True})
+                chunk = {**message, "body": body[:_BODY_CHUNK_SIZE], "more_body": True}
+                await _send_or_abort(scope, send, chunk)
                 await asyncio.sleep(0)
                 message["body"] = body[_BODY_CHUNK_SIZE:]
-            await send(message)
+            await _send_or_abort(scope, send, message)
 
         await self._app(scope, receive, send_message)
 

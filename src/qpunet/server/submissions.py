@@ -3,11 +3,13 @@
 import time
 
 import msgspec
+from msgspec.structs import replace
 
 from qpunet.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, StoredSweep
+from qpunet.ledger.shared_values import extract_shared_values
 from qpunet.ledger.state import LedgerState
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
@@ -20,6 +22,10 @@ _PATTERN_LIMITS = (
     (b"{", 2_000_000, "objects"),
     (b",", 20_000_000, "values"),
 )
+
+_MAX_CONFIGURATION_BYTES = 4 << 20
+_MAX_STORED_BYTES = 32 << 20
+"""Hosts decode a configuration, and a sweep's entry, in one step that delays their heartbeats."""
 
 
 class _Outline(msgspec.Struct):
@@ -57,25 +63,54 @@ def _build_spec(configuration: Configuration) -> ConfigurationSpec:
     )
 
 
+class _SpecList:
+    """A sweep's configurations in their stored form, and the `shared_values` that they refer to."""
+
+    def __init__(self) -> None:
+        self.specs: list[ConfigurationSpec] = []
+        self.shared_values: dict[str, str] = {}
+
+    def add_spec(self, spec: ConfigurationSpec) -> None:
+        if (size := len(spec.configuration_json)) > _MAX_CONFIGURATION_BYTES:
+            raise InvalidInputError(
+                f"configurations[{len(self.specs)}] has {size:,} bytes as JSON, and the limit is "
+                f"{_MAX_CONFIGURATION_BYTES:,}; shorten its lists, such as link.override"
+            )
+        text = extract_shared_values(spec.configuration_json, self.shared_values)
+        self.specs.append(replace(spec, configuration_json=text))
+
+    def build_entry(
+        self, owner: str, key: str, name: str, swept_keys: tuple[str, ...]
+    ) -> SubmitSweep:
+        texts = [*(spec.configuration_json for spec in self.specs), *self.shared_values.values()]
+        if (size := sum(map(len, texts))) > _MAX_STORED_BYTES:
+            raise InvalidInputError(
+                f"the configurations have {size:,} bytes as JSON with each distinct list counted "
+                f"once, and the limit is {_MAX_STORED_BYTES:,}; divide them among several sweeps"
+            )
+        return SubmitSweep(
+            owner, key, name, self.specs, swept_keys, time.time(), self.shared_values
+        )
+
+
 def parse_submission(task: ParseTask) -> ParsedSubmission:
     """Validate the body of `task`, or raise `InvalidInputError`. A missing key stays empty."""
     _check_size(task.body)
     submission = parse_json(Submission, task.body)
     for digest, text in submission.circuits.items():
         _check_circuit_size(digest, text)
-    entry = SubmitSweep(
-        task.owner,
-        submission.idempotency_key or "",
-        submission.name,
-        list(map(_build_spec, submission.configurations)),
-        submission.swept_keys,
-        time.time(),
-    )
+    specs = _SpecList()
+    for configuration in submission.configurations:
+        specs.add_spec(_build_spec(configuration))
+    key = submission.idempotency_key or ""
+    entry = specs.build_entry(task.owner, key, submission.name, submission.swept_keys)
     return ParsedSubmission(entry, [*submission.circuits.values(), *submission.plan_files.values()])
 
 
 def _upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
     """Add the keys that the release that stored `spec` lacked."""
+    if len(spec.configuration_json) > _MAX_CONFIGURATION_BYTES:
+        return spec
     try:
         return _build_spec(parse_json(Configuration, spec.configuration_json.encode()))
     except InvalidInputError:
@@ -86,11 +121,10 @@ async def rebuild_submission(
     state: LedgerState, sweep: StoredSweep, owner: str, idempotency_key: str
 ) -> SubmitSweep:
     """Return the entry that the original body of the stored `sweep` gives in this release."""
-    specs = [
-        _upgrade_spec(state.get_spec(ConfigurationKey(sweep.sweep_id, index)))
-        async for index in iterate_cooperatively(range(sweep.configuration_count))
-    ]
-    return SubmitSweep(owner, idempotency_key, sweep.name, specs, sweep.swept_keys, time.time())
+    specs = _SpecList()
+    async for index in iterate_cooperatively(range(sweep.configuration_count)):
+        specs.add_spec(_upgrade_spec(state.get_spec(ConfigurationKey(sweep.sweep_id, index))))
+    return specs.build_entry(owner, idempotency_key, sweep.name, sweep.swept_keys)
 
 
 async def is_stored(state: LedgerState, entry: SubmitSweep) -> bool:

@@ -1,11 +1,14 @@
 """Routes that submit, rerun, read, estimate and cancel sweeps."""
 
 import asyncio
+import contextlib
 import itertools
 import secrets
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Annotated
 
+import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 from msgspec.structs import replace
 
@@ -13,13 +16,21 @@ from qpunet.deployment import replay
 from qpunet.deployment.agent import Agent
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
+from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
+from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.transitions import check_queue_limit
 from qpunet.ledger.upgrades import describe_other_engine, has_other_engine
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
 from qpunet.server.bodies import JsonResponse, describe_body, read_body
-from qpunet.server.changes import ChangesDependency, IdempotencyHeader
+from qpunet.server.changes import (
+    ChangesDependency,
+    IdempotencyHeader,
+    RequestChanges,
+    require_valid_caller,
+)
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.submissions import is_stored, parse_submission, rebuild_submission
@@ -33,6 +44,9 @@ from qpunet.spec.validation import format_value, parse_json
 
 MAX_QUEUED_PER_USER = 50_000
 _MAX_INLINE_BODY_BYTES = 1 << 20
+_MAX_CONCURRENT_BODY_BYTES = 64 << 10
+"""A user's larger submissions take turns, because many at once would delay heartbeats."""
+
 _ESTIMATES_PER_ENTRY = 500
 """Applying more at once would delay heartbeats."""
 
@@ -88,22 +102,30 @@ async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
         raise InvalidInputError(str(error)) from error
 
 
+def _get_submission_lock(request: Request, user: User) -> asyncio.Lock:
+    locks: dict[str, asyncio.Lock] = request.app.state.submission_locks
+    return locks.setdefault(user.name, asyncio.Lock())
+
+
 async def _append_sweep(
-    agent: Agent, entry: SubmitSweep, header_key: str, blobs: Sequence[bytes] = ()
+    agent: Agent, user: User, entry: SubmitSweep, header_key: str, blobs: Sequence[bytes] = ()
 ) -> models.SubmitReply:
-    key = entry.idempotency_key or header_key or secrets.token_hex(16)
-    entry, state = replace(entry, idempotency_key=key), agent.host.state
+    entry = replace(
+        entry,
+        idempotency_key=entry.idempotency_key or header_key or secrets.token_hex(16),
+        max_queued_count=MAX_QUEUED_PER_USER,
+        caller_token_hash=user.token_hash,
+    )
+    state = agent.host.state
     if await is_stored(state, entry):
         return models.SubmitReply(sweep_id=entry.sweep_id)
-    queued_count = len(entry.configurations) + state.sweeps.queued_counts[entry.owner]
-    if queued_count > MAX_QUEUED_PER_USER and state.get_sweep(entry.sweep_id) is None:
-        raise HTTPException(
-            status.HTTP_409_CONFLICT,
-            f"{entry.owner} would have {queued_count:,} queued configurations, but the limit is "
-            f"{MAX_QUEUED_PER_USER:,}",
-        )
+    if state.get_sweep(entry.sweep_id) is None:
+        try:
+            check_queue_limit(state, entry)  # Before every host stores the sweep's files.
+        except RejectionError as error:
+            raise HTTPException(status.HTTP_409_CONFLICT, str(error)) from None
     timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
-    outcome = await agent.host.append(entry, blobs, timeout=timeout)
+    outcome = require_valid_caller(await agent.host.append(entry, blobs, timeout=timeout))
     if outcome.status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
     return models.SubmitReply(sweep_id=entry.sweep_id)
@@ -115,8 +137,34 @@ async def submit_sweep(
 ) -> models.SubmitReply:
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
     task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
-    parsed = await _parse_body(agent, task)
-    return await _append_sweep(agent, parsed.entry, header_key, parsed.blobs)
+    is_large = len(task.body) > _MAX_CONCURRENT_BODY_BYTES
+    async with _get_submission_lock(request, user) if is_large else contextlib.nullcontext():
+        parsed = await _parse_body(agent, task)
+        return await _append_sweep(agent, user, parsed.entry, header_key, parsed.blobs)
+
+
+async def _copy_estimate_requests(
+    state: LedgerState, changes: RequestChanges, original: StoredSweep, copy: StoredSweep
+) -> None:
+    """Request for `copy` the estimates that were requested after the submission of `original`."""
+    indices_by_precision = defaultdict(list)
+    async for index in iterate_cooperatively(range(original.configuration_count)):
+        key = ConfigurationKey(original.sweep_id, index)
+        estimate, spec = state.get_estimate(key), state.specs[format_row_key(key)]
+        if estimate and estimate.precision != spec.estimate_precision:
+            indices_by_precision[estimate.precision].append(index)
+    for precision, indices in indices_by_precision.items():
+        await _append_estimate_requests(
+            changes, copy.sweep_id, indices, precision, copy.submission_index
+        )
+
+
+async def _append_estimate_requests(
+    changes: RequestChanges, sweep_id: str, indices: list[int], precision: float, revision: int
+) -> None:
+    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
+        entry = RequestEstimates(sweep_id, list(part), precision, revision)
+        await changes.append(entry, precision, part_index)
 
 
 @router.post(
@@ -129,13 +177,18 @@ async def rerun_sweep(
     agent: AgentDependency,
     user: CurrentUser,
     sweep: SweepDependency,
+    changes: ChangesDependency,
     header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
-    """Submit the stored configurations and files as a new sweep of the caller."""
+    """Submit the stored configurations, files and estimates as a new sweep of the caller."""
     options = parse_json(models.RerunOptions, await read_body(request, _MAX_OPTIONS_BYTES) or b"{}")
     key = options.idempotency_key or ""
-    entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
-    return await _append_sweep(agent, entry, header_key)
+    async with _get_submission_lock(request, user):
+        entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
+        reply = await _append_sweep(agent, user, entry, header_key)
+    state = agent.host.state
+    await _copy_estimate_requests(state, changes, sweep, state.sweeps[reply.sweep_id])
+    return reply
 
 
 @router.get("", response_model=models.SweepList)
@@ -236,9 +289,7 @@ async def request_estimates(
     if other_plan and not indices:
         reason = describe_other_engine(sweep.sweep_id, other_plan.engine_version, ENGINE_VERSION)
         raise HTTPException(status.HTTP_409_CONFLICT, reason)
-    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
-        entry = RequestEstimates(sweep.sweep_id, list(part), precision, sweep.revision)
-        await changes.append(entry, precision, part_index)
+    await _append_estimate_requests(changes, sweep.sweep_id, indices, precision, sweep.revision)
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 
@@ -267,10 +318,17 @@ async def export_plan(
 @router.get("/{sweep_id}/configurations/{index}/batches", response_model=models.BatchList)
 async def list_batches(agent: AgentDependency, configuration: _Configuration) -> Response:
     """List the committed batches with their shot digests."""
-    batches = [
-        {"batch": batch, "shot_count": configuration.get_shot_count(batch), "digest": digest}
-        for batch, digest in agent.host.state.get_batch_digests(configuration.key).items()
-    ]
+    state, key = agent.host.state, configuration.key
+    is_prefix, pages = configuration.max_errors is not None, []
+    async for page_index in iterate_cooperatively(state.list_digest_pages(key)):
+        rows = [
+            {"batch": batch, "shot_count": configuration.get_shot_count(batch), "digest": digest}
+            for batch, digest in state.digest_pages.list_digests(format_row_key(key), page_index)
+            if batch < configuration.prefix_length
+            or (not is_prefix and configuration.has_batch(batch))
+        ]
+        pages += [msgspec.json.encode(rows)[1:-1]] if rows else []
+    batches = msgspec.Raw(b"[%s]" % b",".join(pages))
     return JsonResponse({"batch_size": configuration.batch_size, "batches": batches})
 
 

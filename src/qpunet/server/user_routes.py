@@ -5,7 +5,7 @@ import secrets
 from fastapi import APIRouter, HTTPException, Request, status
 
 from qpunet.ledger.entries import UNKNOWN_USER, AddUser, RevokeUser
-from qpunet.ledger.model import hash_token
+from qpunet.ledger.model import User, hash_token
 from qpunet.server import models
 from qpunet.server.bodies import describe_body, read_body
 from qpunet.server.changes import ChangesDependency
@@ -38,8 +38,12 @@ async def add_user(
     entry = AddUser(account.name, hash_token(token), account.is_administrator)
     outcome = await changes.append(entry, account.model_dump())
     # An earlier copy of a request without `token` has drawn another token.
-    if outcome.status == "rejected" or agent.host.state.users.get(entry.token_hash) is None:
-        reason = outcome.reason or f"user {account.name!r} already exists"
+    stored = agent.host.state.users.get(entry.token_hash)
+    if outcome.status == "rejected" or stored != User(
+        entry.name, entry.token_hash, entry.is_administrator
+    ):
+        problem = "has had this token revoked" if stored and stored.is_revoked else "already exists"
+        reason = outcome.reason or f"user {account.name!r} {problem}"
         raise HTTPException(status.HTTP_409_CONFLICT, reason)
     return account.model_copy(update={"token": token})
 

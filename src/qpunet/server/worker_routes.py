@@ -13,6 +13,7 @@ from qpunet.ledger.entries import AddWorkerCredential, RevokeWorkerCredential
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.server.bodies import describe_body, read_body
+from qpunet.server.changes import ChangesDependency
 from qpunet.server.context import AgentDependency, CurrentUser, require_administrator
 from qpunet.server.models import Token
 from qpunet.spec.units import parse_duration
@@ -88,7 +89,7 @@ async def list_worker_files(agent: AgentDependency) -> WorkerFileList:
     "", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(WorkerFileRequest)
 )
 async def create_worker_file(
-    request: Request, agent: AgentDependency, user: CurrentUser
+    request: Request, agent: AgentDependency, user: CurrentUser, changes: ChangesDependency
 ) -> NewWorkerFile:
     """Return a file with which any number of workers can compute, and do nothing else."""
     options = parse_json(WorkerFileRequest, await read_body(request, _MAX_BODY_BYTES))
@@ -96,9 +97,12 @@ async def create_worker_file(
     expires_at = now + parse_duration("expires", options.expires)
     endpoints = await _list_endpoints(agent)
     entry = AddWorkerCredential(WorkerCredential(hash_token(token), user.name, now, expires_at))
-    if (outcome := await agent.host.append(entry)).status == "rejected":
-        raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
-    summary = _summarize_credential(agent.host.state.worker_credentials[hash_token(token)])
+    outcome = await changes.append(entry, options.model_dump())
+    credential = agent.host.state.worker_credentials.get(hash_token(token))
+    if outcome.status == "rejected" or credential is None:
+        reason = outcome.reason or "an earlier copy of the request has created the worker file"
+        raise HTTPException(status.HTTP_409_CONFLICT, reason)
+    summary = _summarize_credential(credential)
     ca_path = agent.identity.credentials.ca_path
     worker_file = WorkerFile(
         id=summary.id,
@@ -110,11 +114,13 @@ async def create_worker_file(
 
 
 @router.delete("/{worker_file_id}", status_code=status.HTTP_204_NO_CONTENT)
-async def revoke_worker_file(agent: AgentDependency, worker_file_id: str) -> None:
+async def revoke_worker_file(
+    agent: AgentDependency, changes: ChangesDependency, worker_file_id: str
+) -> None:
     """Revoke a worker file. Its workers lose their leases and exit."""
     for credential in agent.host.state.worker_credentials.rows.values():
         if credential.id == worker_file_id:
-            await agent.host.append(RevokeWorkerCredential(credential.token_hash))
+            await changes.append(RevokeWorkerCredential(credential.token_hash))
             return
     detail = f"no worker file has ID {format_value(worker_file_id)}"
     raise HTTPException(status.HTTP_404_NOT_FOUND, detail)

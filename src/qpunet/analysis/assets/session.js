@@ -5,13 +5,13 @@ const REQUEST_TIMEOUT_MS = 20000;
 const POSITION_HEADER = "Qpunet-Position";
 const TOKEN_PATTERN = /^[!-~]{1,256}$/; // Any other text cannot be sent in a header.
 
-const session = { account: null, signOutReason: "", position: [0, 0] };
+const session = { account: null, signOutReason: "", position: [0n, 0n] };
 
 const getToken = () => sessionStorage.getItem("token");
 
 function signOut(reason) {
   sessionStorage.removeItem("token");
-  Object.assign(session, { account: null, signOutReason: reason, position: [0, 0] });
+  Object.assign(session, { account: null, signOutReason: reason, position: [0n, 0n] });
 }
 
 function signIn(text) {
@@ -26,7 +26,7 @@ async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_M
   const token = getToken();
   const headers = { Authorization: `Bearer ${token}`, [POSITION_HEADER]: session.position.join(".") };
   const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(timeoutMs) });
-  const position = response.headers.get(POSITION_HEADER)?.split(".").map(Number);
+  const position = response.headers.get(POSITION_HEADER)?.split(".").map(BigInt);
   if (position && (position[0] - session.position[0] || position[1] - session.position[1]) > 0) {
     session.position = position;
   }
