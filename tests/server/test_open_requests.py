@@ -165,3 +165,22 @@ def test_a_rerun_has_the_estimates_that_were_requested_later(shared_cluster):
     [result] = client.wait_for_results(rerun_id).configurations
     assert result["estimate"] == expected["estimate"]
     assert result["estimate"]["state"] == "completed"
+
+
+def test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow(shared_cluster):
+    client = shared_cluster.client
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": 0.006}
+    sweep = create_sweep(
+        circuit=circuit,
+        network={"qpu_count": 1},
+        shots=100_000,
+        seed=840,
+        estimate={"precision": 1.01},
+    )
+    sweep_id = client.submit(sweep)
+    wait_until(lambda: client.get_progress(sweep_id)["configurations"][0]["state"] == "completed")
+    client.cancel(sweep_id)
+    assert client.get_results(sweep_id).configurations[0]["estimate"]["state"] == "cancelled"
+    reply = client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json={"precision": 1.5})
+    assert reply.json()["estimate_indices"] == [0]
+    assert client.wait_for_results(sweep_id).configurations[0]["estimate"]["state"] == "completed"

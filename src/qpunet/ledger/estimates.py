@@ -93,7 +93,9 @@ def _build_request(
 ) -> EstimateStatus | None:
     """Return the estimate that replaces the configuration's, or None if that one suffices."""
     estimate = state.get_estimate(status.key)
-    new_estimate = EstimateStatus(entry.precision, is_conditional=True)
+    new_estimate = EstimateStatus(
+        entry.precision, is_conditional=not estimate or estimate.is_conditional
+    )
     if estimate is None or not _has_runs(state, estimate.runs_key, estimate.run_count):
         return new_estimate
     if estimate.state in ("cancelled", "failed"):

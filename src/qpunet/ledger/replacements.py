@@ -108,7 +108,7 @@ def _start_replacement(state: LedgerState, replacement: Replacement) -> None:
             break
     state.replacements[format_row_key(key)] = replace(replacement, key=new_key)
     state.changed_keys.add(key)
-    state.specs[format_row_key(new_key)] = state.get_spec(key)
+    state.specs[format_row_key(new_key)] = state.specs[format_row_key(key)]
     shot_count = _count_replacement_shots(status)
     max_errors = None if status.state == "cancelled" else status.max_errors
     min_shots = 0 if replacement.keeps_counts else status.committed_shots
@@ -179,6 +179,7 @@ def _adopt_results(
     for page_index in range(batch_count // DIGEST_PAGE_SIZE + 1):
         page = state.digest_pages.get(format_row_key(source.key, page_index))
         state.digest_pages[format_row_key(key, page_index)] = page
+    state.digest_pages.release_hash(row_key)
     new_status = replace(source, key=key)
     if status.state == "cancelled":
         new_status = replace(new_status, state="cancelled", reason=status.reason)

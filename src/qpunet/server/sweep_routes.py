@@ -272,7 +272,10 @@ async def request_estimates(
     sweep: SweepDependency,
     changes: ChangesDependency,
 ) -> Response:
-    """Add an estimate to each configuration whose final sampled interval exceeds `precision`."""
+    """Add an estimate to each configuration whose final sampled interval exceeds `precision`.
+
+    The estimate of an `[estimate]` table is continued whatever that interval.
+    """
     body = await read_body(request, _MAX_OPTIONS_BYTES)
     precision = parse_json(EstimateOptions, body or b"{}").precision
     _require_owner(user, sweep, "estimate")
@@ -281,7 +284,9 @@ async def request_estimates(
         key = ConfigurationKey(sweep.sweep_id, index)
         found, tally = state.get_status(key), state.get_packed_totals(key).tally
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
-        if found and can_estimate(found) and (found.is_active or is_wide):
+        estimate = state.get_estimate(key)
+        is_needed = is_wide or (estimate is not None and not estimate.is_conditional)
+        if found and can_estimate(found) and (found.is_active or is_needed):
             if has_other_engine(state, key, ENGINE_VERSION):
                 other_plan = state.get_plan(key)
             else:
