@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import shutil
+import signal
 
 import pytest
 
@@ -95,6 +96,16 @@ async def test_slow_backup_gets_the_blobs_of_configurations_that_end(tmp_path, m
         await wait_until(lambda: all(path.exists() for path in paths))
         await cluster.read(0)
         rpc = RpcEndpoint(host := cluster.identities[0])
-        await backup_module.write_backup(rpc, host.member, cluster.directory, tmp_path / "backup")
+        await backup_module.write_backup(rpc, host, tmp_path / "backup")
         await rpc.close()
     assert (tmp_path / "backup" / "blobs" / name).exists()
+
+
+@run_async
+async def test_backup_waits_for_a_host_that_runs_but_misses_a_poll(tmp_path):
+    async with LedgerCluster(tmp_path / "old", 1) as cluster:
+        cluster.processes[0].send_signal(signal.SIGSTOP)
+        backup = asyncio.create_task(back_up_cluster(cluster.directory, tmp_path / "backup"))
+        await asyncio.wait([backup], timeout=5)
+        cluster.processes[0].send_signal(signal.SIGCONT)
+        assert (await backup).index > 0

@@ -15,6 +15,7 @@ from qpunet.deployment import launcher
 from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import SMALL_SIZE, RunningCluster, run_command, wait_until
 from tests.support.killed_command import run_killed_command
 
@@ -64,8 +65,9 @@ def test_simultaneous_leaves_remove_one_host(tmp_path):
 def test_cluster_starts_with_a_host_whose_leave_was_interrupted(tmp_path):
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=3)):
         assert run_killed_command(0, tmp_path, "cluster", "leave", "--data-dir", tmp_path)
-    with RunningCluster(tmp_path, IDLE_SIZE):
-        assert list_members(tmp_path / "client.toml") == ["host-0", "host-1"]
+    with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
+        hosts = cluster.open_session(0).get("/v1/cluster").json()["hosts"]
+        assert [host["host"] for host in hosts] == ["host-0", "host-1"]
         assert "host-2 has left" in run_cluster_command("leave", tmp_path)
 
 
@@ -199,3 +201,39 @@ def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path):
         finally:
             launcher.stop_local_cluster(former[1])
     assert (former[1] / "replaced-by").exists()
+
+
+def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_path):
+    def restore(source, target, previous, expected_code=0):
+        options = (next(source.glob("*/ledger")), "--keep-authority", previous / "join.json")
+        return run_cluster_command("restore", target, *options, expected_code=expected_code)
+
+    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
+    launcher.create_member(first, ADDRESS, 7420, None, None)
+    restore(first, second, first)
+    launcher.create_member(second, ADDRESS, 7420, None, None)
+    assert "a later authority" in restore(second, third, first, expected_code=2)
+    assert not (second / "replaced-by").exists()
+    restore(first, third, first)
+    assert "has replaced the one in" in run_cluster_command("up", second, expected_code=1)
+
+
+def test_member_without_its_settings_adds_no_hosts(tmp_path):
+    directory = tmp_path / "member"
+    launcher.create_member(directory, ADDRESS, 7420, "host-0", None)
+    (directory / "machine.json").unlink()
+    assert f"https://{ADDRESS}:7420" in run_cluster_command("up", directory, "--cores=0")
+    assert list_members(directory / "client.toml") == ["host-0"]
+    (directory / "machine.json").unlink()
+    run_cluster_command("down", directory)
+    assert not launcher.is_local_cluster_running(directory)
+
+
+def test_new_files_list_the_hosts_that_joined_a_running_cluster(tmp_path):
+    with RunningCluster(tmp_path / "data", IDLE_SIZE) as cluster:
+        settings = launcher.start_local_cluster(tmp_path / "data", replace(IDLE_SIZE, hosts=2))
+        cluster.client.create_worker_file(tmp_path / "worker.toml")
+        command = ("cluster", "client-file", "--output", tmp_path / "new" / "client.toml")
+        assert run_command(*command, client_file=cluster.directory.client_file).returncode == 0
+    assert read_worker_file(tmp_path / "worker.toml").endpoints == settings.endpoints
+    assert read_client_file(tmp_path / "new" / "client.toml") == settings

@@ -99,7 +99,7 @@ def test_killed_join_never_turns_into_a_cluster_of_one_machine(tmp_path):
         options = ("--data-dir", directory, "--address", ADDRESS, "--port", 7430, "--cores", 0)
         command = ("cluster", "join", tmp_path / "first" / "join.json", *options)
         is_killed = run_killed_command(change_index, directory, *command)
-        if (directory / "join.json").exists() and not (directory / "machine.json").exists():
+        if (directory / "join.json").exists() and not list_identities(directory):
             with pytest.raises(InvalidInputError, match="repeat `qpunet cluster init` or"):
                 launcher.start_local_cluster(directory, IDLE_SIZE)
         launcher.create_member(directory, ADDRESS, 7430, None, tmp_path / "first" / "join.json")

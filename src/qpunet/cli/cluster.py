@@ -126,7 +126,8 @@ def stop_cluster(
     from qpunet.deployment.launcher import stop_local_cluster
     from qpunet.deployment.machine import DataDirectory
 
-    if DataDirectory(data_directory).read_settings() is None:
+    directory = DataDirectory(data_directory)
+    if not (directory.settings_file.exists() or directory.pid_file.exists()):
         raise InvalidInputError(f"--data-dir is {data_directory}, which holds no cluster")
     stop_local_cluster(data_directory)
     if output_format == Format.JSON:

@@ -32,6 +32,7 @@ def emit_client_file(
         client.settings, token=token, endpoints=tuple(dict.fromkeys(endpoints))
     )
     if output:
+        output.parent.mkdir(parents=True, exist_ok=True)
         write_durably(output, settings.format_toml().encode())
         print_message(f"wrote {output}")
     if output_format == Format.JSON:
@@ -51,9 +52,11 @@ def add_user(
 ) -> None:
     """Add an account and print its client file. The token cannot be shown again."""
     import secrets
+    import tempfile
 
-    if output:
+    if output:  # The token would be lost if the file failed after the request.
         output.parent.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=output.parent).close()
     token = secrets.token_urlsafe(32)
     with qpunet.Client() as client:
         account = {"name": name, "is_administrator": is_administrator, "token": token}

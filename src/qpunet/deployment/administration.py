@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import AsyncIterator, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
@@ -11,16 +12,45 @@ from qpunet.deployment.hosts import is_host_running
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.ledger.model import Position
-from qpunet.network.identity import HostIdentity, list_identities
+from qpunet.network.identity import HostIdentity, list_identities, load_identity
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
-from qpunet.replication.protocol.messages import MemberAction, MemberChange
+from qpunet.replication.protocol.messages import MemberAction, MemberChange, ReplicaReport
 
 _POLL_TIMEOUT_S = 2.0
+_POLL_INTERVAL_S = 0.5
+_REVOCATION_TIMEOUT_S = 10.0
 _REQUEST_TIMEOUT_S = 60.0
 _CHANGE_ATTEMPT_COUNT = 4
 """The leader also rejects a change if a running host misses a single round of heartbeats."""
+
+
+async def _poll_hosts(
+    identities: list[HostIdentity], endpoints: dict[str, RpcEndpoint]
+) -> list[ReplicaReport]:
+    """Return the reports of the hosts that answer. While none does, wait for any that runs."""
+    data_directory, deadline = identities[0].data_directory, time.monotonic() + _REQUEST_TIMEOUT_S
+    while time.monotonic() < deadline:
+        # Each host is called with its own certificate, which it accepts even if that is revoked.
+        polls = await asyncio.gather(
+            *(
+                endpoints[host.name].call_all([host.member], messages.REPORT, None, _POLL_TIMEOUT_S)
+                for host in identities
+            )
+        )
+        # The host of a copy of this directory answers too: it has this address and certificate.
+        own_polls = [p for host, p in zip(identities, polls, strict=True) if is_host_running(host)]
+        if reports := [report for poll in own_polls for report in poll.values()]:
+            return reports
+        if not own_polls:
+            raise QpunetError(
+                f"no host of {data_directory} is running; start it with `qpunet cluster up`"
+            )
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    raise UnavailableError(
+        f"the hosts of {data_directory} run, but none answered within {_REQUEST_TIMEOUT_S:g} s"
+    )
 
 
 @asynccontextmanager
@@ -33,23 +63,7 @@ async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndp
     async with AsyncExitStack() as stack:
         for rpc in endpoints.values():
             stack.push_async_callback(rpc.close)
-        # Each host is called with its own certificate, which it accepts even if that is revoked.
-        polls = (
-            endpoints[identity.name].call_all(
-                [identity.member], messages.REPORT, None, _POLL_TIMEOUT_S
-            )
-            for identity in identities
-        )
-        # The host of a copy of this directory has the same address and certificate.
-        reports = [
-            poll[identity.name]
-            for identity, poll in zip(identities, await asyncio.gather(*polls), strict=True)
-            if poll and is_host_running(identity)
-        ]
-        if not reports:
-            raise QpunetError(
-                f"no host of {data_directory} is running; start it with `qpunet cluster up`"
-            )
+        reports = await _poll_hosts(identities, endpoints)
         connected_reports = [report for report in reports if report.leader_name]
         host = messages.find_highest_report(connected_reports or reports).member
         yield endpoints[host.name], host
@@ -65,7 +79,7 @@ async def _is_revoked(identity: HostIdentity, members: Iterable[Member]) -> bool
     """Return whether a member refuses the certificate of `identity`, which proves its removal."""
     rpc = RpcEndpoint(identity)
     try:
-        await rpc.call_all(list(members), messages.REPORT, None, _POLL_TIMEOUT_S)
+        await rpc.call_all(list(members), messages.REPORT, None, _REVOCATION_TIMEOUT_S)
     finally:
         await rpc.close()
     return rpc.is_refused
@@ -116,4 +130,4 @@ async def back_up_cluster(data_directory: Path, target: Path) -> Position:
             raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
     async with _connect_endpoint(data_directory) as (rpc, host):
         await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
-        return await write_backup(rpc, host, data_directory, target)
+        return await write_backup(rpc, load_identity(data_directory, host.name), target)

@@ -67,6 +67,7 @@ class Agent:
             raise QpunetError(f"{directory.path} holds no cluster")
         options, host_count = settings.options, len(settings.ports)
         self.settings = settings
+        self._directory = directory
         token = read_token(directory) if has_temporary_keys(directory) else None
         self._new_token_hash = hash_token(token) if token else None
         self.identity = load_identity(directory.path, name)
@@ -145,6 +146,11 @@ class Agent:
                 session = self._gateway.open_session(executor.info, is_worker=False)
                 await executor.serve_session(session)
             await asyncio.sleep(_SESSION_RETRY_DELAY_S)
+
+    def list_local_endpoints(self) -> tuple[str, ...]:
+        """Return the endpoints of this machine's hosts, which join and leave while it runs."""
+        settings = self._directory.read_settings() or self.settings
+        return tuple(map(settings.get_endpoint, settings.ports))
 
     def get_unready_reason(self) -> str | None:
         """Return why this host cannot run a sweep yet or is degraded, or None."""

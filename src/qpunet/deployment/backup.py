@@ -1,7 +1,7 @@
 """Online backup, and restoration into a new cluster.
 
-A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`. Its `source`
-holds the path of the data directory from which it was taken.
+A backup has the layout of a host's ledger directory: `replica.sqlite` and `blobs/`. Its
+`source.json` names the data directory and the authority of the cluster from which it was taken.
 """
 
 import asyncio
@@ -10,6 +10,8 @@ import os
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
+
+import msgspec
 
 from qpunet.deployment.administrator_files import move_credentials_aside
 from qpunet.deployment.bootstrap import (
@@ -42,6 +44,7 @@ from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
+    HostIdentity,
     JoinFile,
     Predecessor,
     list_identities,
@@ -61,12 +64,41 @@ _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 """Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
-_SOURCE_FILE_NAME = "source"
+_SOURCE_FILE_NAME = "source.json"
 _CONCURRENT_DOWNLOAD_COUNT = 8
 _RETENTION_INTERVAL_S = 0.5
 _RETENTION_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
+
+
+class _Source(msgspec.Struct, frozen=True):
+    """The cluster of a backup. `ca_certificate` is public, and is PEM text."""
+
+    data_directory: str
+    ca_certificate: str
+    version: int = 1
+
+    @classmethod
+    def from_host(cls, host: HostIdentity) -> "_Source":
+        directory = bytes(host.data_directory.resolve()).decode(errors="replace")
+        return cls(directory, host.credentials.ca_path.read_text())
+
+
+def _find_host(ledger_directory: Path) -> HostIdentity | None:
+    """Return the host whose ledger `ledger_directory` is, if it lies in a data directory."""
+    path = ledger_directory.resolve()
+    hosts = list_identities(path.parent.parent)
+    return next((host for host in hosts if host.ledger_directory == path), None)
+
+
+def _read_source(backup: Path) -> _Source | None:
+    """Return None for a backup of version 0.3 or earlier, and for a bare copy of a ledger."""
+    if (backup / _SOURCE_FILE_NAME).exists():
+        return read_document(backup / _SOURCE_FILE_NAME, _Source)
+    with suppress(InvalidInputError, OSError):  # The other files of a survivor may be damaged.
+        return _Source.from_host(host) if (host := _find_host(backup)) else None
+    return None
 
 
 async def _download_blobs(
@@ -106,10 +138,9 @@ async def _retain_blobs(rpc: RpcEndpoint, host: Member) -> NoReturn:
         await asyncio.sleep(_RETENTION_INTERVAL_S)
 
 
-async def write_backup(
-    rpc: RpcEndpoint, source: Member, data_directory: Path, target: Path
-) -> Position:
-    """Copy the ledger of `source`, a running host of `data_directory`, to the new `target`."""
+async def write_backup(rpc: RpcEndpoint, host: HostIdentity, target: Path) -> Position:
+    """Copy the ledger of the running `host` to the new directory `target`."""
+    source = host.member
 
     async def copy_ledger(directory: Path) -> Position:
         await download_snapshot(rpc, source, directory / DATABASE_NAME)
@@ -118,7 +149,7 @@ async def write_backup(
         return state.position
 
     with create_directory_atomically(target) as directory:
-        write_durably(directory / _SOURCE_FILE_NAME, bytes(data_directory.resolve()))
+        write_document(directory / _SOURCE_FILE_NAME, _Source.from_host(host))
         return await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
 
 
@@ -129,7 +160,7 @@ def _read_snapshot(path: Path) -> LedgerState:
     return state
 
 
-def _create_successor(join_file: Path, state: LedgerState) -> JoinFile:
+def _create_successor(join_file: Path, state: LedgerState, source: _Source | None) -> JoinFile:
     """Return a new authority that the clients of the cluster of `join_file` trust."""
     previous, authority = read_document(join_file, JoinFile), create_authority()
     seeds = {Member(seed.name, seed.address, seed.port) for seed in previous.seeds}
@@ -137,6 +168,14 @@ def _create_successor(join_file: Path, state: LedgerState) -> JoinFile:
     if not seeds & members:
         raise InvalidInputError(
             f"{join_file} belongs to another cluster: it lists none of the backup's hosts"
+        )
+    authorities = {
+        previous.authority.certificate,
+        *(p.ca_certificate for p in previous.predecessors),
+    }
+    if source and source.ca_certificate not in authorities:
+        raise InvalidInputError(
+            f"{join_file} belongs to another cluster: the backup has another or a later authority"
         )
     try:
         certificate = cross_sign_authority(authority, previous.authority)
@@ -151,13 +190,14 @@ def _require_restorable(backup: Path, data_directory: Path) -> None:
         raise InvalidInputError(f"{backup} is not a backup: it has no {DATABASE_NAME}")
     if data_directory.resolve().is_relative_to(backup.resolve()):
         raise InvalidInputError(f"--data-dir is {data_directory}, which is inside {backup}")
-    ledger = backup.resolve()
-    for host in list_identities(ledger.parent.parent):
-        if host.ledger_directory == ledger and is_host_running(host):
-            raise InvalidInputError(
-                f"host {host.name} is running, so {backup} would change during the copy; stop it "
-                "with `qpunet cluster down`, or use `qpunet cluster backup`"
-            )
+    host = None
+    with suppress(InvalidInputError):
+        host = _find_host(backup)
+    if host and is_host_running(host):
+        raise InvalidInputError(
+            f"host {host.name} is running, so {backup} would change during the copy; stop it "
+            "with `qpunet cluster down`, or use `qpunet cluster backup`"
+        )
 
 
 def _require_no_cluster(directory: DataDirectory) -> None:
@@ -199,11 +239,15 @@ async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
     return state
 
 
-def _list_former_directories(backup: Path, join_file: Path | None) -> list[DataDirectory]:
-    """Return the data directories that the arguments of a restore lie in or were copied from."""
-    paths = [backup.resolve().parent.parent, *([join_file.resolve().parent] if join_file else [])]
-    with suppress(OSError, ValueError):
-        paths.append(Path(os.fsdecode((backup / _SOURCE_FILE_NAME).read_bytes())))
+def _list_former_directories(source: _Source | None, join_file: Path | None) -> list[DataDirectory]:
+    """Return the data directories of `source` and `join_file`, and those that replaced them."""
+    paths = [Path(source.data_directory)] if source else []
+    paths += [join_file.resolve().parent] if join_file else []
+    for path in paths:
+        with suppress(OSError, ValueError):
+            successor = Path(os.fsdecode(DataDirectory(path).retirement_marker.read_bytes()))
+            if successor.is_absolute() and successor not in paths:
+                paths.append(successor)
     directories = map(DataDirectory, dict.fromkeys(paths))
     return [directory for directory in directories if os.path.exists(directory.settings_file)]
 
@@ -236,11 +280,13 @@ def _repeat_revocations(
 
 
 def _retire_directory(former: DataDirectory, successor: JoinFile, restored: Path) -> None:
-    """Stop `former` for good, if it holds hosts of a cluster that `successor` replaces."""
+    """Stop `former` for good, if it holds hosts that serve the client files of `successor`."""
     authorities = {cluster.ca_certificate for cluster in successor.predecessors}
     try:
         hosts = list_identities(former.path)
-        if any(host.credentials.ca_path.read_text() in authorities for host in hosts):
+        own_authorities = {host.credentials.ca_path.read_text() for host in hosts}
+        own_authorities |= {p.ca_certificate for host in hosts for p in host.predecessors}
+        if own_authorities & authorities:
             write_durably(former.retirement_marker, bytes(restored))
             former.stop_watchdog()
     except (OSError, InvalidInputError) as error:
@@ -264,9 +310,9 @@ async def restore_backup(
         )
         try:
             delete_durably(copy)
-            state = await _copy_backup(backup, copy)
-            successor = _create_successor(join_file, state) if join_file else None
-            formers = _list_former_directories(backup, join_file)
+            state, source = await _copy_backup(backup, copy), _read_source(backup)
+            successor = _create_successor(join_file, state, source) if join_file else None
+            formers = _list_former_directories(source, join_file)
             _repeat_revocations(copy, state, formers, join_file)
             move_credentials_aside(directory)
             delete_durably(successor_file)

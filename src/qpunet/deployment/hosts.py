@@ -131,11 +131,10 @@ def _describe_local_host(data_directory: Path, index: int, address: str, port: i
     return HostIdentity(data_directory.absolute(), f"host-{index}", address, port)
 
 
-def count_local_hosts(data_directory: Path) -> int:
-    """Return the number of hosts of a one-machine cluster whose settings are not stored.
+def count_local_hosts(data_directory: Path) -> int | None:
+    """Return the number of hosts in a directory without settings, by its join file.
 
-    Raises:
-        InvalidInputError: the directory's join file is not of such a cluster.
+    The result is None if that file is not of a one-machine cluster in this directory.
     """
     path = data_directory / JOIN_FILE_NAME
     if not path.exists():
@@ -151,18 +150,14 @@ def count_local_hosts(data_directory: Path) -> int:
         for index, host in enumerate(hosts)
         if is_prepared or host.ledger_directory.exists() or host.identity_directory.exists()
     ]
-    if (
-        not counts
-        or {(s.name, s.address, s.port) for s in seeds}
-        != {(host.name, host.address, host.port) for host in hosts}
-        or seeds[0].port not in _LOCAL_PORTS
-        or not ipaddress.ip_address(seeds[0].address).is_loopback
-    ):
-        raise InvalidInputError(
-            f"{data_directory} has the {JOIN_FILE_NAME} of a cluster of several machines, but no "
-            "machine.json; repeat `qpunet cluster init` or `qpunet cluster join`"
-        )
-    return counts[-1]
+    is_local = (
+        counts
+        and {(s.name, s.address, s.port) for s in seeds}
+        == {(h.name, h.address, h.port) for h in hosts}
+        and seeds[0].port in _LOCAL_PORTS
+        and ipaddress.ip_address(seeds[0].address).is_loopback
+    )
+    return counts[-1] if is_local else None
 
 
 def create_local_hosts(

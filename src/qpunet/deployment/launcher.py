@@ -32,6 +32,7 @@ from qpunet.deployment.machine import (
 from qpunet.deployment.ports import PortReservations
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
+from qpunet.network.identity import load_identity
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
 from qpunet.replication.join_file import OUTDATED_JOIN_FILE
@@ -140,6 +141,7 @@ def run_in_foreground(
         _require_startable(directory)
         directory.users_file.unlink(missing_ok=True)
         _prepare_directory(directory, size, port, etcd_path, reservations, is_running=False)
+        os.set_inheritable(directory.lock_descriptor, True)
         os.execv(sys.executable, _get_watchdog_command(directory, reservations))
 
 
@@ -200,12 +202,13 @@ def _prepare_directory(
     is_running: bool,
 ) -> tuple[MachineSettings, ClientSettings]:
     size = size or ClusterSize()
-    settings = directory.read_settings()
+    settings = provisioning.read_or_rebuild_settings(directory)
     if settings and is_running:
         _require_same_options(settings, size.get_options(), port)
         options, etcd = settings.options, settings.etcd_path
     else:
         options, etcd = size.get_options(), str(find_etcd(etcd_path).absolute())
+        directory.delete_cache()  # After a crash it may fill the disk.
     counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
     require_file_limit(
         sum(counts.to_dict().values()), provisioning.count_hosts(directory, size.hosts)
@@ -218,6 +221,9 @@ def _prepare_directory(
         raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
     else:
         provisioning.repair_member(directory, settings)
+    if not is_running:
+        first_host = load_identity(directory.path, next(iter(settings.ports)))
+        reservations.reserve_host_port(first_host.address, first_host.port)
     settings = replace(settings, options=options, etcd_path=etcd)
     directory.write_settings(settings)
     directory.left_marker.unlink(missing_ok=True)
@@ -258,7 +264,7 @@ def _spawn_watchdog(directory: DataDirectory, reservations: PortReservations) ->
             stdout=log,
             stderr=log,
             start_new_session=True,
-            pass_fds=reservations.list_descriptors(),
+            pass_fds=[directory.lock_descriptor, *reservations.list_descriptors()],
         )
     while directory.get_watchdog_pid() is None:
         if watchdog.poll() is not None:

@@ -8,7 +8,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -76,9 +76,14 @@ def format_endpoint(scheme: str, address: str, port: int) -> str:
 
 @dataclass(frozen=True)
 class DataDirectory:
-    """The paths of a data directory, apart from the hosts' identities and state."""
+    """The paths of a data directory, apart from the hosts' identities and state.
+
+    Attributes:
+        lock_descriptor: holds the lock inside `lock_directory`. A new watchdog inherits it.
+    """
 
     path: Path
+    lock_descriptor: int = field(default=-1, compare=False)
 
     @property
     def client_file(self) -> Path:
@@ -212,7 +217,8 @@ class DataDirectory:
         """Allow `delete_cache`, after moving contents of unknown origin out of its way."""
         if self.has_foreign_cache():
             self.move_aside(self.cache_directory)
-        write_durably(self.cache_marker, b"")
+        if not self.cache_marker.exists():
+            write_durably(self.cache_marker, b"")
 
     def delete_cache(self) -> None:
         """Delete `cache_directory`, if `claim_cache` has allowed that."""
@@ -240,4 +246,4 @@ def lock_directory(path: Path) -> Iterator[DataDirectory]:
         cleanup.callback(os.close, descriptor)
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child would keep it.
-        yield directory
+        yield DataDirectory(directory.path, descriptor)

@@ -34,6 +34,18 @@ class PortReservations:
             raise QpunetError(f"cannot listen on {address} port {port}: {error.strerror}")
         return port
 
+    def reserve_host_port(self, address: str, port: int) -> None:
+        """Reserve the port on which a host answers other hosts, without listening on it.
+
+        A copy of a data directory has the same ports and certificates. If the hosts of both ran,
+        they would form one cluster, and one directory's ledger would replace the other's.
+        """
+        if self._reserve_port(address, port, is_tested=False):
+            raise QpunetError(
+                f"another data directory, probably a copy of this one, runs a host at {address} "
+                f"port {port}; stop that one first"
+            )
+
     def choose_port(self, address: str, preferred: int | None) -> int:
         """Reserve and return `preferred` if it is free, and otherwise a random port."""
         for port in [preferred, *random.SystemRandom().sample(_DEFAULT_PORTS, 100)]:
@@ -46,11 +58,12 @@ class PortReservations:
         while self._sockets:
             self._sockets.pop().close()
 
-    def _reserve_port(self, address: str, port: int) -> OSError | None:
+    def _reserve_port(self, address: str, port: int, is_tested: bool = True) -> OSError | None:
         reservation = socket.socket(socket.AF_UNIX)
         try:
             reservation.bind(f"\0qpunet-port/{port}/{address[:80]}")
-            socket.create_server((address, port), family=get_address_family(address)).close()
+            if is_tested:
+                socket.create_server((address, port), family=get_address_family(address)).close()
         except OSError as error:
             reservation.close()
             return error

@@ -98,13 +98,30 @@ def require_cluster_or_new_directory(directory: DataDirectory) -> None:
         )
 
 
+def read_or_rebuild_settings(directory: DataDirectory) -> MachineSettings | None:
+    """Return the settings. A member of a cluster of several machines gets lost ones back."""
+    settings = directory.read_settings()
+    if settings or count_local_hosts(directory.path) is not None:
+        return settings
+    match identity.list_identities(directory.path):
+        case [host]:
+            ports = {host.name: host.port - 1}
+            settings = MachineSettings(secrets.token_hex(8), host.address, ports, False)
+            directory.write_settings(settings)
+            return settings
+    raise InvalidInputError(
+        f"{directory.path} has the {identity.JOIN_FILE_NAME} of a cluster of several machines, but "
+        "no machine.json; repeat `qpunet cluster init` or `qpunet cluster join`"
+    )
+
+
 def count_hosts(directory: DataDirectory, requested_count: int | None) -> int:
     """Return the number of hosts that a start with `requested_count` runs on this machine."""
     settings = directory.read_settings()
     if settings and not settings.is_standalone:
         return len(settings.ports)
     existing_count = len(settings.ports) if settings else count_local_hosts(directory.path)
-    return max(requested_count or 0, existing_count) or _DEFAULT_HOST_COUNT
+    return max(requested_count or 0, existing_count or 0) or _DEFAULT_HOST_COUNT
 
 
 def provision_standalone(

@@ -1,9 +1,9 @@
 """The parent of a machine's agents. It restarts dead and hung ones, and ends every descendant.
 
 Usage: `python -m qpunet.deployment.watchdog DATA_DIRECTORY [DESCRIPTOR...]`, where the descriptors
-are its port reservations. It stops on SIGTERM or SIGINT, or when the directory has a `users_file`
-that nobody locks. SIGHUP starts and stops hosts to match the settings. If it is killed, the kernel
-kills the agents, and their children in turn.
+are its port reservations. It stops on SIGTERM or SIGINT, when its `pid_file` is deleted, or when
+the directory has a `users_file` that nobody locks. SIGHUP starts and stops hosts to match the
+settings. If it is killed, the kernel kills the agents, and their children in turn.
 """
 
 import asyncio
@@ -51,6 +51,7 @@ class Watchdog:
 
     def __init__(self, directory: DataDirectory) -> None:
         self._directory = directory
+        self._pid_file_inode = directory.pid_file.stat().st_ino
         self._reaper = ChildReaper()
         self._task_group = asyncio.TaskGroup()
         self._supervisors: dict[str, asyncio.Task[None]] = {}
@@ -89,12 +90,21 @@ class Watchdog:
                 child.kill()
             psutil.wait_procs(children)
 
+    def owns_directory(self) -> bool:
+        """Return whether commands can find this watchdog. Agents recreate a deleted directory."""
+        try:
+            return self._directory.pid_file.stat().st_ino == self._pid_file_inode
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+
     def _is_in_use(self) -> bool:
         """If not, keep the exclusive lock, so that a new user waits until this process exits."""
+        if not self.owns_directory():
+            return False
         try:
             descriptor = os.open(self._directory.users_file, os.O_RDWR)
         except FileNotFoundError:
-            return self._directory.path.exists()
+            return True
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -173,8 +183,13 @@ class Watchdog:
         command = build_module_command(
             "qpunet.server.main", self._directory.path, name, os.getpid()
         )
-        with self._directory.get_log_file(name).open("ab") as log:
-            self._log_offsets[name] = log.tell()
+        with contextlib.ExitStack() as cleanup:
+            log, log_file = None, self._directory.get_log_file(name)
+            self._log_offsets[name] = 0
+            with contextlib.suppress(OSError):  # Without its log, it writes to this process's.
+                log_file.parent.mkdir(exist_ok=True)
+                log = cleanup.enter_context(log_file.open("ab"))
+                self._log_offsets[name] = log.tell()
             agent = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
@@ -198,15 +213,15 @@ class Watchdog:
 
 async def _run_watchdog(directory: DataDirectory) -> None:
     watchdog = Watchdog(directory)
-    directory.delete_cache()
     try:
         await watchdog.run()
     finally:
         await watchdog.stop()
-        delete_temporary_keys(directory)
-        directory.delete_cache()
-        if not directory.cache_directory.exists():
-            directory.cache_marker.unlink(missing_ok=True)
+        if watchdog.owns_directory():  # Otherwise the path may be another cluster's by now.
+            delete_temporary_keys(directory)
+            directory.delete_cache()
+            if not directory.cache_directory.exists():
+                directory.cache_marker.unlink(missing_ok=True)
 
 
 def main() -> None:
@@ -215,13 +230,15 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
     os.umask(0o077)
     reservations = sorted(map(int, sys.argv[2:]))
-    for kept, next_kept in itertools.pairwise([2, *reservations, 1 << 20]):
-        os.closerange(kept + 1, next_kept)  # An inherited pipe would keep its reader waiting.
     configure_logging()
     adopt_orphans()
     write_durably(directory.pid_file, b"%d\n" % os.getpid())
     with directory.pid_file.open() as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
+        # Only now release the launcher's lock. An inherited pipe would keep its reader waiting.
+        kept_descriptors = sorted([2, pid_file.fileno(), *reservations, 1 << 20])
+        for kept, next_kept in itertools.pairwise(kept_descriptors):
+            os.closerange(kept + 1, next_kept)
         asyncio.run(_run_watchdog(directory))
         for descriptor in reservations:  # The next launcher may start as soon as the lock is free.
             os.close(descriptor)

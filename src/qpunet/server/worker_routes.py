@@ -69,7 +69,7 @@ def _summarize_credential(credential: WorkerCredential) -> WorkerFileSummary:
 async def _list_endpoints(agent: Agent) -> tuple[str, ...]:
     """Include the hosts that are down now. A member's client port precedes its RPC port."""
     if agent.settings.is_standalone:
-        return tuple(map(agent.settings.get_endpoint, agent.settings.ports))
+        return agent.list_local_endpoints()
     stated = {found.host: found.endpoint for found in await agent.gather_statuses()}
     return tuple(
         stated.get(name) or format_endpoint("https", member.address, member.port - 1)
