@@ -88,6 +88,28 @@ def test_all_nodes_of_a_paused_host_are_found_together(program, tmp_path):
     assert 2 <= result.costs["attempt_count"] <= 3  # One gang at a time would need 4 or more.
 
 
+def test_nodes_of_a_lost_leader_are_found_before_a_batch_uses_them(program, tmp_path, caplog):
+    async def run():
+        leader_name = "host-1"
+        async with (
+            start_pool(tmp_path, counts=(1, 1, 1), get_leader_name=lambda: leader_name) as pool,
+            start_pool(tmp_path, host="host-1", counts=(2, 1, 1)) as paused_pool,
+        ):
+            await wait_until(lambda: len(pool._directory.list_local_nodes()) == 7)
+            pids = [process.pid for process in paused_pool.list_processes()]
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            try:
+                leader_name = None
+                await wait_until(lambda: caplog.text.count("is stalled") >= len(pids))
+                return await pool.run_batch(program, 0, 9001)
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+
+    assert asyncio.run(run()).costs["attempt_count"] == 1
+
+
 @contextlib.asynccontextmanager
 async def throttle_process(pid):
     """Let `pid` run for 2 ms in every 200."""

@@ -68,11 +68,12 @@ async def start_pool(
     counts=(4, 2, 2),
     list_remote_nodes=None,
     list_host_names=tuple,
+    get_leader_name=lambda: None,
     **options,
 ):
     """Yield a ready pool. `counts` are its QPU, link and decoder nodes."""
     node_options = NodeOptions(host, str(socket_directory), NodeCounts(*counts), **options)
-    pool = NodePool(node_options, list_remote_nodes, list_host_names)
+    pool = NodePool(node_options, list_remote_nodes, list_host_names, get_leader_name)
     await pool.start()
     try:
         await pool.wait_until_ready()

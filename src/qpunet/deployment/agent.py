@@ -87,6 +87,7 @@ class Agent:
             node_options,
             None if settings.is_standalone else self._list_remote_nodes,
             lambda: self.host.state.members,
+            lambda: self.host.leader_name,
         )
         self.runtime = ComputeRuntime(
             node_options,

@@ -59,6 +59,7 @@ class NodeDirectory:
         options: NodeOptions,
         list_remote_nodes: RemoteNodeLister | None,
         list_host_names: HostNameLister,
+        get_leader_name: Callable[[], str | None],
         handle_crash: Callable[[Crash], None],
     ) -> None:
         self.remote_memory_limits: dict[str, int] = {}
@@ -71,6 +72,8 @@ class NodeDirectory:
         self._list_remote_nodes = list_remote_nodes
         self._list_host_names = list_host_names
         self._known_host_names = {options.host}
+        self._get_leader_name = get_leader_name
+        self._leader_name: str | None = None
         self._handle_crash = handle_crash
         self._handles: dict[str, NodeHandle] = {}
         self._local_nodes: dict[Role, list[NodeHandle]] = {role: [] for role in ROLES}
@@ -181,9 +184,12 @@ class NodeDirectory:
         """Return this machine's hosts with an unresponsive node, and monitor all of their nodes.
 
         If a whole host is paused, each retry would otherwise wait for another of its idle nodes.
+        A leader that was just lost is suspect too, so its nodes are probed during the election.
         """
+        previous_name, self._leader_name = self._leader_name, self._get_leader_name()
+        lost_names = {previous_name} if previous_name and previous_name != self._leader_name else ()
         suspects = (n for n in self._monitored_nodes if n.is_local and n.health.may_be_stalled)
-        if hosts := {node.address.host for node in suspects} - {self._host}:
+        if hosts := {node.address.host for node in suspects}.union(lost_names) - {self._host}:
             nodes = (node for node in self.list_local_nodes() if node.address.host in hosts)
             self._monitored_nodes.update(dict.fromkeys(nodes, now_ns))
         return hosts

@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -64,6 +64,7 @@ class NodePool:
             `options.qpus_per_node` asks for more QPU nodes than this machine has, or when a batch
             exceeds its memory limit.
         list_host_names: returns the names of the cluster's hosts, whether or not they answer.
+        get_leader_name: returns the host that this one follows.
     """
 
     def __init__(
@@ -71,11 +72,12 @@ class NodePool:
         options: NodeOptions,
         list_remote_nodes: RemoteNodeLister | None = None,
         list_host_names: HostNameLister = tuple,
+        get_leader_name: Callable[[], str | None] = lambda: None,
     ) -> None:
         self._options = options
         self._supervisor = NodeSupervisor(options)
         self._directory = NodeDirectory(
-            options, list_remote_nodes, list_host_names, self._handle_crash
+            options, list_remote_nodes, list_host_names, get_leader_name, self._handle_crash
         )
         self._gangs = GangRegistry()
         self._links = LinkDispatcher(lambda: self._directory.list_usable_nodes("link"))
