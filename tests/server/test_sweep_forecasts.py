@@ -36,3 +36,22 @@ def test_time_left_follows_the_cost_of_the_remaining_shots(ledger, max_errors, p
         forecast.record_change(ledger.state, entry.key, now)
     _, seconds = forecast.summarize_speed(ledger.state.sweeps[sweep.sweep_id], now)
     assert seconds == pytest.approx((max_errors or 10) * sum(d**3 for d in DISTANCES) - now)
+
+
+@pytest.mark.parametrize(
+    ("max_errors", "now", "expected"),
+    [(None, 10, (True, True)), (5, 10, (True, False)), (None, 80, (False, False))],
+)
+def test_unknown_speed_and_time_left_are_not_given(ledger, max_errors, now, expected):  # noqa: F811
+    """`max_errors` may end the queued configuration after one batch. A sweep may also wait."""
+    sweep = create_sweep("a", shots=10**6 * BATCH_SIZE, max_errors=max_errors)
+    ledger.apply(sweep := replace(sweep, configurations=[sweep.configurations[0]] * 2))
+    forecast = SweepForecast(ledger.state, ledger.state.sweeps[sweep.sweep_id])
+    plan, batch = create_plan(get_key(sweep, 0)), create_batch(get_key(sweep, 0), 0)
+    summary = json.dumps({"cpu_s_per_shot": {"sampling": 1}})
+    ledger.apply(replace(plan, plan=replace(plan.plan, summary_json=summary)))
+    forecast.record_change(ledger.state, plan.key, 0)
+    ledger.apply(replace(batch, result=replace(batch.result, costs={"qpu_cpu_ns": 10**9})))
+    forecast.record_change(ledger.state, plan.key, 1)
+    figures = forecast.summarize_speed(ledger.state.sweeps[sweep.sweep_id], now)
+    assert tuple(figure is not None for figure in figures) == expected

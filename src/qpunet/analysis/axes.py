@@ -64,6 +64,12 @@ def _describe_curve(curve: Sequence[Row], key: str) -> str:
     return text if key == "circuit" else f"{shorten_key(key)}={text}"
 
 
+def _describe_missing_value(curve: Sequence[Row], key: str) -> str:
+    """Name a curve whose rows share no value of `key`. Each row may still have its own label."""
+    labelled = [row for row in curve if key == "label" and row.labels]
+    return summarize_values(labelled, key) if labelled else f"no {shorten_key(key)}"
+
+
 def _name_curves(curves: Sequence[Sequence[Row]], keys: Sequence[str]) -> dict[str, list[str]]:
     """Return each curve's text for the keys that tell curves apart.
 
@@ -76,7 +82,10 @@ def _name_curves(curves: Sequence[Sequence[Row]], keys: Sequence[str]) -> dict[s
     for key in sorted(keys, key=lambda k: (k != DISTANCE_KEY, counts[k], k != "label")):
         column = columns[key]
         if not is_function(zip(names, column, strict=True)):
-            texts_by_key[key] = [text or f"no {shorten_key(key)}" for text in column]
+            texts_by_key[key] = [
+                text or _describe_missing_value(curve, key)
+                for curve, text in zip(curves, column, strict=True)
+            ]
             names = [(*name, text) for name, text in zip(names, column, strict=True)]
         elif counts[key] > 1:
             owners = [

@@ -208,11 +208,14 @@ def compare_rows(
     free_keys, has_comparable_cuts = _choose_free_keys(cuts)
     comparer = _Comparer(varying_keys, free_keys, references, estimate_hint)
     combined_cuts = [row for row in combination.rows if row not in references]
+    cut_keys = _list_keys(rows, (*REFERENCE_IGNORED_PREFIXES, "label"))
     return {
         "varying_keys": varying_keys,
         "row_keys": [key for key in varying_keys if key in free_keys],
         "axes": build_axes([*cuts, *combined_cuts], varying_keys),
         "fixed_label": _describe_fixed_values(cuts[0].parameters, varying_keys),
+        "reference_keys": [key for key in varying_keys if key not in cut_keys],
+        "reference_label": _describe_fixed_values(cuts[0].parameters, [*varying_keys, *cut_keys]),
         "has_comparable_cuts": has_comparable_cuts,
         "notes": _list_notes(rows, combination),
         **comparer.build_section(rows),

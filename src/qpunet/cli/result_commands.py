@@ -39,6 +39,11 @@ def is_sweep_id(source: str) -> bool:
     return bool(find_client_file() or re.fullmatch(r"[0-9a-f]{16}", source))
 
 
+def _get_estimate_argument(source: str) -> str:
+    """Return the directory of a results.json, because `estimate` updates only a directory."""
+    return str(Path(source).parent) if Path(source).name == "results.json" else source
+
+
 def _load_results(source: str, *, is_detailed: bool = True) -> qpunet.Results:
     if not is_sweep_id(source):
         return qpunet.Results.from_file(source)
@@ -55,7 +60,7 @@ def show_results(
 ) -> None:
     """Print a sweep's results, partial or final."""
     results = _load_results(source, is_detailed=output_format == ResultsFormat.JSON)
-    argument = shlex.quote(source) if results.sweep_id else None
+    argument = shlex.quote(_get_estimate_argument(source)) if results.sweep_id else None
     print_results(results, output_format, with_rankings=rankings, sweep_argument=argument)
     exit_with_verdict(results.configurations)
 
@@ -68,7 +73,7 @@ def write_report(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Write a sweep's self-contained HTML report."""
-    path = None if is_sweep_id(source) else source
+    path = None if is_sweep_id(source) else _get_estimate_argument(source)
     write_output_file(output, _load_results(source).to_html(source=path))
     if output_format == Format.JSON:
         print_json({"path": str(output)})

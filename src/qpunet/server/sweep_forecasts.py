@@ -4,6 +4,7 @@ A shot's cost differs by orders of magnitude within a sweep, so the time left is
 time over the recent use of CPU time.
 """
 
+import math
 import random
 import time
 from collections import deque
@@ -13,7 +14,7 @@ from typing import NamedTuple
 import cachetools
 import msgspec
 
-from qpunet.ledger.model import ConfigurationKey, StoredSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
 
@@ -46,18 +47,29 @@ def _read_circuit_size(state: LedgerState, key: ConfigurationKey) -> int:
     return distance**2 * int(circuit.get("rounds", distance))
 
 
+def _predict_remaining_shots(status: ConfigurationStatus, error_count: int) -> float:
+    """Return NaN while no error is known and `max_errors` may still end the sampling early."""
+    shots: float = status.requested_shots
+    if status.max_errors and error_count:
+        shots = min(shots, status.committed_shots * status.max_errors / error_count)
+    elif status.max_errors and status.max_errors * max(status.committed_shots, 1) < shots:
+        return math.nan
+    return shots - status.committed_shots
+
+
 class SweepForecast:
     """Follows the commits of one sweep."""
 
     def __init__(self, state: LedgerState, sweep: StoredSweep) -> None:
         self._running: dict[ConfigurationKey, _Work] = {}
         self._cpu_s = self._predicted_s = 0.0
+        self._committed_at = -math.inf
         self._planned_shot_s, self._planned_size = 0.0, 0
         self._samples = deque[tuple[float, int, float]](maxlen=_SAMPLE_COUNT)
         count = sweep.configuration_count
         indices = random.Random(0).sample(range(count), min(count, _SIZE_SAMPLE_COUNT))
         self._unplanned = {
-            status.key: (_read_circuit_size(state, status.key), status.requested_shots)
+            status.key: (_read_circuit_size(state, status.key), _predict_remaining_shots(status, 0))
             for index in indices
             if (status := state.get_status(ConfigurationKey(sweep.sweep_id, index)))
             and status.is_active
@@ -73,6 +85,8 @@ class SweepForecast:
         cpu_s = sum(cost for name, cost in totals.costs.items() if name.endswith("_cpu_ns")) / 1e9
         shot_count = status.committed_shots - status.reused_shots
         if work := self._running.pop(key, None):
+            if shot_count > work.shot_count:
+                self._committed_at = now
             self._cpu_s += cpu_s - work.cpu_s
             self._predicted_s += (shot_count - work.shot_count) * work.predicted_shot_s
         elif status.is_active and (plan := state.get_plan(key)):
@@ -81,10 +95,8 @@ class SweepForecast:
             self._planned_shot_s += work.predicted_shot_s
             self._planned_size += work.size
         if work and status.is_active:
-            shots: float = status.requested_shots
-            if status.max_errors and totals.tally.errors:
-                shots = min(shots, status.committed_shots * status.max_errors / totals.tally.errors)
-            self._running[key] = _Work(*work[:2], cpu_s, shot_count, shots - status.committed_shots)
+            shots = _predict_remaining_shots(status, totals.tally.errors)
+            self._running[key] = _Work(*work[:2], cpu_s, shot_count, shots)
         if not self._samples or now - self._samples[-1][0] >= _WINDOW_S / _SAMPLE_COUNT:
             sweep = state.sweeps[key.sweep_id]
             self._samples.append((now, sweep.committed_shots - sweep.reused_shots, self._cpu_s))
@@ -114,15 +126,14 @@ class SweepForecast:
 
     def summarize_speed(self, sweep: StoredSweep, now: float) -> tuple[float | None, float | None]:
         """Return the sampled shots a second and the seconds of sampling left, where known."""
-        if not self._samples or now - self._samples[0][0] < _MIN_DURATION_S:
+        if now - self._committed_at > _WINDOW_S or now - self._samples[0][0] < _MIN_DURATION_S:
             return None, None
         start_time, start_count, start_cpu_s = self._samples[0]
         shot_rate = (sweep.committed_shots - sweep.reused_shots - start_count) / (now - start_time)
         core_count = (self._cpu_s - start_cpu_s) / (now - start_time)
         is_known = core_count > 0 and self._predicted_s > 0
-        return shot_rate or None, self._predict_cpu_seconds(
-            sweep
-        ) / core_count if is_known else None
+        seconds = self._predict_cpu_seconds(sweep) / core_count if is_known else math.nan
+        return shot_rate or None, None if math.isnan(seconds) else seconds
 
 
 class SweepForecasts:

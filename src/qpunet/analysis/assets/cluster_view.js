@@ -4,7 +4,8 @@
 const ROLES = ["etcd", "qpu", "link", "decoder"];
 
 function createShareTable(users) {
-  const totalSeconds = sumValues(users.map((user) => user.recent_cpu_seconds));
+  const busy = users.filter((user) => user.running_batches || user.queued_configurations);
+  const totalSeconds = sumValues(busy.map((user) => user.recent_cpu_seconds));
   const columns = [
     ["User", (user) => user.user, "name"],
     ["Share", (user) => `${((100 * user.recent_cpu_seconds) / (totalSeconds || 1)).toFixed(1)}%`],
@@ -12,8 +13,8 @@ function createShareTable(users) {
     ["Running batches", (user) => formatNumber(user.running_batches)],
     ["Queued", (user) => formatNumber(user.queued_configurations)],
   ];
-  const busy = users.filter((user) => user.recent_cpu_seconds || user.running_batches || user.queued_configurations);
-  return busy.length ? createTable(columns, busy) : createBlock("muted", "No user has work.");
+  const legend = createBlock("muted", "CPU seconds decay with a time constant of one minute.");
+  return busy.length ? [createTable(columns, busy), legend] : createBlock("muted", "No user has work.");
 }
 
 function createHostTable({ hosts, processes }) {
@@ -59,13 +60,13 @@ function createEventTable(events) {
 }
 
 function createClusterView({ cluster, queue, history }) {
-  const userNames = listDistinct([...cluster.users, ...history].map(({ user }) => user)).sort();
+  const userNames = listDistinct([...cluster.users, ...(history?.summaries ?? [])].map(({ user }) => user)).sort();
   return [
     createSweepFilters(userNames),
     createSweepList("queue", queue),
     createBlock(
       "grid",
-      createCard("users", "CPU shares in the last minute", createShareTable(cluster.users)),
+      createCard("users", "Recent CPU shares of users with work", createShareTable(cluster.users)),
       createCard("hosts", "Node health", createHostTable(cluster)),
     ),
     createWorkerCard(cluster.worker_groups),

@@ -83,5 +83,7 @@ function createFitTable({ fits: allFits, fitIndices, leftOut, getRow }, { isVisi
   ];
   const createRows = (fit, cells) => [createElement("tr", {}, cells), fit.notes.length > 0 && createWideRow({ className: "muted" }, cells, fit.notes.join(" "))];
   const notes = leftOut.map((entry) => createElement("p", {}, entry.note));
-  return createCard("fits", "Fits, with 95% intervals (with the scatter between cuts) [sampling error alone]", createTable(columns, fits, createRows), notes);
+  const hasEstimates = fitIndices.flat().some((index) => getRow(index).points.rate?.[3]);
+  const title = `Fits, with 95% intervals (with the scatter between cuts) [${hasEstimates ? "statistical" : "sampling"} error alone]`;
+  return createCard("fits", title + (hasEstimates ? ". They use estimated rates." : ""), createTable(columns, fits, createRows), notes);
 }

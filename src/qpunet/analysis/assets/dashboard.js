@@ -7,8 +7,8 @@ const MIN_ERROR_DISPLAY_MS = 6000;
 
 const dashboard = {
   cluster: null,
-  queue: [],
-  history: [],
+  queue: null,
+  history: null,
   sweep: null,
   refreshedAt: null,
   staleReason: "",
@@ -42,7 +42,7 @@ async function refreshSweep(sweepId) {
   const path = `sweeps/${encodeURIComponent(sweepId)}`;
   const progress = await fetchDocument(`${path}/progress`);
   const previous = dashboard.sweep?.sweepId === sweepId ? dashboard.sweep : null;
-  const view = previous?.view ?? new SweepView((index) => fetchDocument(`${path}/configurations/${index}`).catch(() => null));
+  const view = previous?.view ?? new SweepView((index) => fetchDocument(`${path}/configurations/${index}`));
   if (progress.revision !== previous?.progress.revision) {
     const [overview] = await Promise.all([fetchDocument(`${path}/comparison`), window.Plotly ?? loadPlotly()]);
     view.setOverview(overview);
@@ -54,11 +54,15 @@ async function refreshSweep(sweepId) {
     if (result.estimate) Object.assign(result.estimate, estimate);
   }
   dashboard.sweep = { sweepId, view, progress };
+  await view.requestDetails(view.detailIndices);
 }
 
 async function refreshData() {
   const sweepId = getSetting("sweep");
-  session.account ??= await fetchDocument("account");
+  const token = getToken();
+  const account = session.account ?? (await fetchDocument("account"));
+  if (token !== getToken()) return;
+  session.account = account;
   if (!sweepId || !dashboard.cluster) dashboard.cluster = await fetchDocument("cluster?detail=false");
   if (sweepId) await refreshSweep(sweepId);
   else [dashboard.queue, dashboard.history] = await Promise.all(["queue", "history"].map(fetchSweepList));
@@ -121,6 +125,7 @@ function storeFragmentToken() {
 function markStale(reason) {
   dashboard.staleReason = reason;
   renderPage();
+  document.getElementById("token")?.focus();
 }
 
 /** Refreshes run one at a time, so that an older reply never replaces a newer one. */
@@ -139,7 +144,9 @@ async function refreshForever() {
 }
 
 addEventListener("hashchange", () => {
-  Object.assign(dashboard, { refreshedAt: null, actionError: "" });
+  // The data of an earlier view may have lower counts than the view that the user leaves.
+  Object.assign(dashboard, { refreshedAt: null, actionError: "", queue: null, history: null });
+  if (dashboard.sweep?.sweepId !== getSetting("sweep")) dashboard.sweep = null;
   storeFragmentToken();
   dashboard.requestRefresh();
 });

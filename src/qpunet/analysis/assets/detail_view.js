@@ -48,8 +48,10 @@ function createDetailCharts(result, fixed, suffix) {
 
 /** `position` is 1 for the Z basis of X plus Z, and otherwise 0. */
 function createDetailView({ comparison, getRow, onSelect }, result, position) {
-  const [{ label, indices }, { reason }, suffix] = [getRow(result.index), result, position ? "-z" : ""];
-  const pooledRuns = indices.filter((index) => index !== result.index).map((index) => createButton(`#${index}`, () => onSelect(index)));
+  const [row, { reason }, suffix] = [getRow(result.index), result, position ? "-z" : ""];
+  const label = [row.label, row.is_uncut && describeValues(row, comparison.reference_keys)].filter(Boolean).join(", ");
+  const fixedLabel = row.is_uncut ? comparison.reference_label : comparison.fixed_label;
+  const pooledRuns = row.indices.filter((index) => index !== result.index).map((index) => createButton(`#${index}`, () => onSelect(index)));
   const formatValue = (value) => (Array.isArray(value) ? JSON.stringify(value).slice(0, 200) : `${value ?? MISSING}`);
   const parameters = Object.entries(result.parameters).map(([key, value]) => [key, formatValue(value)]);
   return createElement(
@@ -63,6 +65,6 @@ function createDetailView({ comparison, getRow, onSelect }, result, position) {
       createDefinitionList(listFigures(result)),
       createElement("details", {}, createElement("summary", {}, "Parameters"), createDefinitionList(parameters)),
     ),
-    createBlock("grid", createDetailCharts(result, [label, comparison.fixed_label].filter(Boolean).join(", "), suffix)),
+    createBlock("grid", createDetailCharts(result, [label, fixedLabel].filter(Boolean).join(", "), suffix)),
   );
 }

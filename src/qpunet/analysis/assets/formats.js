@@ -15,9 +15,11 @@ function listDistinct(values) {
   return [...new Set(values)];
 }
 
+/** A value just below 1, such as a fidelity, keeps two digits of its difference from 1. */
 function formatNumber(value) {
   if (value == null) return MISSING;
-  return value >= 1000 ? INTEGER_FORMAT.format(value) : String(Number(value.toPrecision(4)));
+  const digitCount = value < 1 ? Math.min(Math.max(1 - Math.floor(Math.log10(1 - value)), 4), 12) : 4;
+  return value >= 1000 ? INTEGER_FORMAT.format(value) : String(Number(value.toPrecision(digitCount)));
 }
 
 function formatRate(rate) {
@@ -27,6 +29,11 @@ function formatRate(rate) {
 
 function formatPoint(point) {
   return point ? `${point[3] ? "est. " : ""}${formatRate(point[0])}` : MISSING;
+}
+
+/** For a column without an interval beside it: a rate of zero shows as its upper bound. */
+function formatPointOrBound(point) {
+  return point?.[0] === 0 && point[2] > 0 ? `${point[3] ? "est. " : ""}<${formatRate(point[2])}` : formatPoint(point);
 }
 
 function formatInterval(interval) {

@@ -14,11 +14,15 @@ function scrollToLinkedRow() {
   row.focus({ preventScroll: true });
 }
 
+/** The row under the pointer, or else the focused one, keeps its position in the window. */
 function renderPage() {
+  const anchor = document.querySelector("tr[id]:hover") ?? document.querySelector("tr[id]:focus-within");
+  const anchorTop = anchor?.getBoundingClientRect().top;
   const oldPlots = document.querySelectorAll(".plot");
   patchChildren(document.querySelector("main"), [...createElement("main", {}, createPage()).childNodes]);
   oldPlots.forEach((plot) => plot.isConnected || Plotly.purge(plot));
   document.querySelectorAll(".plot").forEach(drawPlot);
+  if (anchor?.isConnected && anchorTop >= 0 && anchorTop < innerHeight) scrollBy(0, anchor.getBoundingClientRect().top - anchorTop);
   scrollToLinkedRow();
 }
 

@@ -5,6 +5,7 @@ const LINK_WIDTH_STEPS = 4;
 const MAX_LABELLED_QPUS = 64;
 const MAX_LISTED_QUBITS = 12;
 const MAP_HEIGHT_PX = 520;
+const MAP_EXTENT = 100; // Plotly gives an axis with one value the length 2, which would shrink a smaller map.
 const MIN_LABELLED_CELL_PX = 13;
 const MAX_OUTCOME_BARS = 64;
 
@@ -17,10 +18,12 @@ function listUsedQubits(partition) {
   return [...partition.keys()].filter((qubit) => partition[qubit] != null);
 }
 
-/** Returns [x, y] by qubit index. The plan has a list for each axis, over the used qubits. */
+/** Returns [x, y] by qubit index, scaled to `MAP_EXTENT`. The plan has a list for each axis, over the used qubits. */
 function indexCoordinates({ partition, qubit_coordinates: axes }) {
-  const getEntry = (qubit, rank) => [qubit, axes.map((values) => values[rank])];
-  return axes && Object.fromEntries(listUsedQubits(partition).map(getEntry));
+  if (!axes) return null;
+  const extent = axes.flatMap((values) => values.map((value) => Math.abs(value - values[0]))).reduce((a, b) => Math.max(a, b), 0);
+  const getEntry = (qubit, rank) => [qubit, axes.map((values) => (MAP_EXTENT * (values[rank] - values[0])) / (extent || 1))];
+  return Object.fromEntries(listUsedQubits(partition).map(getEntry));
 }
 
 function locateOnCircle(index, count, radius, center = [0, 0]) {
@@ -32,6 +35,13 @@ function measureDistance(first, second) {
   return Math.hypot(first[0] - second[0], first[1] - second[1]);
 }
 
+/** Returns `coordinates` with the qubits that share a position on a circle of `radius` around it. */
+function separateQubits(coordinates, radius) {
+  const groups = Map.groupBy(Object.entries(coordinates), ([, position]) => String(position));
+  const separateGroup = (group) => group.map(([qubit, center], index) => [qubit, locateOnCircle(index, group.length, radius, center)]);
+  return Object.fromEntries([...groups.values()].flatMap((group) => (group.length > 1 ? separateGroup(group) : group)));
+}
+
 /**
  * A map's layout has the qubits' `coordinates`, the QPUs' `positions`, and its width in qubits, `cellCount`.
  * Here a QPU is at the centroid of its qubits. If two labels would then overlap, all are on a circle around the qubits.
@@ -40,12 +50,13 @@ function layOutByCoordinates(qpuCount, qubitsByQpu, coordinates) {
   const findCentroid = (qubits) => [0, 1].map((axis) => sumValues(qubits.map((q) => coordinates[q][axis])) / qubits.length);
   const allQubits = [...qubitsByQpu.values()].flat();
   const center = findCentroid(allQubits);
-  const radius = 1.15 * allQubits.reduce((largest, qubit) => Math.max(largest, measureDistance(coordinates[qubit], center)), 1);
+  const radius = 1.15 * allQubits.reduce((largest, qubit) => Math.max(largest, measureDistance(coordinates[qubit], center)), 0) || 1;
   const circle = Array.from({ length: qpuCount }, (_, qpu) => locateOnCircle(qpu, qpuCount, radius, center));
   const centroids = circle.map((position, qpu) => (qubitsByQpu.has(qpu) ? findCentroid(qubitsByQpu.get(qpu)) : position));
   const minDistance = radius / Math.max(6, 2 * Math.sqrt(qpuCount));
   const hasOverlap = centroids.some((a, qpu) => centroids.some((b, other) => other < qpu && measureDistance(a, b) < minDistance));
-  return { coordinates, positions: hasOverlap ? circle : centroids, cellCount: 2.2 * Math.sqrt(allQubits.length) };
+  const cellCount = 2.2 * Math.sqrt(allQubits.length);
+  return { coordinates: separateQubits(coordinates, radius / cellCount), positions: hasOverlap ? circle : centroids, cellCount };
 }
 
 /** Without coordinates, the QPUs form a circle, and each has a square block of its qubits outside it. */

@@ -46,19 +46,19 @@ function createPlanSummary({ index, plan, links = [] }) {
   );
 }
 
-function listRankingColumns(keys) {
+function listRankingColumns(keys, referenceKeys) {
   const formatCounts = (row, key) => row.results.map((basis) => formatNumber(basis[key])).join(" + ");
   const getMeasured = (row) => row.points.rate ?? row.points.impossible;
   return [
     ["Rank", (row) => (row.is_uncut ? "uncut" : row.rank)],
     ["#", (row) => row.index],
-    ...keys.map((key) => [shortenKey(key), (row) => !row.is_uncut && row.values[key]]),
+    ...keys.map((key) => [shortenKey(key), (row) => (!row.is_uncut || referenceKeys.includes(key)) && row.values[key]]),
     ["State", (row) => row.state !== "completed" && row.state],
     ["Error rate", (row) => formatPoint(row.points.rate)],
-    ...["X", "Z"].map((title, basis) => [title, (row) => row.is_combined && formatPoint(row.results[basis].points.rate)]),
+    ...["X", "Z"].map((title, basis) => [title, (row) => row.is_combined && formatPointOrBound(row.results[basis].points.rate)]),
     ["Impossible", (row) => formatPoint(row.points.impossible)],
     ["95% interval", (row) => formatInterval(getMeasured(row)?.slice(1, 3))],
-    ["Per round", (row) => formatPoint(row.points.round_rate)],
+    ["Per round", (row) => formatPointOrBound(row.points.round_rate)],
     ["Predicted", (row) => !row.points.rate?.[0] && formatPoint(row.points.predicted)],
     ["Shots", (row) => row.results.map(formatShots).join(" + ")],
     ["Discards", (row) => row.results.some((basis) => basis.discards) && formatCounts(row, "discards")],
@@ -77,7 +77,7 @@ function listGroupRows({ getRow, isRanked, planChanges }, group, isVisible) {
     .map((index, position) => [getRow(index), isRanked && group.ranks.length > 1 && group.ranks[position]])
     .filter(([row]) => isVisible(row));
   if (!isRanked) cuts.sort(([a], [b]) => parseInt(a.index) - parseInt(b.index));
-  const references = group.references.filter((index) => cuts.some(([row]) => row.reference === index));
+  const references = listDistinct(cuts.map(([row]) => row.reference)).filter((index) => index != null);
   return [...cuts, ...references.map((index) => [getRow(index)])].map(([row, rank], position) => {
     const changes = (planChanges.get(row.index) ?? []).filter((change) => indices.includes(change.before));
     return { ...row, group, position, rank, planChanges: changes };
@@ -107,7 +107,7 @@ function createRankingCard({ comparison, getRow, isRanked }, allRows, details) {
       isSelected && details && createWideRow({ id: `${id} summary` }, cells, details.filter(({ plan }) => plan).map(createPlanSummary)),
     ];
   };
-  const table = createTable(listRankingColumns(isRanked ? comparison.row_keys : comparison.varying_keys), rows, createRows);
+  const table = createTable(listRankingColumns(isRanked ? comparison.row_keys : comparison.varying_keys, comparison.reference_keys), rows, createRows);
   const button = createButton(`Show all ${formatNumber(allRows.length)} rows`, () => changeSettings({ rows: "all" }));
   const legend = rows.length ? "Select a row for its links, faults and plan. est.: estimated, not sampled." : "No configuration passes the filters.";
   return createCard("ranking", "Configurations", table, createBlock("muted", legend), rows.length < allRows.length && button);

@@ -49,13 +49,19 @@ function getHeight(row, metric) {
   return point ? point[0] || point[2] : null;
 }
 
+function describeErrors(row) {
+  const shots = `${formatShots(row)} shots`;
+  const kept = `${formatNumber(row.committed_shots - row.discards)} kept shots (${shots}, ${formatNumber(row.discards)} discarded)`;
+  return `${formatNumber(row.errors)} errors in ${row.discards ? kept : shots}`;
+}
+
 function describeRow(row, metric) {
   const [value, low, high] = row.points[metric] ?? [];
   const lines = [
     `#${row.index} ${row.label}`,
     low < high ? `${formatPoint(row.points[metric])} (${formatInterval([low, high])})` : formatNumber(value),
     row.points.ebits_per_shot && `${formatNumber(row.points.ebits_per_shot[0])} ebits per shot`,
-    row.confidence_interval && `${formatNumber(row.errors)} errors in ${formatShots(row)} shots`,
+    row.confidence_interval && describeErrors(row),
     row.reason,
   ];
   return lines.flatMap((line) => wrapLabel(line, 320)).join("<br>");
@@ -82,6 +88,11 @@ function createMarkerSizer() {
     counts.set(position, (counts.get(position) ?? -1) + 1);
     return 8 + 7 * Math.sqrt(counts.get(position));
   };
+}
+
+function buildErrorBars(points, color) {
+  const [arrayminus, array] = [1, 2].map((side) => points.map((point) => (point?.[0] ? Math.abs(point[side] - point[0]) : 0)));
+  return { array, arrayminus, color, thickness: 1, width: 2 };
 }
 
 /**
@@ -111,10 +122,7 @@ function buildSeriesTraces(series, getX, metric, mode) {
     });
     const selectHeights = (isBound) => (row) =>
       isUpperBound(row.points[metric]) === isBound ? getHeight(row, metric) : null;
-    const [arrayminus, array] = [1, 2].map((side) =>
-      rows.map(({ points: { [metric]: point } }) => (point?.[0] ? Math.abs(point[side] - point[0]) : 0)),
-    );
-    const valueStyle = { mode, line: { color, width: 1.5 }, error_y: { array, arrayminus, color, thickness: 1, width: 2 } };
+    const valueStyle = { mode, line: { color, width: 1.5 }, error_y: buildErrorBars(rows.map((row) => row.points[metric]), color) };
     const traces = [
       buildTrace(selectHeights(false), (row) => symbol + (row.points[metric]?.[3] ? "-open" : ""), valueStyle),
       buildTrace(selectHeights(true), () => "triangle-down-open"),
@@ -127,11 +135,19 @@ function buildSeriesTraces(series, getX, metric, mode) {
   });
 }
 
-/** Over one to three decades Plotly labels every digit, and the labels overlap. */
+/** Plotly gives a single value the range from 1 below to 1 above it, and no cost is negative. */
+function getLinearAxisOptions(values) {
+  const distinct = listDistinct(values.filter((value) => value != null));
+  return { exponentformat: "none", rangemode: distinct.length > 1 ? "normal" : distinct[0] ? "tozero" : "nonnegative" };
+}
+
+/** Over one to three decades Plotly labels every digit, and the labels overlap. A single height spans two. */
 function buildMetricAxis(metric, traces) {
-  if (LINEAR_METRICS.includes(metric)) return buildAxis(METRIC_TITLES[metric], { exponentformat: "none" });
-  const heights = traces.flatMap((trace) => (trace.yaxis ? [] : trace.y)).filter((height) => height > 0);
-  const decades = Math.log10(Math.max(...heights) / Math.min(...heights));
+  const listHeights = ({ y, error_y: bars }) => y.flatMap((value, i) => (value && bars ? [value - bars.arrayminus[i], value + bars.array[i]] : [value]));
+  const allHeights = traces.filter((trace) => !trace.yaxis).flatMap(listHeights);
+  if (LINEAR_METRICS.includes(metric)) return buildAxis(METRIC_TITLES[metric], getLinearAxisOptions(allHeights));
+  const heights = allHeights.filter((height) => height > 0);
+  const decades = Math.log10(Math.max(...heights) / Math.min(...heights)) || 2;
   const dtick = decades > 0.5 && decades < 3 ? "D2" : decades >= 3 ? Math.ceil(decades / 10) : null;
   return buildAxis(METRIC_TITLES[metric], { type: "log", minorloglabels: "complete", tickformat: ".3~e", dtick });
 }
@@ -170,6 +186,7 @@ function buildReferenceTraces(lines, metric, keys, options) {
       mode: hasBounds && !isLevel ? "markers" : isLevel && !kind ? "lines" : "lines+markers",
       x,
       y: rows.map((row) => (isUpperBound(row?.points[metric]) === hasBounds ? getHeight(row, metric) : null)),
+      error_y: buildErrorBars(points, REFERENCE_LINE.color),
       line: { ...REFERENCE_LINE, dash: REFERENCE_DASHES[index % REFERENCE_DASHES.length] },
       marker: {
         color: REFERENCE_LINE.color,
@@ -206,7 +223,7 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
     ...buildSeriesTraces(series, getCost, metric, "markers"),
     ...buildReferenceTraces(lines, metric, keys, { xaxis: "x2" }),
   ];
-  return buildMetricFigure(traces, [...rows, ...references], metric, METRIC_TITLES[cost], { exponentformat: "none" });
+  return buildMetricFigure(traces, [...rows, ...references], metric, METRIC_TITLES[cost], getLinearAxisOptions(rows.map(getCost)));
 }
 
 /** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. `ticks` are texts by value. */
@@ -256,10 +273,11 @@ function buildCurveFigure({ series: allSeries, getRow, keys, metric, key, planCh
   const sorted = series.map(([name, members]) => [name, sortRows(members)]);
   const byReferences = new Map(sorted.map(([, members]) => [String(members.map((row) => row.reference)), members]));
   const lines = [...byReferences.values()].map((members) => [members.map(getX), members.map((row) => getRow(row.reference))]);
+  const changes = key === INFIDELITY_KEY ? planChanges.map((change) => ({ ...change, after: change.before })) : planChanges;
   const traces = [
     ...buildSeriesTraces(sorted, getX, metric, isOrdered ? "lines+markers" : "markers"),
     ...buildReferenceTraces(lines, metric, keys),
-    ...buildPlanChangeTraces(planChanges, rows, getX, metric),
+    ...buildPlanChangeTraces(changes, rows, getX, metric),
   ];
   const drawnRows = listDistinct([...rows, ...lines.flatMap(([, references]) => references)]).filter(Boolean);
   const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };

@@ -7,9 +7,13 @@ const FILE_NAMES = { json: "results.json", csv: "results.csv", html: "report.htm
 const LIST_TITLES = { queue: "Unfinished sweeps", history: "All sweeps" };
 
 const isActive = (summary) => ["queued", "running"].includes(summary.state);
+const formatSubmissionTime = (summary) => new Date(summary.submitted_at * 1000).toLocaleString();
 const getPageIndex = (list) => Math.max(parseInt(getSetting(list)) || 0, 0);
 
-/** One sweep more than a page tells whether another page follows. */
+/**
+ * One sweep more than a page tells whether another page follows. While the pointer is in a table
+ * with Cancel buttons, both lists keep their rows, so that no other button moves under it.
+ */
 async function fetchSweepList(list) {
   const query = new URLSearchParams({
     search: getSetting("search")?.trim() ?? "",
@@ -18,7 +22,13 @@ async function fetchSweepList(list) {
     offset: getPageIndex(list) * PAGE_SIZE,
     limit: PAGE_SIZE + 1,
   });
-  return (await fetchDocument(`sweeps?${query}`)).sweeps;
+  const { sweeps } = await fetchDocument(`sweeps?${query}`);
+  const previous = dashboard[list];
+  const isPinned = previous?.query === String(query) && document.querySelector("tbody:hover button");
+  if (!isPinned) return { query: String(query), summaries: sweeps };
+  const updateSummary = ({ sweep_id: id }) => sweeps.find((summary) => summary.sweep_id === id) ?? fetchDocument(`sweeps/${id}/progress`);
+  const summaries = await Promise.all(previous.summaries.map(updateSummary));
+  return { query: String(query), summaries, hasPendingRows: sweeps.some((summary) => !summaries.includes(summary)) };
 }
 
 function formatShotRate(summary) {
@@ -32,15 +42,17 @@ function formatTimeLeft({ remaining_seconds: seconds, active_estimate_count: est
 
 function describeEstimates({ configurations }) {
   const estimates = configurations.map(({ estimate }) => estimate).filter(Boolean);
-  const doneCount = estimates.filter((estimate) => !isActive(estimate) && estimate.state !== "cancelled").length;
-  return estimates.length ? `${formatNumber(doneCount)} of ${formatNumber(estimates.length)} done` : MISSING;
+  const doneCount = estimates.filter(({ state }) => state === "completed").length;
+  const others = describeStates(estimates.filter((estimate) => !isActive(estimate) && estimate.state !== "completed"));
+  return estimates.length ? `${formatNumber(doneCount)} of ${formatNumber(estimates.length)} done${others && `, ${others}`}` : MISSING;
 }
 
 function createCancelButton(summary) {
   const { name, is_administrator: isAdministrator } = session.account;
   if (!isActive(summary) || !(isAdministrator || summary.user === name)) return null;
+  const subject = `"${summary.name}" of ${summary.user} (${summary.sweep_id}, submitted ${formatSubmissionTime(summary)})`;
   const cancelSweep = () =>
-    confirm(`Cancel "${summary.name}" of ${summary.user}? Its committed shots stay readable.`) &&
+    confirm(`Cancel ${subject}? Its committed shots stay readable.`) &&
     runAction("cancel the sweep", () => sendRequest(`sweeps/${summary.sweep_id}/cancel`, { method: "POST" }));
   return createButton("Cancel", cancelSweep, { ariaLabel: `Cancel ${summary.name}` });
 }
@@ -77,17 +89,19 @@ function createSweepFilters(userNames) {
   return createBlock("controls", createFilter("search", "Search by name or ID"), createFilter("user", "User"), suggestions);
 }
 
-function createSweepList(list, summaries) {
+function createSweepList(list, content) {
+  if (!content) return createCard(list, LIST_TITLES[list], createBlock("muted", "Not loaded yet."));
+  const { summaries, hasPendingRows } = content;
   const createLink = ({ sweep_id: id, name }) => createElement("a", { href: `#sweep=${encodeURIComponent(id)}` }, name);
   const createBar = (summary) =>
     createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" });
   const columns = [
     ["Sweep", (summary) => [createLink(summary), createBlock("muted", summary.sweep_id)], "text"],
     ["User", (summary) => summary.user, "name"],
-    ["Submitted", (summary) => new Date(summary.submitted_at * 1000).toLocaleString()],
+    ["Submitted", formatSubmissionTime],
     ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
     ["Committed shots", formatShots],
-    ["", (summary) => isActive(summary) && createBar(summary)],
+    ["", (summary) => isActive(summary) && summary.remaining_shots > 0 && createBar(summary)],
     ["Shots/s", formatShotRate],
     ["Time left", formatTimeLeft],
     ["", createCancelButton],
@@ -99,10 +113,12 @@ function createSweepList(list, summaries) {
   const hasNextPage = summaries.length > PAGE_SIZE;
   const pages = [createPageButton("Newer", pageIndex - 1, pageIndex > 0), `Page ${pageIndex + 1}`, createPageButton("Older", pageIndex + 1, hasNextPage)];
   const createRow = (summary, cells) => createElement("tr", { id: `${list}-${summary.sweep_id}` }, cells);
+  const emptyNote = !summaries.length && (pageIndex > 0 ? "No older sweeps. " : "No sweeps. ");
+  const note = hasPendingRows ? "Other sweeps appear when the pointer leaves the table. " : emptyNote;
   return createCard(
     list,
     LIST_TITLES[list],
     createTable(columns, summaries.slice(0, PAGE_SIZE), createRow),
-    createBlock("controls muted", !summaries.length && "No sweeps. ", (pageIndex > 0 || hasNextPage) && pages),
+    createBlock("controls muted", note, (pageIndex > 0 || hasNextPage) && pages),
   );
 }

@@ -72,10 +72,11 @@ function describeOrigin({ sweep_id: sweepId, state, merged_from: sources, config
 }
 
 class SweepView {
-  /** `loadDetails(index)` resolves to one configuration's detailed result, or to nothing if it fails. */
+  /** `loadDetails(index)` resolves to one configuration's detailed result. */
   constructor(loadDetails) {
     this.loadDetails = loadDetails;
     this.details = [];
+    this.detailIndices = [];
   }
 
   setOverview(overview) {
@@ -84,24 +85,25 @@ class SweepView {
     this.request = null;
   }
 
-  /** Loads the detailed results at `indices`. The last details stay on the page until then. */
-  async requestDetails(indices) {
-    if (String(indices) === String(this.request)) return;
-    this.request = indices;
-    const details = await Promise.all(indices.map(this.loadDetails));
-    if (indices !== this.request) return;
-    if (details.every(Boolean)) {
+  /** Loads the detailed results at `indices`, and rejects if that fails. The last details stay on the page until then. */
+  requestDetails(indices) {
+    if (this.request && String(indices) === String(this.detailIndices)) return this.request;
+    this.detailIndices = indices;
+    const request = Promise.all(indices.map(this.loadDetails));
+    const showDetails = (details) => {
+      if (request !== this.request) return;
       this.details = details;
       renderPage();
-    } else {
-      this.request = null;
-    }
+    };
+    request.then(showDetails, () => request === this.request && (this.request = null));
+    return (this.request = request);
   }
 
   /** Returns the selected row. Without one, the first of `rows` keeps that role when the ranks change. */
   chooseRow(rows) {
     const selected = this.sweep.getRow(getSetting("selected"));
-    const row = rows.find(({ index }) => index === (selected ?? this.sweep.getRow(this.rowIndex))?.index) ?? selected ?? rows[0];
+    const isBasis = rows.some(({ results }) => results.some(({ index }) => index === selected?.index));
+    const row = rows.find(({ index }) => index === (selected ?? this.sweep.getRow(this.rowIndex))?.index) ?? (isBasis ? selected : rows[0]);
     this.rowIndex = row?.index;
     return row;
   }
