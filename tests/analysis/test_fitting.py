@@ -44,11 +44,24 @@ def test_sampling_intervals_cover_the_true_values_and_are_tight():
         assert np.mean(widths) < 6 * np.std([figure["value"] for figure in figures])
 
 
-@pytest.mark.parametrize(("distance_count", "scatter"), [(2, 0.4), (3, 0.15), (3, 0.4), (5, 0.15)])
+@pytest.mark.parametrize(("distance_count", "scatter"), [(3, 0.15), (3, 0.4), (5, 0.15)])
 def test_intervals_cover_the_true_values_with_scatter_between_cuts(distance_count, scatter):
     coverage = measure_coverage("power law", distance_count, scatter, 300, seed=0)
-    assert coverage.threshold_count > 100
+    assert coverage.threshold_count > 200
+    assert 0.92 <= coverage.threshold <= 0.995 and 0.92 <= coverage.suppression <= 0.995
+
+
+@pytest.mark.parametrize("distance_count", [2, 3])
+def test_intervals_cover_the_true_values_at_the_largest_measured_scatter(distance_count):
+    coverage = measure_coverage("power law", distance_count, 1.49, 300, seed=0)
     assert coverage.threshold >= 0.92 and 0.92 <= coverage.suppression <= 0.995
+
+
+def test_two_distances_with_little_scatter_have_thresholds_that_cover():
+    """Two points cannot show that their scatter is small, so coverage has no upper bound here."""
+    coverage = measure_coverage("power law", 2, 0.2, 300, seed=0)
+    assert coverage.threshold_count > 200
+    assert min(coverage.threshold, coverage.suppression) >= 0.92
 
 
 @pytest.mark.parametrize("distance_count", [3, 4, 6])
@@ -164,3 +177,58 @@ def test_threshold_of_a_coherence_time_on_a_coarse_grid():
     threshold = sample_results(sweep, compute_rate, shots=10**11).fit()["fits"][0]["threshold"]
     assert threshold["value"] == pytest.approx(3, rel=0.01)
     assert covers_value(threshold, 3, "sampling_interval")
+
+
+def compute_saturating_rate(configuration):
+    """Return a rate per shot that is equal for all distances at noise 0.009, and tends to 1/2."""
+    circuit = configuration.circuit
+    return -np.expm1(-0.2 * (circuit.noise / 0.009) ** (1 + circuit.distance / 8)) / 2
+
+
+def fit_grids(grids, seed=0):
+    """`grids` has the noise values of each distance."""
+    cases = [{"circuit.distance": d, "circuit.noise": p} for d in grids for p in grids[d]]
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"case": cases})
+    return sample_results(sweep, compute_saturating_rate, seed).fit()["fits"][0]
+
+
+@pytest.mark.parametrize(
+    "grids",
+    [
+        dict.fromkeys((5, 7, 9, 11), (0.005, 0.05)),
+        dict.fromkeys((5, 7, 9, 11), (0.002, 0.005, 0.05)),
+        dict.fromkeys((5, 7, 9, 11), (0.005, 0.02)),
+        {5: np.geomspace(0.005, 0.04, 11).tolist(), 7: (0.005, 0.04)},
+    ],
+)
+def test_threshold_on_a_coarse_grid_covers_the_crossing(grids):
+    threshold = fit_grids(grids)["threshold"]
+    assert covers_value(threshold, 0.009, "sampling_interval")
+    assert threshold["value"] < 0.02
+
+
+def test_interpolated_points_make_no_crossing():
+    fit = fit_grids({5: (0.011, 0.015, 0.02, 0.03, 0.04), 7: (0.011, 0.04)})
+    assert fit["threshold"] is None and "falls" not in fit["reason"]
+
+
+def test_saturated_curves_do_not_cross_by_chance():
+    grids = dict.fromkeys((5, 7), (0.015, *np.linspace(0.15, 0.4, 8).tolist()))
+    for seed in range(30):
+        fit = fit_grids(grids, seed)
+        assert fit["threshold"] is fit["threshold_per_round"] is None
+
+
+@pytest.mark.parametrize(
+    ("key", "values", "errors", "expected"),
+    [
+        ("qpu.t2", [2, "inf"], (900, 300, 1500, 50), "the distances cross between t2=2 s and inf"),
+        ("link.fidelity", [0.7, 1], (900, 300, 1500, 50), "cross between fidelity=0.7 and 1;"),
+        ("link.fidelity", [0.7, 1], (900, 300, 500, 50), "distance at fidelity=0.7, 1)"),
+        ("link.fidelity", [0.7, 0.9], (900, 300, 1500, 0), "the distances cross, but"),
+    ],
+)
+def test_reason_counts_ideal_values_and_upper_bounds(key, values, errors, expected):
+    sweep = Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES[:2], key: values})
+    (fit,) = build_results(sweep, [(count,) for count in errors]).fit()["fits"]
+    assert expected in fit["reason"]

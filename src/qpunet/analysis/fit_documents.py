@@ -113,7 +113,7 @@ def _list_notes(family: CurveFamily, fit: Document, point_keys: Sequence[str]) -
     if any(factor["scatter"] is None for factor in fit["suppression_factors"]):
         yield (
             "Two distances cannot show the scatter between cuts, so an interval from two assumes "
-            f"{ASSUMED_SCATTER:.0%}."
+            f"the largest known, a factor of {math.exp(ASSUMED_SCATTER):.1f}."
         )
 
 

@@ -1,8 +1,9 @@
 """Thresholds and error-suppression factors, from the slope of the log rate against the distance."""
 
+import bisect
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,36 +11,70 @@ import numpy as np
 from qpunet.analysis.curves import CurveFamily
 from qpunet.analysis.formatting import format_list, format_parameter, shorten_key
 from qpunet.analysis.keys import convert_to_strength
-from qpunet.analysis.rows import Row
+from qpunet.analysis.rows import Row, build_row
 from qpunet.analysis.slopes import NORMAL_QUANTILE, Slope, fit_slope
 from qpunet.arrays import Array
 from qpunet.spec.aliases import Document
+from qpunet.spec.rates import convert_to_round_rate
 
 _REFINED_POINT_COUNT = 65
 _EXTRAPOLATED_LENGTH = 10.0
 """How far an interval may reach beyond the points around a crossing, in log strength."""
+_MAX_RESOLVED_GAP = math.log(2.01)
+"""In log strength. Over a longer gap, an interpolation says nothing about its own error."""
+_SATURATING_RATE = 0.25
+"""Above this rate per shot, curves bend towards their common limit."""
+_SATURATED_RATE = 0.4
+_SATURATED_MARGIN_FACTOR = 2
+"""Each point at that limit is a chance of a false crossing, so margins are this much wider."""
 
 _MAX_STRENGTHS = {"fidelity": 0.75, "noise": 1, "protocol_error": 0.5, "success_probability": 1}
 _TREND_NAMES = {
     -1: "the fitted rate falls with the distance",
     1: "the fitted rate rises with the distance",
-    0: "the trend is within sampling error",
+    0: "the trend is not significant",
     None: "there is no fit",
 }
 
 
+class _Sample(NamedTuple):
+    """One curve's log rate at one `x`. Sampling error aside, it lies from `low` to `high`."""
+
+    log_rate: float
+    standard_error: float
+    low: float
+    high: float
+
+
 class _Section(NamedTuple):
-    """The curves of all distances at one `x`, whose log strength is `position`."""
+    """The curves of all distances at one `x`, whose log strength is `position`.
+
+    Attributes:
+        position: infinite at an ideal value, such as fidelity 1.
+        shot_rates: the rates per shot that were measured at `x`, by distance.
+    """
 
     x: float
     position: float
-    log_rates: dict[int, float]
-    slope: Slope
+    samples: dict[int, _Sample]
+    shot_rates: dict[int, float]
 
     @property
-    def trend(self) -> int:
-        """The sign of the slope, or 0 within sampling error."""
-        return int(np.sign(self.slope.value)) * (abs(self.slope.value) > self.slope.sampling_margin)
+    def is_exact(self) -> bool:
+        """Whether sampling error is the only uncertainty of the samples."""
+        return all(sample.low == sample.high for sample in self.samples.values())
+
+    @property
+    def margin_factor(self) -> float:
+        return _SATURATED_MARGIN_FACTOR if min(self.shot_rates.values()) > _SATURATING_RATE else 1
+
+
+class _SectionFit(NamedTuple):
+    """`trend` is the sign of `slope`, or 0 unless it is significant and two curves show it."""
+
+    section: _Section
+    slope: Slope
+    trend: int
 
 
 def _read_log_rates(rows: Mapping[int, Row], metric: str) -> list[tuple[int, float, float]]:
@@ -72,35 +107,116 @@ def fit_suppression_factor(rows: Mapping[int, Row], metric: str = "round_rate") 
     }
 
 
+def _bound_saturated_round_rate(row: Row) -> float | None:
+    """Return a lower bound on the rate per round if the observables of a basis may be random."""
+    bounds, is_saturated = [], False
+    for result in row.results:
+        rate, count = build_row(result).points["rate"], len(result["observable_errors"])
+        limit, margin = 1 - 0.5**count, _SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
+        is_saturated |= rate.value + margin >= limit
+        low = max(min(rate.value, limit) - margin, rate.low / 2)
+        bounds.append(convert_to_round_rate(low, result["rounds"], count))
+    return 1 - math.prod(1 - bound for bound in bounds) if is_saturated else None
+
+
+def _read_samples(rows: Mapping[int, Row], metric: str) -> dict[int, _Sample]:
+    """A rate without errors has no lower bound, and a saturated rate per round no upper bound."""
+    samples = {
+        distance: _Sample(-math.inf, 0, -math.inf, math.log(point.high))
+        for distance, row in rows.items()
+        if (point := row.points.get(metric)) and point.low == 0 < point.high
+    }
+    for distance, log_rate, error in _read_log_rates(rows, metric):
+        row = rows[distance]
+        is_high = metric == "round_rate" and row.points["rate"].value > _SATURATING_RATE
+        bound = _bound_saturated_round_rate(row) if is_high else None
+        bounds = (math.log(bound), 0) if bound else (log_rate, log_rate)
+        samples[distance] = _Sample(log_rate, error, *bounds)
+    return samples
+
+
+def _interpolate_sample(curve: Mapping[float, _Sample], position: float) -> _Sample | None:
+    """Only the two neighbours' rates bound the result. `curve` is by rising position."""
+    positions = list(curve)
+    if not 0 < (index := bisect.bisect(positions, position)) < len(positions):
+        return None
+    ends = positions[index - 1 : index + 1]
+    log_rates, errors, lows, highs = np.transpose([curve[end] for end in ends])
+    log_rate = float(np.interp(position, ends, log_rates))
+    return _Sample(log_rate, errors.max(), lows.min(), highs.max())
+
+
 def _list_sections(family: CurveFamily, x_key: str, metric: str) -> list[_Section]:
     """Return sections by rising position. A curve is interpolated where it has no point."""
     strengths = sorted((convert_to_strength(x_key, x), x) for x in family.rows if x is not None)
-    positions = {x: math.log(strength) for strength, x in strengths if 0 < strength < math.inf}
-    samples: dict[int, list[list[float]]] = {}
-    for x, position in positions.items():
-        for distance, *sample in _read_log_rates(family.rows[x], metric):
-            samples.setdefault(distance, []).append([position, *sample])
-    curves = {distance: np.transpose(samples[distance]) for distance in sorted(samples)}
-    sections = []
-    for x, position in positions.items():
-        points = [
-            (distance, np.interp(position, grid, log_rates), np.interp(position, grid, errors))
-            for distance, (grid, log_rates, errors) in curves.items()
-            if grid[0] <= position <= grid[-1]
-        ]
-        if len(points) > 1:
-            by_distance = {distance: float(log_rate) for distance, log_rate, _ in points}
-            sections.append(_Section(x, position, by_distance, fit_slope(*np.transpose(points))))
+    sections = [
+        _Section(
+            x,
+            math.log(strength) if strength > 0 else -math.inf,
+            samples,
+            {distance: family.rows[x][distance].points["rate"].value for distance in samples},
+        )
+        for strength, x in strengths
+        if (samples := _read_samples(family.rows[x], metric))
+    ]
+    for distance in family.distances:
+        curve = {
+            section.position: sample
+            for section in sections
+            if (sample := section.samples.get(distance))
+            and math.isfinite(section.position + sample.log_rate)
+        }
+        for section in sections:
+            if distance not in section.samples and (
+                sample := _interpolate_sample(curve, section.position)
+            ):
+                section.samples[distance] = sample
     return sections
 
 
-def _has_crossing(first: _Section, second: _Section) -> bool:
-    """The trend can also reverse because a distance drops out, so two curves must swap too."""
-    pairs = itertools.combinations(first.log_rates.keys() & second.log_rates.keys(), 2)
-    return first.trend != second.trend and any(
-        (first.log_rates[a] < first.log_rates[b]) != (second.log_rates[a] < second.log_rates[b])
-        for a, b in pairs
-    )
+def _fit_sections(sections: Iterable[_Section]) -> Iterator[_SectionFit]:
+    """Yield the slope of each section in which two or more distances have errors."""
+    for section in sections:
+        points = [
+            (distance, sample.log_rate, sample.standard_error)
+            for distance, sample in sorted(section.samples.items())
+            if sample.log_rate > -math.inf
+        ]
+        if len(points) > 1:
+            slope = fit_slope(*np.transpose(points))
+            is_significant = abs(slope.value) > section.margin_factor * slope.sampling_margin
+            is_shown = any((b - a) * slope.value > 0 for a, b in _list_orders([section], 0))
+            yield _SectionFit(
+                section, slope, int(np.sign(slope.value)) * (is_significant and is_shown)
+            )
+
+
+def _list_orders(sections: Iterable[_Section], quantile: float) -> set[tuple[int, int]]:
+    """Return each (a, b) such that distance a is `quantile` standard errors below b somewhere."""
+    return {
+        (a, b)
+        for section in sections
+        for (a, lower), (b, higher) in itertools.permutations(section.samples.items(), 2)
+        if higher.low - lower.high
+        > quantile * section.margin_factor * math.hypot(lower.standard_error, higher.standard_error)
+    }
+
+
+def _has_crossing(sections: Sequence[_Section], first: _SectionFit, last: _SectionFit) -> bool:
+    """Return whether the trend reverses from `first` to `last`, and two curves swap.
+
+    A trend also reverses if a distance drops out or is interpolated badly. So unless both sections
+    measure the same distances, the swap must be significant by itself.
+    """
+    if first.trend == last.trend:
+        return False
+    ends = first.section, last.section
+    if ends[0].samples.keys() == ends[1].samples.keys() and all(end.is_exact for end in ends):
+        before, after = (_list_orders([end], 0) for end in ends)
+    else:
+        before = _list_orders(sections[: sections.index(ends[0]) + 1], NORMAL_QUANTILE)
+        after = _list_orders(sections[sections.index(ends[1]) :], NORMAL_QUANTILE)
+    return any((b, a) in after and (b - a) * first.trend > 0 for a, b in before)
 
 
 def _locate_zero(positions: Array, slopes: Array) -> float:
@@ -114,20 +230,41 @@ def _locate_zero(positions: Array, slopes: Array) -> float:
     return float(positions[0] + np.diff(positions) @ fractions)
 
 
+def _list_unresolved_gaps(sections: Sequence[_Section]) -> Iterator[tuple[float, float]]:
+    """Yield the ranges of positions in which the error of an interpolation is unknown.
+
+    A curve's gap is resolved if it is short, ends below saturation, and has a short neighbouring
+    gap to show the curvature.
+    """
+    for distance in {distance for section in sections for distance in section.samples}:
+        curve = [section for section in sections if distance in section.shot_rates]
+        is_short = np.diff([section.position for section in curve]) <= _MAX_RESOLVED_GAP
+        for index, (start, stop) in enumerate(itertools.pairwise(curve)):
+            if (
+                not is_short[index]
+                or is_short[max(index - 1, 0) : index + 2].sum() < 2
+                or max(start.shot_rates[distance], stop.shot_rates[distance]) > _SATURATING_RATE
+                or any(start.position < section.position < stop.position for section in sections)
+            ):
+                yield start.position, stop.position
+
+
 def _fit_crossing(
-    sections: Sequence[_Section], first: _Section, last: _Section, x_key: str
+    fits: Sequence[_SectionFit], first: _Section, last: _Section, trend: int, x_key: str
 ) -> Document:
-    """Return the zero of the slope between `first` and `last`, with its intervals.
+    """Return the zero of the slope between `first` and `last`, whose trend is `trend`.
 
     An interval holds the positions at which the slope is within its margin of zero, and the
     difference between cubic and linear interpolation. Margins are interpolated, not averaged down,
-    because the points of one distance share their cut, and may share their waits.
+    because the points of one distance share their cut, and may share their waits. A bound in an
+    unresolved gap moves to the gap's outer end.
     """
     from scipy.interpolate import PchipInterpolator
 
+    sections = [fit.section for fit in fits]
     positions = [section.position for section in sections]
-    slopes, *margins = np.transpose([section.slope[:3] for section in sections])
-    slopes *= last.trend
+    slopes, *margins = np.transpose([fit.slope[:3] for fit in fits])
+    slopes *= trend
     grid = np.linspace(first.position, last.position, _REFINED_POINT_COUNT)
     curve = PchipInterpolator(positions, slopes)(grid)
     zero = _locate_zero(grid, curve)
@@ -136,21 +273,38 @@ def _fit_crossing(
     grid = np.array([grid[0] - _EXTRAPOLATED_LENGTH, *grid, grid[-1] + _EXTRAPOLATED_LENGTH])
     curve = np.array([curve[0] - rise, *curve, curve[-1] + rise])
 
+    gaps = [*_list_unresolved_gaps(sections)]
+
     def convert_position(position: float) -> float:
         limit = _MAX_STRENGTHS.get(shorten_key(x_key), math.inf)
         return convert_to_strength(x_key, min(math.exp(position), limit))
 
     def list_bounds(margin: float) -> list[float]:
-        bounds = (_locate_zero(grid, curve - s * margin) + s * interpolation_error for s in (-1, 1))
-        return sorted(map(convert_position, bounds))
+        low, high = (
+            _locate_zero(grid, curve - sign * margin) + sign * interpolation_error
+            for sign in (-1, 1)
+        )
+        ends = [
+            end
+            for gap in gaps
+            if gap[0] < min(high, last.position) and gap[1] > max(low, first.position)
+            for end in gap
+        ]
+        return sorted(map(convert_position, (min([low, *ends]), max([high, *ends]))))
 
     total, sampling = (list_bounds(float(np.interp(zero, positions, m))) for m in margins)
+    # Saturation flattens the slope, which would put the zero beside a long gap's saturated end.
+    saturated = {s.position for s in sections if min(s.shot_rates.values()) > _SATURATED_RATE}
+    for start, stop in sorted(gaps):
+        if start < zero < stop and stop - start > _MAX_RESOLVED_GAP and saturated & {start, stop}:
+            zero = (max(start, first.position) + min(stop, last.position)) / 2
+            break
     value = convert_position(zero)
     return {"value": value, "confidence_interval": total, "sampling_interval": sampling}
 
 
-def _describe_trends(family: CurveFamily, x_key: str, sections: Sequence[_Section]) -> str:
-    trends: dict[float | None, int] = {section.x: section.trend for section in sections}
+def _describe_trends(family: CurveFamily, x_key: str, fits: Iterable[_SectionFit]) -> str:
+    trends: dict[float | None, int] = {fit.section.x: fit.trend for fit in fits}
     return "; ".join(
         f"{name} at {shorten_key(x_key)}={format_list(values)}"
         for trend, name in _TREND_NAMES.items()
@@ -158,17 +312,15 @@ def _describe_trends(family: CurveFamily, x_key: str, sections: Sequence[_Sectio
     )
 
 
-def _list_crossing_pairs(family: CurveFamily, metric: str) -> list[str]:
-    """Return the pairs of distances of which each has a significantly lower rate at some `x`."""
-    orders = {
-        (a, b)
-        for rows in family.rows.values()
-        for (a, rate_a, error_a), (b, rate_b, error_b) in itertools.permutations(
-            _read_log_rates(rows, metric), 2
-        )
-        if rate_b - rate_a > NORMAL_QUANTILE * math.hypot(error_a, error_b)
-    }
-    return [f"{a} and {b}" for a, b in sorted(orders) if a < b and (b, a) in orders]
+def _describe_crossing_pairs(family: CurveFamily, sections: Iterable[_Section]) -> str:
+    """Name the pairs of distances of which each has a significantly lower rate at some `x`."""
+    orders = _list_orders(sections, NORMAL_QUANTILE)
+    pairs = [f"{a} and {b}" for a, b in sorted(orders) if a < b and (b, a) in orders]
+    if len(pairs) == math.comb(len(family.distances), 2):
+        return "the distances cross, but the points cannot locate the crossing"
+    return (
+        f"only some distances cross: {format_list(pairs)}" if pairs else "no significant crossing"
+    )
 
 
 def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, str | None]:
@@ -176,14 +328,21 @@ def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, st
     if (x_key := family.x_key) is None:
         return None, "no noise parameter varies"
     sections = _list_sections(family, x_key, metric)
-    significant = [section for section in sections if section.trend]
-    indices = [i for i, pair in enumerate(itertools.pairwise(significant)) if _has_crossing(*pair)]
+    fits = [*_fit_sections(sections)]
+    significant = [fit for fit in fits if fit.trend]
+    pairs = [*itertools.pairwise(significant)]
+    indices = [index for index, pair in enumerate(pairs) if _has_crossing(sections, *pair)]
     if not indices:
-        reason = "no significant crossing"
-        if pairs := _list_crossing_pairs(family, metric):
-            reason = f"only some distances cross: {format_list(pairs)}"
-        return None, f"{reason} ({_describe_trends(family, x_key, sections)})"
+        reason = _describe_crossing_pairs(family, sections)
+        return None, f"{reason} ({_describe_trends(family, x_key, fits)})"
     # Saturated curves can cross again by chance. The threshold has most evidence on its two sides.
-    totals = np.cumsum([section.slope.value for section in significant])
-    index = max(indices, key=lambda index: abs(2 * totals[index] - totals[-1]))
-    return _fit_crossing(sections, significant[index], significant[index + 1], x_key), None
+    totals = np.cumsum([fit.slope.value for fit in significant])
+    first, last = pairs[max(indices, key=lambda index: abs(2 * totals[index] - totals[-1]))]
+    if not math.isfinite(last.section.position - first.section.position):
+        low, high = (format_parameter(x_key, x) for x in sorted([first.section.x, last.section.x]))
+        return None, (
+            f"the distances cross between {shorten_key(x_key)}={low} and {high}; "
+            "add values between them to locate the crossing"
+        )
+    fits = [fit for fit in fits if math.isfinite(fit.section.position)]
+    return _fit_crossing(fits, first.section, last.section, last.trend, x_key), None

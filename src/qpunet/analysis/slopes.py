@@ -13,12 +13,12 @@ from scipy.special import chdtrc, ndtr
 from qpunet.arrays import Array
 
 NORMAL_QUANTILE = 1.959964
-ASSUMED_SCATTER = 0.4
-"""For two distances, whose line has no residuals. It is the median over cut surface codes."""
+ASSUMED_SCATTER = 1.5
+"""For two distances, whose line has no residuals. It is the largest of cut surface codes."""
 
 _TAIL_PROBABILITY = 0.025
 _SCATTER_GRID = np.concatenate([[0], np.geomspace(1e-4, 30, 127)])
-_MAX_UNOBSERVED_SCATTER = 1.0
+_MAX_UNOBSERVED_SCATTER = 2 * ASSUMED_SCATTER
 """Larger values count as this one, unless the residuals show more than half as much."""
 
 _BISECTION_STEP_COUNT = 12
