@@ -130,3 +130,33 @@ def test_a_circuit_of_several_chunks_arrives_whole(shared_cluster, tmp_path):
         Sweep(circuit=path, shots=9, network={"qpu_count": 1}, qpu={"t2": "inf"})
     )
     assert results.configurations[0]["outcome_counts"] == {"10": 9}
+
+
+def test_forked_processes_get_their_own_replies_and_leave_the_cluster_running(tmp_path):
+    script = tmp_path / "study.py"
+    script.write_text(f"""
+import multiprocessing, os, sys
+import qpunet
+
+def get_local_port():
+    stream = client.request("GET", "/v1/sweeps").extensions["network_stream"]
+    return stream.get_extra_info("client_addr")[1]
+
+def download_batch(batch):
+    return client.get_samples(sweep_id, 0, batch).packed.tobytes()
+
+with qpunet.LocalCluster(hosts=1, qpu_nodes=2, cores=1) as cluster:
+    client = cluster.client
+    sweep = qpunet.Sweep(circuit={SURFACE_CODE}, shots=800, batch_size=100, network={NETWORK})
+    sweep_id = client.run(sweep).sweep_id
+    expected = [*map(download_batch, range(8))]
+    parent_port = get_local_port()
+    if (child_pid := os.fork()) == 0:
+        sys.exit(get_local_port() == parent_port)
+    assert os.waitpid(child_pid, 0)[1] == 0, "the child used its parent's socket"
+    assert cluster.client_file.exists(), "the child deleted its parent's cluster"
+    with multiprocessing.get_context("fork").Pool(4) as pool:
+        assert pool.map(download_batch, range(8)) == expected
+    assert download_batch(0) == expected[0]
+""")
+    subprocess.run([sys.executable, script], check=True)

@@ -47,22 +47,23 @@ def _get_sweep_path(sweep_id: str) -> str:
 
 
 class Client:
-    """Submits sweeps to a cluster and reads their results. Threads may share one client.
+    """Submits sweeps to a cluster and reads their results.
 
-    Requests move to another host when one fails, and the counts that one client sees never go
-    backward.
+    Threads and forked processes may share one client. Requests move to another host when one
+    fails, and the counts that one client sees never go backward.
 
     Args:
         settings: a client file's path or contents. By default, the file that `QPUNET_CONFIG`
             names, else `~/.config/qpunet/client.toml`.
-        retry_timeout: seconds for which a request is retried while no host can answer.
+        retry_timeout: seconds for which a request is retried while no host can answer. By
+            default 120, or 5 if no host has ever accepted a connection of this client.
     """
 
     def __init__(
         self,
         settings: ClientSettings | str | PathLike[str] | None = None,
         *,
-        retry_timeout: float = 120.0,
+        retry_timeout: float | None = None,
     ) -> None:
         settings = settings or find_client_file()
         if settings is None:

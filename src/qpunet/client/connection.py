@@ -10,6 +10,7 @@ import threading
 import time
 import uuid
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,10 @@ _RESPONSE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
 while a working one sends heartbeats for as long as a request takes."""
 
+_MIN_RESPONSE_TIMEOUT_S = 1.0
+"""Two heartbeats, so that the last attempt before the deadline can succeed."""
+
+_DEFAULT_RETRY_TIMEOUT_S = 120.0
 _FIRST_CONTACT_TIMEOUT_S = 5.0
 _WARNING_DELAY_S = 8.0
 _MAX_RETRY_DELAY_S = 1.0
@@ -108,6 +113,14 @@ def _open_session(settings: ClientSettings) -> httpx.Client:
         ) from None
 
 
+@dataclass(frozen=True)
+class _ProcessResources:
+    """What a forked process must not share: it would read others' replies, or find a lock held."""
+
+    session: httpx.Client
+    position_lock: threading.Lock = field(default_factory=threading.Lock)
+
+
 class _FailureLog:
     """Why each host has not answered one request."""
 
@@ -138,24 +151,34 @@ class _FailureLog:
 
 
 class ClusterConnection:
-    """Sends idempotent requests to whichever host answers. Threads may share one connection.
+    """Sends idempotent requests to whichever host answers. Threads and forks may share it.
 
     Every request carries the highest ledger position seen, so no host answers from older state.
     All attempts of a change carry one idempotency key, so a delayed one has no effect.
     """
 
-    def __init__(self, settings: ClientSettings, retry_timeout: float) -> None:
+    def __init__(self, settings: ClientSettings, retry_timeout: float | None) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
-        self._session = _open_session(settings)
+        self._settings = settings
+        self._resources_by_pid = {os.getpid(): _ProcessResources(_open_session(settings))}
+        self._is_closed = False
         self._retry_timeout = retry_timeout
         self._preferred_index = random.randrange(len(self._endpoints))
         self._has_reached_host = False
         self._position: tuple[int, ...] = ()
-        self._position_lock = threading.Lock()
 
     def close(self) -> None:
-        """Close the sockets."""
-        self._session.close()
+        """Close this process's sockets."""
+        self._is_closed = True
+        if resources := self._resources_by_pid.get(os.getpid()):
+            resources.session.close()
+
+    def _get_resources(self) -> _ProcessResources:
+        if self._is_closed:
+            raise QpunetError("the client is closed")
+        if (pid := os.getpid()) not in self._resources_by_pid:
+            self._resources_by_pid.setdefault(pid, _ProcessResources(_open_session(self._settings)))
+        return self._resources_by_pid[pid]
 
     def request(
         self,
@@ -176,32 +199,44 @@ class ClusterConnection:
             options["headers"][IDEMPOTENCY_HEADER] = uuid.uuid4().hex
         failures = _FailureLog()
         for pass_index in itertools.count():
-            timeout_s = _RESPONSE_TIMEOUTS_S[min(pass_index, len(_RESPONSE_TIMEOUTS_S) - 1)]
-            options["timeout"] = httpx.Timeout(timeout_s, pool=None)
-            if response := self._try_endpoints(method, path, options, failures):
+            if response := self._try_endpoints(method, path, options, failures, pass_index):
                 _raise_for_status(response)
                 return response
-            if failures.duration_s >= self._get_retry_timeout():
+            if (remaining_s := self._get_remaining_time(failures)) == 0:
                 break
-            time.sleep(min(0.05 * (pass_index + 1), _MAX_RETRY_DELAY_S))
+            time.sleep(min(0.05 * (pass_index + 1), _MAX_RETRY_DELAY_S, remaining_s))
         raise ClusterUnavailableError(
             f"no host of the cluster answered ({failures.format_causes()})"
         )
 
-    def _get_retry_timeout(self) -> float:
+    def _get_remaining_time(self, failures: _FailureLog) -> float:
         """A cluster that has never been reached is more likely stopped than failing over."""
-        if self._has_reached_host:
-            return self._retry_timeout
-        return min(self._retry_timeout, _FIRST_CONTACT_TIMEOUT_S)
+        default_s = _DEFAULT_RETRY_TIMEOUT_S if self._has_reached_host else _FIRST_CONTACT_TIMEOUT_S
+        timeout_s = default_s if self._retry_timeout is None else self._retry_timeout
+        return max(0.0, timeout_s - failures.duration_s)
 
     def _try_endpoints(
-        self, method: str, path: str, options: dict[str, Any], failures: _FailureLog
+        self,
+        method: str,
+        path: str,
+        options: dict[str, Any],
+        failures: _FailureLog,
+        pass_index: int,
     ) -> httpx.Response | None:
-        """Ask each host once, until one gives a final answer. Record the others in `failures`."""
+        """Ask each host once, until one gives a final answer. Record the others in `failures`.
+
+        The first pass is no retry, so the retry timeout does not shorten it.
+        """
         first_index = self._preferred_index
         for offset in range(len(self._endpoints)):
             index = (first_index + offset) % len(self._endpoints)
             endpoint = self._endpoints[index]
+            timeout_s = _RESPONSE_TIMEOUTS_S[min(pass_index, len(_RESPONSE_TIMEOUTS_S) - 1)]
+            if pass_index:
+                if (remaining_s := self._get_remaining_time(failures)) == 0:
+                    return None
+                timeout_s = min(timeout_s, max(remaining_s, _MIN_RESPONSE_TIMEOUT_S))
+            options["timeout"] = httpx.Timeout(timeout_s, pool=None)
             try:
                 response = self._send_request(method, endpoint + path, options)
             except (httpx.RequestError, httpx.InvalidURL) as error:
@@ -217,7 +252,9 @@ class ClusterConnection:
             failures.add_failure(endpoint, _get_error_message(response))
             if code == HTTPStatus.TOO_MANY_REQUESTS:
                 delay_s = float(response.headers.get("Retry-After", _MAX_RETRY_DELAY_S))
-                time.sleep(delay_s * random.uniform(1, 1.5))
+                time.sleep(
+                    min(delay_s * random.uniform(1, 1.5), self._get_remaining_time(failures))
+                )
                 return None
         return None
 
@@ -227,11 +264,12 @@ class ClusterConnection:
             headers["Content-Length"] = str(sum(map(len, options["content"])))
         if self._position:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
-        response = self._session.request(method, url, **options)
+        resources = self._get_resources()
+        response = resources.session.request(method, url, **options)
         self._has_reached_host = True
         # A host may be declining this client's position, which a retry must then send again.
         is_declined = response.status_code in _RETRY_STATUSES
         if (position := response.headers.get(POSITION_HEADER)) and not is_declined:
-            with self._position_lock:
+            with resources.position_lock:
                 self._position = max(self._position, tuple(map(int, position.split("."))))
         return response

@@ -58,6 +58,7 @@ class LocalCluster:
             cleanup.callback(launcher.release_local_cluster, self.data_directory)
             self.client = cleanup.enter_context(Client(settings))
             self._cleanup = cleanup.pop_all()
+        self._owner_pid = os.getpid()
         atexit.register(self.close)
 
     def __enter__(self) -> Self:
@@ -67,6 +68,7 @@ class LocalCluster:
         self.close()
 
     def close(self) -> None:
-        """Stop the cluster, and return when its processes have ended."""
-        self._cleanup.close()
+        """Stop the cluster, and return when its processes have ended. A forked child leaves it."""
+        if os.getpid() == self._owner_pid:
+            self._cleanup.close()
         atexit.unregister(self.close)
