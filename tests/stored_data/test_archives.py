@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from pydantic import TypeAdapter
 
 from qpunet import Client
 from qpunet.deployment.backup import restore_backup
@@ -16,16 +17,24 @@ from qpunet.errors import QpunetError
 from qpunet.network.identity import JOIN_FILE_NAME, list_identities
 from qpunet.network.tls import create_authority, issue_host_certificate
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.submission import Submission
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import (
     SMALL_SIZE,
     RunningCluster,
+    compute_outcomes,
     create_sweep,
     get_outcomes,
     run_command,
 )
 
-ENGINE_VERSIONS = {"format-1": 1, "format-2": 1, "release-0.1": 1, "release-0.2": 2}
+ENGINE_VERSIONS = {
+    "format-1": 1,
+    "format-2": 1,
+    "release-0.1": 1,
+    "release-0.2": 2,
+    "release-0.3": 3,
+}
 
 
 @pytest.fixture(params=list(ENGINE_VERSIONS))
@@ -74,12 +83,13 @@ def assert_complete(cluster, expected):
         with Client(settings) as client:
             for stored in expected["results"]:
                 assert_includes(client.get_results(stored["sweep_id"]), stored)
-            [stopped] = client.wait_for_results(half_run["sweep_id"]).configurations
-        assert (stopped["state"], stopped["engine_version"]) == ("failed", version)
-        assert f"qpunet rerun {half_run['sweep_id']}" in stopped["reason"]
-        assert (
-            half_run["committed_shots"] <= stopped["committed_shots"] < stopped["requested_shots"]
-        )
+            [resumed] = client.get_results(half_run["sweep_id"]).configurations
+            assert resumed["committed_shots"] >= half_run["committed_shots"]
+            is_replaced = resumed["state"] == "completed"
+            assert resumed["engine_version"] == (ENGINE_VERSION if is_replaced else version)
+            [final] = client.wait_for_results(half_run["sweep_id"]).configurations
+        assert (final["state"], final["engine_version"]) == ("completed", ENGINE_VERSION)
+        assert (final["committed_shots"], final["reason"]) == (final["requested_shots"], None)
         with (
             Client(replace(settings, token=expected["user_token"])) as user,
             pytest.raises(QpunetError, match=f"planned by engine version {version}"),
@@ -104,6 +114,11 @@ def assert_queue_survives(cluster, expected):
     fresh = cluster.client.wait_for_results(reply.json()["sweep_id"])
     assert (rerun.state, get_outcomes(rerun)) == ("completed", get_outcomes(fresh))
     assert rerun.configurations[0]["parameters"] == fresh.configurations[0]["parameters"]
+    submission = TypeAdapter(Submission).validate_json(json.dumps(half_run["body"]))
+    [circuit_text] = half_run["body"]["circuits"].values()
+    resumed = cluster.client.get_results(half_run["sweep_id"])
+    assert get_outcomes(resumed) == get_outcomes(fresh)
+    assert get_outcomes(resumed) == compute_outcomes(submission, circuit_text)
 
 
 def test_stored_data_directory_resumes(tmp_path, expected):
@@ -113,14 +128,16 @@ def test_stored_data_directory_resumes(tmp_path, expected):
         if "planned" in expected:
             assert_queue_survives(cluster, expected)
         sweep_id = expected["results"][0]["sweep_id"]
-        cluster.client.estimate(sweep_id, precision=1.01)
-        result = cluster.client.wait_for_results(sweep_id).configurations[0]
-        assert f"qpunet rerun {sweep_id}" in result["estimate"]["reason"]
+        with pytest.raises(QpunetError, match=f"qpunet rerun {sweep_id}"):
+            cluster.client.estimate(sweep_id, precision=1.01)
+        assert_includes(cluster.client.get_results(sweep_id), expected["results"][0])
         assert cluster.client.run(create_sweep()).state == "completed"
     assert not list(tmp_path.rglob("corrupt-*"))
 
 
-@pytest.mark.parametrize("expected", ["format-1", "format-2", "release-0.2"], indirect=True)
+@pytest.mark.parametrize(
+    "expected", ["format-1", "format-2", "release-0.2", "release-0.3"], indirect=True
+)
 @pytest.mark.parametrize("source", ["backup", "cluster/host-2/ledger"])
 def test_stored_ledger_is_restored(tmp_path, expected, source):
     asyncio.run(restore_backup(tmp_path / source, tmp_path / "restored"))

@@ -57,8 +57,8 @@ def get_outcomes(results):
     return [{key: result[key] for key in keys} for result in results["configurations"]]
 
 
-def compute_outcomes(sweep):
-    """Return the `get_outcomes` of a sweep of generated circuits, computed without a cluster."""
+def compute_outcomes(sweep, circuit_text=None):
+    """Return the `get_outcomes` of `circuit_text` or generated circuits, without a cluster."""
     from faults.expected_results import (
         compute_expected_results,
     )  # It loads Numba, which most tests do not need.
@@ -66,7 +66,7 @@ def compute_outcomes(sweep):
     outcomes = []
     for configuration in sweep.configurations:
         batch_count = -(-configuration.shots // configuration.batch_size)
-        batches = compute_expected_results(configuration, None, batch_count).batches
+        batches = compute_expected_results(configuration, circuit_text, batch_count).batches
         names = ("committed_shots", "errors", "detection_events")
         counts = {name: sum(batch.counts[name] for batch in batches) for name in names}
         digest = combine_digests(batch.digest for batch in batches)
