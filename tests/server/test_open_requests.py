@@ -1,5 +1,6 @@
 """Requests that stay open, arrive at once or are never read, on a real cluster."""
 
+import contextlib
 import http.client
 import itertools
 import json
@@ -10,10 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from urllib.parse import urlsplit
 
+import httpx
 import pytest
 
 from qpunet.deployment.client_file import POSITION_HEADER
-from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep, wait_until
+from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep, is_alive, wait_until
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
 
@@ -184,3 +186,36 @@ def test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow(
     reply = client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json={"precision": 1.5})
     assert reply.json()["estimate_indices"] == [0]
     assert client.wait_for_results(sweep_id).configurations[0]["estimate"]["state"] == "completed"
+
+
+_ADMINISTRATOR_FALLBACK = pytest.mark.xfail(
+    reason="without a quorum, a host shows the status to the administrators that it knows",
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "is_administrator", [False, pytest.param(True, marks=_ADMINISTRATOR_FALLBACK)]
+)
+def test_a_host_that_missed_a_revocation_does_not_accept_the_token(tmp_path, is_administrator):
+    with RunningCluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+        name, client = cluster.add_user(is_administrator=is_administrator)
+        agents = [cluster.list_processes(role="agent", host=f"host-{i}")[0] for i in range(3)]
+        session = cluster.open_session(2, token=client.settings.token)
+        assert session.get("/v1/sweeps").status_code == 200
+        watchdog = agents[2].parent()
+        stack.callback(watchdog.resume)
+        watchdog.suspend()
+        agents[2].terminate()
+        wait_until(lambda: not is_alive(agents[2]))
+        cluster.client.request("DELETE", f"/v1/users/{name}")
+        for agent in agents[:2]:
+            stack.callback(agent.resume)
+            agent.suspend()
+        watchdog.resume()
+
+        def get_status_code():
+            with contextlib.suppress(httpx.TransportError):
+                return session.get("/v1/cluster").status_code
+
+        assert wait_until(get_status_code) == 503

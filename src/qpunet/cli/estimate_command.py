@@ -57,9 +57,7 @@ def estimate_sweep(
         results.write_files(source)
         print_message(f"Updated results.json, results.csv and report.html in {source}")
     elif source != sweep_id:
-        print_message(
-            f"{source} is unchanged: estimate updates only a directory"
-        )
+        print_message(f"{source} is unchanged: estimate updates only a directory")
     print_results(results, output_format)
     estimates = filter(None, (result["estimate"] for result in results.configurations))
     exit_with_verdict(estimates, ("failed", "cancelled"))

@@ -118,8 +118,9 @@ def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.U
 async def get_cluster_status(
     agent: AgentDependency, views: ViewsDependency, detail: bool = True
 ) -> models.ClusterStatus:
-    """Return the hosts, their processes, the workers and the users' shares, even without a quorum.
+    """Return the hosts, their processes, the workers and the users' shares.
 
+    An administrator gets them even without a quorum.
     Without `detail`, `workers` is empty and only `worker_groups` describes them.
     """
     started_at = time.monotonic()

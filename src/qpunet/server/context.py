@@ -78,8 +78,8 @@ async def _authenticate_user(
 async def _authenticate_without_quorum(
     request: Request, agent: AgentDependency, token: _Token
 ) -> User:
-    """Fall back to this host's replica, so that the status can explain an outage."""
-    if agent.host.state.authenticate(token) is None:
+    """Fall back to this host's replica for an administrator, who must diagnose an outage."""
+    if (user := agent.host.state.authenticate(token)) is None or not user.is_administrator:
         await agent.host.synchronize()
     else:
         with contextlib.suppress(UnavailableError):
