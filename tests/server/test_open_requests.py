@@ -219,3 +219,26 @@ def test_a_host_that_missed_a_revocation_does_not_accept_the_token(tmp_path, is_
                 return session.get("/v1/cluster").status_code
 
         assert wait_until(get_status_code) == 503
+
+
+def test_requests_that_arrive_during_a_stop_leave_no_traceback(tmp_path):
+    with RunningCluster(tmp_path, replace(SMALL_SIZE, hosts=1)) as cluster:
+        (agent,), connections = cluster.list_processes(role="agent"), [open_connection(cluster)]
+        connections[0].connect()
+        # The agent waits for these unread replies while it stops.
+        connections[0].send(b"GET /dashboard/plotly.min.js HTTP/1.1\r\nHost: a\r\n\r\n" * 20)
+        assert select.select([connections[0].sock], [], [], 120)[0]
+        assert cluster.open_session().get("/dashboard/plotly.min.js").status_code == 200
+        headers = {"Authorization": f"Bearer {cluster.settings.token}", "Content-Length": "9"}
+        agent.terminate()
+
+        def has_stopped():
+            with contextlib.suppress(OSError):
+                connections.append(open_connection(cluster))
+                connections[-1].request("POST", "/v1/sweeps", headers=headers)
+            return not is_alive(agent)
+
+        wait_until(has_stopped)
+        for connection in connections:
+            connection.close()
+        assert "Traceback" not in cluster.directory.get_log_file("host-0").read_text()

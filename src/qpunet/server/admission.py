@@ -164,6 +164,10 @@ def _create_retry_response(detail: str, delay_s: float) -> JsonResponse:
     return JsonResponse({"detail": detail}, status.HTTP_429_TOO_MANY_REQUESTS, headers)
 
 
+def _create_decline_response(reason: str) -> JsonResponse:
+    return JsonResponse({"detail": reason}, status.HTTP_503_SERVICE_UNAVAILABLE)
+
+
 class Admission:
     """An ASGI application that limits, queues and supervises the requests to `app`."""
 
@@ -174,6 +178,7 @@ class Admission:
         self._queues: dict[tuple[str | None, _RequestKind], _SlotQueue] = {}
         self._requests: set[OpenRequest] = set()
         self._unsent_bytes: Counter[str | None] = Counter()
+        self._stop_reason: str | None = None
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         """The replica may be stale here, so routes authenticate the token again."""
@@ -183,6 +188,8 @@ class Admission:
         scope["state"]["connection"].record_use(user_name)
         if scope["path"] == "/health":
             await self._app(scope, receive, send)
+        elif self._stop_reason:
+            await _create_decline_response(self._stop_reason)(scope, receive, send)
         elif user_name and (delay_s := self._limiter.acquire(user_name, time.monotonic())):
             detail = f"{user_name} exceeds the limit of {self._limiter.rate} requests a second"
             await _create_retry_response(detail, delay_s)(scope, receive, send)
@@ -229,8 +236,7 @@ class Admission:
             if request.decline_reason is None:
                 raise
             if request in self._requests:
-                body = {"detail": request.decline_reason}
-                response = JsonResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE)
+                response = _create_decline_response(request.decline_reason)
                 await response(scope, receive, send_outside_slot)
         finally:
             self._requests.discard(request)
@@ -247,8 +253,9 @@ class Admission:
                         request, None if host_status.is_ready else host_status.reason
                     )
         finally:
+            self._stop_reason = f"host {self._host.name} is stopping"
             for request in self._requests:
-                request.decline(f"host {self._host.name} is stopping")
+                request.decline(self._stop_reason)
 
     def _check_request(self, request: OpenRequest, unready_reason: str | None) -> None:
         """A running request without a heartbeat is left to the ledger's own, longer timeouts."""

@@ -33,10 +33,13 @@ _SEND_TIMEOUT_S = 60
 
 async def _send_or_abort(scope: Scope, send: Send, message: Message) -> None:
     """Drop a connection whose client has stopped reading, which frees the rest of its reply."""
-    abort = scope["state"]["connection"].transport.abort
-    timer = asyncio.get_running_loop().call_later(_SEND_TIMEOUT_S, abort)
+    transport = scope["state"]["connection"].transport
+    timer = asyncio.get_running_loop().call_later(_SEND_TIMEOUT_S, transport.abort)
     try:
         await send(message)
+    except RuntimeError:  # uvicorn tells only the last pipelined request of a lost connection.
+        if not transport.is_closing():
+            raise
     finally:
         timer.cancel()
 
