@@ -7,14 +7,14 @@ from qpunet.analysis.requirement_search import Measurement, Requirement, Require
 from qpunet.analysis.rows import Point
 
 
-def run_search(requirement, compute_rate, rng):
+def run_search(requirement, compute_rate, rng, upper_bound=1e-15):
     """Return the answer and its cost, where each rate is known to the requested precision."""
 
     def measure_rate(value, precision):
         if (rate := compute_rate(value)) is None:
             return Measurement(value, None, precision)
         if rate < 1e-15:
-            return Measurement(value, Point(0, 0, 1e-15), precision)
+            return Measurement(value, Point(0, 0, upper_bound), precision)
         rate *= math.exp(rng.gauss(0, math.log(precision) / 1.96))
         return Measurement(value, Point(rate, rate / precision, rate * precision), precision)
 
@@ -95,3 +95,48 @@ def test_optimum_at_the_target_is_not_placed_at_a_failing_end():
     answer, _ = run_search(requirement, lambda t: 1e-9 / t + 1e-5 * t, random.Random(0))
     assert answer.sufficient is None
     assert 0.003 < answer.value < 0.03
+
+
+@pytest.mark.parametrize("upper_bound", [1e-4, 1e-10])
+@pytest.mark.parametrize(
+    ("key", "ends", "ideal"),
+    [("link.fidelity", (0.999, 1.0), 1), ("circuit.noise", (0.0, 1e-3), 0)],
+)
+def test_ideal_end_without_errors_is_never_the_worse_one(key, ends, ideal, upper_bound):
+    requirement = Requirement(key, *ends, 1e-9, 1.3)
+    answer, _ = run_search(requirement, lambda x: (x - ideal) ** 4, random.Random(0), upper_bound)
+    assert (answer.value, answer.sufficient) == (None, ends[1 - ideal])
+
+
+@pytest.mark.parametrize("missing_rate", [None, 0])
+@pytest.mark.parametrize(("key", "ends"), [("circuit.distance", (3, 15)), ("qpu.t2", (3.0, 15.0))])
+def test_better_end_without_a_rate_does_not_move_the_answer(key, ends, missing_rate):
+    requirement = Requirement(key, *ends, 1e-6, 1.3)
+    answer, _ = run_search(
+        requirement, lambda x: 1e-5 * 0.1**x if x < 8 else missing_rate, random.Random(0), 1e-4
+    )
+    assert (answer.value, answer.sufficient) == (None, 3)
+
+
+def test_crossing_is_found_although_the_better_end_has_only_an_upper_bound():
+    rng, requirement = random.Random(0), Requirement("link.fidelity", 0.85, 1.0, 1e-9, 1.3)
+    for _ in range(100):
+        root = 10 ** rng.uniform(-4, -1)
+        answer, _ = run_search(requirement, lambda f, r=root: 1e-9 * ((1 - f) / r) ** 3, rng, 1e-4)
+        assert 0.6 < (1 - answer.sufficient) / root < 1.1
+
+
+def test_first_integer_is_found_among_rates_in_any_order():
+    rng, requirement = random.Random(0), Requirement("circuit.distance", 3, 25, 1e-6, 1.3)
+    for _ in range(100):
+        sufficient = rng.sample(range(4, 26), rng.randint(1, 8))
+        rates = {d: rng.uniform(1, 9) * (1e-9 if d in sufficient else 1e-4) for d in range(3, 26)}
+        answer, _ = run_search(requirement, rates.__getitem__, rng)
+        assert answer.value == answer.sufficient == min(sufficient)
+
+
+def test_integers_of_a_huge_range_are_counted_as_skipped():
+    requirement = Requirement("network.data_qubits", 1, 10**9, 1e-6, 1.3)
+    ends = [Measurement(value, Point(0.1, 0.09, 0.11), 3) for value in (1, 10**9)]
+    assert RequirementSearch(requirement, ends).count_skipped_integers() == 10**9 - 2
+    assert run_search(requirement, lambda _: 0.1, random.Random(0))[1] == 5

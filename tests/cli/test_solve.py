@@ -35,6 +35,16 @@ def test_interval_holds_the_closed_form(shared_cluster, key, size, expected):
 
 
 @pytest.mark.xdist_group("shared_cluster")
+def test_range_that_suffices_up_to_the_ideal_value_gives_its_other_end(shared_cluster):
+    sweep, question = build_known_case("link.fidelity", 3, 0.999, seed=0)
+    with Client(shared_cluster.directory.client_file) as client:
+        solutions = client.solve(sweep, **question | {"vary": ("link.fidelity", 0.9999, 1)})
+    (solution,) = solutions["solutions"]
+    assert (solution["value"], solution["sufficient_value"]) == (None, 0.9999)
+    assert "link.fidelity = 0.9999 gives est. " in solution["reason"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
 def test_color_code_distance_is_odd_and_has_its_own_rounds(shared_cluster):
     sweep = Sweep(
         circuit={"generator": "color_code:memory_z", "distance": 3, "noise": 0.001},
@@ -104,3 +114,50 @@ def test_invalid_range_is_named_before_a_cluster_starts(tmp_path, vary, message)
     options = ["--vary", vary, "--target", "1e-3", "--output", tmp_path / "output"]
     assert message in run_qpunet("solve", tmp_path / "study.toml", *options, expected_code=2).stderr
     assert not (tmp_path / "output").exists()
+
+
+def build_solutions(rates_by_partition):
+    """Each partition has its rates at t2 = 3 s, 30 s and 300 s. The target is 1e-3."""
+    solutions = []
+    for partition, rates in rates_by_partition.items():
+        points = [
+            {"value": x, "logical_error_rate_per_round": y, "confidence_interval_per_round": [y, y]}
+            for x, y in zip((3.0, 30.0, 300.0), rates, strict=True)
+        ]
+        met = (point["value"] for point in points if point["logical_error_rate_per_round"] < 1e-3)
+        sufficient = next(met, None)
+        solutions.append(
+            {
+                "indices": [len(solutions)],
+                "parameters": {"circuit": "a.stim", "plan.partition": partition},
+                "value": sufficient and sufficient / 2,
+                "confidence_interval": sufficient and [sufficient / 10, sufficient],
+                "sufficient_value": sufficient,
+                "reason": None,
+                "plan_changes": [],
+                "points": points,
+            }
+        )
+    question = {"name": "a", "key": "qpu.t2", "range": [3.0, 300.0], "target": 1e-3}
+    return Solutions(question, swept_keys=["plan.partition"], solutions=solutions)
+
+
+def test_report_shades_only_hardware_that_was_measured_to_suffice(tmp_path):
+    rates = {"strips": (0.1, 1e-4, 1e-5), "contiguous": (0.1, 0.1, 0.1), "auto": (0.1, 1e-4, 0.1)}
+    build_solutions(rates).write_files(tmp_path)
+    with open_page("file:") as page:
+        page.goto((tmp_path / "report.html").as_uri())
+        read_traces(page, "boundary")
+        plot = page.locator("#boundary .plot")
+        region = plot.evaluate("plot => plot.data[0]")
+        labels = plot.locator(".ytick").all_text_contents()
+    assert "fill" not in region
+    assert region["x"] == ["strips", "strips", None, "auto", "auto", None]
+    assert region["y"] == [30, 300, None, 30, 30, None]
+    assert len(set(labels)) == len(labels) > 2
+
+
+def test_each_time_is_printed_with_its_unit():
+    solutions = build_solutions({"strips": (0.1, 1e-4, 1e-5)})
+    solutions["solutions"][0]["confidence_interval"] = [0.002243, 0.00424]
+    assert "2.243 ms to 4.24 ms" in str(solutions)

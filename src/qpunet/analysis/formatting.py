@@ -2,11 +2,12 @@
 
 import functools
 import json
+import math
 import zlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from qpunet.spec.units import format_time
+from qpunet.spec.units import format_time, parse_time
 
 MISSING = "-"
 
@@ -64,11 +65,17 @@ def format_parameter(key: str, value: Any) -> str:
     return _format_scalar(key, value)
 
 
+def _format_exact_time(seconds: float) -> str:
+    if not math.isfinite(seconds):
+        return str(seconds)
+    unit = format_time(seconds).split()[1]
+    return f"{seconds / parse_time(f'1 {unit}'):.12g} {unit}"
+
+
 @functools.lru_cache(maxsize=4096, typed=True)
 def _format_scalar(key: str, value: object) -> str:
     if isinstance(value, float):
-        is_round_time = key.endswith(_TIME_SUFFIXES) and float(f"{value:.3g}") == value
-        return format_time(value) if is_round_time else f"{value:.12g}"
+        return _format_exact_time(value) if key.endswith(_TIME_SUFFIXES) else f"{value:.12g}"
     if isinstance(value, bool):
         return json.dumps(value)
     if value is None:

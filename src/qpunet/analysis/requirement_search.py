@@ -26,6 +26,8 @@ _COARSE_LOG_RATIO = math.log(10)
 COARSE_PRECISION = 3.0
 _RESOLUTION = 1 / 256
 """The shortest step, as a fraction of the range."""
+MAX_SCANNED_INTEGER_COUNT = 256
+"""Every integer before the answer is measured, unless there are more than this."""
 
 
 class Measurement(NamedTuple):
@@ -34,6 +36,11 @@ class Measurement(NamedTuple):
     value: float
     rate: Point | None
     requested_precision: float
+
+    @property
+    def has_value(self) -> bool:
+        """Whether there is a rate, and not only an upper bound."""
+        return bool(self.rate and self.rate.value)
 
 
 class Answer(NamedTuple):
@@ -69,9 +76,13 @@ class Requirement:
     def is_integer(self) -> bool:
         return isinstance(self.low, int)
 
+    @property
+    def integers(self) -> Sequence[int]:
+        return self.valid_integers or range(int(self.low), int(self.high) + 1)
+
     def list_nearest_integer(self, value: float, low: float, high: float) -> list[float]:
         """Return the valid integer nearest to `value` strictly between `low` and `high`, if any."""
-        integers = self.valid_integers or range(int(self.low), int(self.high) + 1)
+        integers = self.integers
         inner = integers[bisect.bisect_right(integers, low) : bisect.bisect_left(integers, high)]
         index = bisect.bisect_left(inner, value)
         return [*sorted(inner[max(index - 1, 0) : index + 1], key=lambda x: abs(x - value))[:1]]
@@ -107,21 +118,22 @@ class Requirement:
         return measurement.rate is not None and measurement.rate.high < self.target
 
 
+def _is_below(lower: Measurement, higher: Measurement) -> bool:
+    return bool(lower.rate and higher.rate and lower.rate.high < higher.rate.low)
+
+
 class RequirementSearch:
     """What follows from the `measurements` so far, which include both ends of the range."""
 
     def __init__(self, requirement: Requirement, measurements: Sequence[Measurement]) -> None:
         self._requirement = requirement
-        latest = {measurement.value: measurement for measurement in measurements}
+        self._latest = latest = {measurement.value: measurement for measurement in measurements}
         ordered = [latest[value] for value in sorted(latest)]
-        if self._get_excess(ordered[0]) < self._get_excess(ordered[-1]):
+        if self._is_descending(ordered):
             ordered.reverse()
-        last = ordered[-1]
-        has_optimum = any(map(requirement.is_met, ordered)) and not requirement.is_met(last)
-        if ordered[0].rate is None and last.rate and (has_optimum or requirement.is_missed(last)):
-            ordered.reverse()  # A rate crosses the target only on the side that is not refused.
         # If the key has an optimum, only one of its sides is searched.
         met = [index for index, m in enumerate(ordered) if requirement.is_met(m)]
+        met = met[:1] if requirement.is_integer else met
         not_missed = [index for index, m in enumerate(ordered) if not requirement.is_missed(m)]
         self._ordered = ordered = ordered[: max(met or not_missed, default=len(ordered)) + 1]
         """From the worse end of the range to the better one."""
@@ -130,6 +142,35 @@ class RequirementSearch:
         self._last_missed = [*map(requirement.is_missed, ordered), False].index(False) - 1
         met_count = [*map(requirement.is_met, reversed(ordered)), False].index(False)
         self._first_met = len(ordered) - met_count
+
+    def _is_ideal(self, end: Measurement) -> bool:
+        """Return whether `end` is a value such as fidelity 1 or noise 0, and has no errors."""
+        is_zero = convert_to_strength(self._requirement.key, end.value) == 0
+        return is_zero and not self._requirement.is_integer and bool(end.rate) and not end.has_value
+
+    def _is_descending(self, ascending: Sequence[Measurement]) -> bool:
+        """Return whether the search starts at the high end of the range, as the worse one."""
+        requirement, (low, *inner, high) = self._requirement, ascending
+        is_met, is_missed = requirement.is_met, requirement.is_missed
+        if requirement.is_integer:
+            has_worse_rate = any(m.has_value and not is_met(m) for m in ascending[1:])
+            is_low_best = not is_missed(low) and all(map(is_missed, ascending[1:]))
+            return has_worse_rate and not is_met(high) and (is_met(low) or is_low_best)
+        if low.has_value == high.has_value and bool(low.rate) == bool(high.rate):
+            if self._is_ideal(low) or self._is_ideal(high):
+                return self._is_ideal(low)
+            return self._get_excess(low) < self._get_excess(high)
+        # One end is refused or has only an upper bound, so the other rates must show the trend.
+        unknown, known = sorted((low, high), key=lambda end: (end.has_value, bool(end.rate)))
+        if unknown.rate is None:
+            has_optimum = not is_met(known) and any(map(is_met, inner))
+            is_falling = any(_is_below(m, known) for m in inner)
+            has_missed_rate = any(m.has_value and is_missed(m) for m in inner)
+            is_worse = not (is_missed(known) or has_optimum or (is_falling and not has_missed_rate))
+        else:
+            is_rising = any(_is_below(known, m) for m in inner)
+            is_worse = is_rising and not is_missed(known) and not self._is_ideal(unknown)
+        return is_worse == (unknown is high)
 
     def _get_excess(self, measurement: Measurement) -> float:
         """Return the logarithm of the rate over the target. An upper bound is never above it."""
@@ -180,10 +221,14 @@ class RequirementSearch:
         is_wide = abs(self._positions[index + 1] - self._positions[index]) > _RESOLUTION
         return [value] if is_wide and low < value < high else []
 
+    def _list_inner_probes(self) -> list[float]:
+        """Return those of three values inside the range that are not measured yet."""
+        values = {self._requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
+        return sorted(values - self._latest.keys())
+
     def _list_optimum_probes(self) -> list[float]:
         """Return three values inside the range, and then any between the best and a refusal."""
-        values = {self._requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
-        if probes := sorted(values - {measurement.value for measurement in self._ordered}):
+        if probes := self._list_inner_probes():
             return probes
         best = int(np.argmin(self._excesses))
         for gap in range(max(best - 1, 0), min(best + 1, len(self._ordered) - 1)):
@@ -191,11 +236,38 @@ class RequirementSearch:
                 probes += self._probe_gap(gap, 0)
         return probes
 
+    def _get_preceding_integers(self) -> Sequence[int]:
+        """Return the integers from the worse end to the first that meets the target, or all."""
+        requirement, last = self._requirement, self._ordered[-1]
+        if not requirement.is_integer:
+            return ()
+        integers = requirement.integers[:: 1 if self._ordered[0].value == requirement.low else -1]
+        return integers[: integers.index(last.value)] if requirement.is_met(last) else integers
+
+    def count_skipped_integers(self) -> int:
+        """Return how many unmeasured values could be an earlier answer."""
+        integers = self._get_preceding_integers()
+        return len(integers) - sum(value in integers for value in self._latest)
+
     def list_probes(self) -> list[float]:
         """Return the values to measure next. There are none once the answer is final."""
+        probes = self._list_crossing_probes()
+        if probes or self.count_skipped_integers() > MAX_SCANNED_INTEGER_COUNT:
+            return probes
+        # Each integer can have another cut, so its neighbours say nothing about its rate.
+        skipped = [value for value in self._get_preceding_integers() if value not in self._latest]
+        return sorted(skipped[: len(self._latest)])
+
+    def _list_crossing_probes(self) -> list[float]:
         requirement, count = self._requirement, len(self._ordered)
         if self._last_missed == count - 1:  # Both ends miss, but an optimum may lie between them.
             return self._list_optimum_probes()
+        ends = [self._latest[value] for value in (requirement.low, requirement.high)]
+        is_trend_unknown = not any(
+            self._is_ideal(end) or (end.has_value and requirement.is_missed(end)) for end in ends
+        ) and not all(end.has_value for end in ends)
+        if is_trend_unknown and (probes := self._list_inner_probes()):
+            return probes
         if self._first_met == 0:
             return []
         half_width = 0 if requirement.is_integer or self._is_coarse else self._predict_half_width()
@@ -207,6 +279,10 @@ class RequirementSearch:
         ):
             if 0 <= end < count and abs(self._excesses[end]) > _ACCEPTED_MARGIN * half_width:
                 probes += self._probe_gap(gap, sign * _AIM_MARGIN * half_width)
+        if not probes and self._first_met == count and not self._ordered[-1].has_value:
+            # Nothing meets the target yet, and the better end has only an upper bound.
+            gaps = [index for index, m in enumerate(self._ordered) if m.has_value]
+            probes = (self._probe_gap(gaps[-1], 0) if gaps else []) or self._list_inner_probes()
         return sorted(set(probes))
 
     def find_answer(self) -> Answer:
@@ -215,12 +291,16 @@ class RequirementSearch:
         insufficient = values[self._last_missed] if self._last_missed >= 0 else None
         sufficient = values[self._first_met] if self._first_met < count else None
         start, stop = max(self._last_missed, 0), min(self._first_met, count - 1)
-        last_rate = self._ordered[stop].rate
-        if start == stop or (sufficient is None and not (last_rate and last_rate.value)):
+        is_located = (
+            insufficient is not None or any(m.has_value for m in self._ordered[:stop])
+        ) and (sufficient is not None or self._ordered[stop].has_value)
+        if start == stop or not is_located:
             return Answer(None, None, insufficient, sufficient)
         above = [index for index in range(start, stop) if self._excesses[index] > 0]
         if self._requirement.is_integer:
-            start, value = self._last_missed + 1, values[max(above, default=start - 1) + 1]
+            start = self._last_missed + 1
+            below = (i for i in range(start, stop) if self._ordered[i].has_value and i not in above)
+            value = values[next(below, stop)]
         else:
             position = self._interpolate_position(max(above, default=start), 0, 0)
             value = self._requirement.convert_to_value(position)

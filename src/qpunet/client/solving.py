@@ -18,6 +18,7 @@ from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
 from qpunet.analysis.requirement_search import (
     COARSE_PRECISION,
+    MAX_SCANNED_INTEGER_COUNT,
     Answer,
     Measurement,
     Requirement,
@@ -113,7 +114,7 @@ class _Problem:
             text = f"{requirement.key} = {format_parameter(requirement.key, value)}"
             if rate is None:
                 return f"{text} has no rate ({reason or 'every shot is discarded'})"
-            bound = "" if rate.value else "less than "
+            bound = "est. " * rate.is_estimated if rate.value else "less than "
             suffix = f" ({reason})" if reason else ""
             return f"{text} gives {bound}{format_rate(rate.plotted_value)} per round{suffix}"
 
@@ -121,11 +122,16 @@ class _Problem:
             rate = self.rows[value].points.get("round_rate")
             return rate.plotted_value if rate else 1
 
-        best, worst = min(self.rows, key=get_rate), max(self.rows, key=get_rate)
+        best = min(self.rows, key=get_rate)
+        missed = [value for value, m in self.measurements.items() if requirement.is_missed(m)]
         if answer.value is None:
             if answer.sufficient is not None:
-                return f"both ends of the range meet the target: {describe_point(worst)}"
-            if answer.insufficient == min((requirement.high, requirement.low), key=get_rate):
+                sufficient = describe_point(answer.sufficient)
+                for end in (requirement.low, requirement.high):
+                    if not requirement.is_met(self.measurements[end]):
+                        return f"{sufficient}, which meets the target; {describe_point(end)}"
+                return f"both ends of the range meet the target: {sufficient}"
+            if len(missed) == len(self.measurements):
                 return f"the range cannot reach the target: at best, {describe_point(best)}"
             return f"the rate is unknown near the target: {describe_point(best)}"
         if answer.sufficient is None:
@@ -135,8 +141,10 @@ class _Problem:
         if self.points[answer.insufficient]["reason"]:
             return describe_point(answer.insufficient)
         far_end = requirement.high if answer.sufficient > answer.insufficient else requirement.low
-        if requirement.is_missed(self.measurements[far_end]):
-            return f"only a part of the range suffices: {describe_point(far_end)}"
+        low, high = sorted((answer.sufficient, far_end))
+        if beyond := [value for value in missed if low <= value <= high]:
+            value = min(beyond, key=lambda value: abs(value - far_end))
+            return f"only a part of the range suffices: {describe_point(value)}"
         return None
 
     def _build_parameters(self, key: str, value: float | None) -> Document:
@@ -150,8 +158,15 @@ class _Problem:
     def build_solution(self, requirement: Requirement) -> Document:
         answer, reason = Answer(None, None, None, None), self.failure
         if not reason:
-            answer = self.build_search(requirement).find_answer()
+            search = self.build_search(requirement)
+            answer = search.find_answer()
             reason = self._explain_answer(requirement, answer)
+            if count := search.count_skipped_integers():
+                note = (
+                    f"{count:,} values that may meet the target were not measured; "
+                    f"give a range of at most {MAX_SCANNED_INTEGER_COUNT} values"
+                )
+                reason = f"of the measured values, {reason}; {note}" if reason else note
         low, high = answer.interval or (1, 0)
         rows = (row for value, row in self.rows.items() if low <= value <= high)
         return {

@@ -19,7 +19,7 @@ function nameSolution(solution, omittedKey) {
 function buildKeyAxis(key, values) {
   const isLogarithmic = Math.min(...values) > 0 && Math.max(...values) >= 10 * Math.min(...values);
   const unit = /(_time|t1|t2|cutoff|max_duration)$/.test(key) ? " (s)" : "";
-  return buildAxis(key + unit, { type: isLogarithmic ? "log" : "linear" });
+  return buildAxis(key + unit, { type: isLogarithmic ? "log" : "linear", minorloglabels: "complete" });
 }
 
 /** Each of `points` is [x, y, [low, high]]. */
@@ -30,12 +30,13 @@ function buildIntervalTrace(name, index, points, symbol) {
   return { name, x, y, legendgroup: name, mode: "lines+markers", line: { color }, marker: { color, symbol, size: 8 }, error_y: { array, arrayminus } };
 }
 
-/** Returns the values of the solved key that suffice, as [low, high], or null. */
-function findSufficientRange({ value, confidence_interval: interval, sufficient_value: sufficient, points }) {
+/** Returns [low, high] of the consecutive measurements around `sufficient_value` that meet the target, or null. */
+function findSufficientRange({ sufficient_value: sufficient, points }) {
   if (sufficient === null) return null;
-  const met = points.filter((point) => point.confidence_interval_per_round?.[1] < study.target);
-  const values = [...met.map((point) => point.value), ...(interval ? [value] : [])];
-  return [Math.min(...values), Math.max(...values)].map((end) => Math.max(end, plottedRange[0]));
+  const isUnmet = (point) => !(point.confidence_interval_per_round?.[1] < study.target);
+  const start = points.findLastIndex((point) => point.value < sufficient && isUnmet(point)) + 1;
+  const stop = points.findIndex((point) => point.value > sufficient && isUnmet(point));
+  return [points[start], points.at(stop < 0 ? -1 : stop - 1)].map(({ value }, _, ends) => Math.max(value, Math.min(ends[1].value, plottedRange[0])));
 }
 
 function buildBoundaryFigure(xKey) {
@@ -48,15 +49,17 @@ function buildBoundaryFigure(xKey) {
     const reached = members.filter(findSufficientRange);
     const missed = members.filter((solution) => solution.value === null && !findSufficientRange(solution));
     const shared = { legendgroup: name, showlegend: false, hoverinfo: "skip" };
-    const outline = [0, 1].flatMap((end) => (end ? reached.toReversed() : reached).map((s) => [getX(s), findSufficientRange(s)[end]]));
-    const [x, y] = [0, 1].map((axis) => outline.map((point) => point[axis]));
-    const region = { ...shared, x, y, mode: "none", fill: "toself", fillcolor: `${line.line.color}22` };
+    // Nothing is measured between two configurations, so each has its own band.
+    const x = reached.flatMap((solution) => [getX(solution), getX(solution), null]);
+    const y = reached.flatMap((solution) => [...findSufficientRange(solution), null]);
+    const color = `${line.line.color}44`;
+    const region = { ...shared, x, y, mode: "lines+markers", line: { color, width: 24 }, marker: { symbol: "line-ew", size: 17, line: { color, width: 3 } } };
     const crosses = { ...shared, x: missed.flatMap((s) => [getX(s), getX(s)]), y: missed.flatMap(() => plottedRange) };
     return [region, line, { ...crosses, mode: "markers", marker: { ...line.marker, symbol: "x" } }];
   });
   const categories = { type: "category", categoryorder: "array", categoryarray: [...new Set(solutions.map(getX))] };
   const xaxis = { ...buildKeyAxis(xKey, solutions.map(getX)), ...(!isNumeric && categories) };
-  const note = "Shaded hardware suffices. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.";
+  const note = "Shaded hardware suffices at every measured value. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.";
   return { title: study.title, fixed: "", note, traces, layout: { xaxis, yaxis: buildKeyAxis(study.key, plottedRange) } };
 }
 
@@ -72,7 +75,7 @@ function buildMeasurementFigure() {
   });
   traces.push({ name: "target", x: plottedRange, y: [study.target, study.target], mode: "lines", line: { color: "#444", dash: "dash" } });
   const note = "Circles are sampled, open diamonds estimated, and triangles upper bounds. Bars are 95% intervals.";
-  const layout = { xaxis: buildKeyAxis(study.key, plottedRange), yaxis: buildAxis("Logical error rate per round", { type: "log" }) };
+  const layout = { xaxis: buildKeyAxis(study.key, plottedRange), yaxis: buildAxis("Logical error rate per round", { type: "log", minorloglabels: "complete" }) };
   return { title: "The measurements of the search", fixed: "", note, traces, layout };
 }
 
