@@ -11,6 +11,9 @@ from scipy.stats import poisson
 
 from qpunet.decoding.decoders import load_decoder
 
+_SUCCESS, _ATTEMPT_S = 0.05, 1e-3
+_ATTEMPTS = np.arange(8000)
+
 
 def compute_majority_failure(distance, probability):
     """A tie fails half of the time, whichever way the decoder breaks it."""
@@ -44,18 +47,29 @@ def build_repetition_codes(*codes, has_one_observable=False, is_ring=False):
     return "\n".join(lines), rate
 
 
-def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
-    """Return Stim text, sweep-file sections and the rate of a code that dephases while it waits.
+def compute_attempt_probabilities(pair_count, hop_count, has_cutoff):
+    """Return the distribution of the attempts for `pair_count` consecutive pairs.
 
-    It waits for `pair_count` consecutive pairs, each over `hop_count` links. Long waits cause
-    nearly all failures, so the rate is far above that for the mean wait.
+    With `has_cutoff`, there are two hops, and a stored pair expires after one attempt.
     """
-    data, success, attempt_s = " ".join(map(str, range(2, distance + 2))), 0.05, 1e-3
-    barrier = f"I[barrier] 0 1 {data}"
-    lines = [f"RX {data}", barrier, *["CX 0 1", "H 0 1", barrier] * pair_count, f"MX {data}"]
+    one_pair = np.diff((1 - (1 - _SUCCESS) ** _ATTEMPTS) ** hop_count, prepend=0)
+    if hop_count == 1:  # The difference has no precision below 1e-16.
+        one_pair[1:] = _SUCCESS * (1 - _SUCCESS) ** _ATTEMPTS[:-1]
+    empty, stored, failure = 1.0, 0.0, 1 - _SUCCESS
+    for attempt_count in _ATTEMPTS[1:] if has_cutoff else ():
+        one_pair[attempt_count] = (empty * _SUCCESS + stored) * _SUCCESS
+        empty, stored = (empty * failure + stored) * failure, empty * 2 * _SUCCESS * failure
+    return functools.reduce(
+        lambda first, second: np.convolve(first, second)[: len(_ATTEMPTS)], [one_pair] * pair_count
+    )
+
+
+def _build_dephasing_code(lines, distance, t2, hop_count, has_cutoff):
+    """Return Stim text that ends with the readout of qubits 2 and up, and sweep-file sections."""
+    lines = [*lines, "MX " + " ".join(map(str, range(2, distance + 2)))]
     lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, distance)]
     operations = ("one_qubit_gate", "two_qubit_gate", "measurement", "reset")
-    sections = {
+    return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), {
         "network": {
             "qpu_count": hop_count + 1,
             "topology": "line",
@@ -64,9 +78,9 @@ def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
         "link": {
             "fidelity": 1,
             "memory_t2": "inf",
-            "cutoff": "inf",
-            "success_probability": success,
-            "attempt_time": attempt_s,
+            "cutoff": _ATTEMPT_S if has_cutoff else "inf",
+            "success_probability": _SUCCESS,
+            "attempt_time": _ATTEMPT_S,
         },
         "qpu": {"t2": t2, "protocol_error": 0, **{f"{name}_time": 0 for name in operations}},
         "plan": {
@@ -74,11 +88,35 @@ def build_waiting_code(distance, t2, pair_count=1, hop_count=1):
             "remote_gate": "gate",
         },
     }
-    attempts = np.arange(2000)
-    one_pair = np.diff((1 - (1 - success) ** attempts) ** hop_count, prepend=0)
-    probabilities = functools.reduce(np.convolve, [one_pair] * pair_count)[: len(attempts)]
-    failures = compute_majority_failure(distance, -np.expm1(-attempts * attempt_s / t2) / 2)
-    return "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections, probabilities @ failures
+
+
+def build_waiting_code(distance, t2, pair_count=1, hop_count=1, has_cutoff=False):
+    """Return Stim text, sweep-file sections and the rate of a code that dephases while it waits.
+
+    It waits for `pair_count` consecutive pairs, each over `hop_count` links. Long waits cause
+    nearly all failures, so the rate is far above that for the mean wait.
+    """
+    data = " ".join(map(str, range(2, distance + 2)))
+    barrier = f"I[barrier] 0 1 {data}"
+    lines = [f"RX {data}", barrier, *["CX 0 1", "H 0 1", barrier] * pair_count]
+    failures = compute_majority_failure(distance, -np.expm1(-_ATTEMPTS * _ATTEMPT_S / t2) / 2)
+    rate = compute_attempt_probabilities(pair_count, hop_count, has_cutoff) @ failures
+    return *_build_dephasing_code(lines, distance, t2, hop_count, has_cutoff), rate
+
+
+def build_late_code(distance, t2, delay_s, idle_s, pair_count=1, hop_count=1, has_cutoff=False):
+    """Like `build_waiting_code`, but the code is prepared `delay_s` after the first request.
+
+    So it waits only for late pairs, and then for `idle_s`. A link's pair takes 20 ms on average.
+    """
+    data = " ".join(map(str, range(2, distance + 2)))
+    lines = [f"I[barrier] 0 1 {data}", *["CX 0 1", "H 0 1"] * pair_count]
+    lines += [f"I[delay={delay_s}s] {data}", f"RX {data}", f"I[barrier] 1 {data}"]
+    lines += [f"I[delay={idle_s * 1e6:f}us] {data}"] * (idle_s > 0)
+    waits = np.maximum(_ATTEMPTS * _ATTEMPT_S - delay_s, 0) + idle_s
+    failures = compute_majority_failure(distance, -np.expm1(-waits / t2) / 2)
+    rate = compute_attempt_probabilities(pair_count, hop_count, has_cutoff) @ failures
+    return *_build_dephasing_code(lines, distance, t2, hop_count, has_cutoff), rate
 
 
 def list_faults(text, decoder_model):

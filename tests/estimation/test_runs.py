@@ -2,7 +2,11 @@
 
 import pytest
 
-from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
+from benchmarks.estimation.exact_rates import (
+    build_late_code,
+    build_repetition_codes,
+    build_waiting_code,
+)
 from qpunet.arrays import map_arrays
 from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
@@ -131,3 +135,21 @@ def test_slow_decoder_is_refused(tmp_path):
     circuit = parse_circuit(generate_code_memory(build_bicycle_code(), 12, 3e-3))
     with pytest.raises(RefusalError, match=r'decoder "bposd" would take at least [\d,]+ s'):
         write_uncut_model(circuit, "bposd", tmp_path)
+
+
+@pytest.mark.parametrize("rare_fault", ["", "E(1e-20) X0 X2 X4\n"], ids=["plain", "hyperedge"])
+def test_postselection_without_a_decoder_finds_the_short_path(rare_fault, tmp_path):
+    text, _ = build_repetition_codes((7, 0.01), (3, 1e-4), has_one_observable=True)
+    sections = {"decoder": "none", "postselected_detectors": "all"}
+    estimator = create_estimator(compile_text(rare_fault + text, NETWORK, sections), tmp_path)
+    estimate, _ = finish_estimate(estimator, 1)
+    expected_rate = (0.01 / 0.99) ** 7 + (1e-4 / 0.9999) ** 3
+    assert estimate["state"] == "completed"
+    assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.1, abs=0)
+
+
+@pytest.mark.parametrize("idle_s", [40e-6, 60e-6])
+def test_constant_part_of_a_wait_is_not_rounded_to_ticks(idle_s, tmp_path):
+    text, sections, expected_rate = build_late_code(9, 0.005, delay_s=2, idle_s=idle_s)
+    estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1)
+    assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.1, abs=0)

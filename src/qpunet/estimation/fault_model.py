@@ -64,6 +64,14 @@ class FaultModel(NamedTuple):
             arrays[name] if arrays[name].ndim else int(arrays[name]) for name in cls._fields
         )
 
+    @property
+    def detector_stop(self) -> int:
+        """The end of the bits that a logical error leaves unchanged, with each detector once.
+
+        These are the nodes or, if the decoder has none, the postselected detectors.
+        """
+        return self.node_count or self.observable_start
+
     def list_bits(self, start: int, stop: int) -> SetTable:
         """Return each fault's bits from `start` to before `stop`."""
         is_kept = (self.bits >= start) & (self.bits < stop)

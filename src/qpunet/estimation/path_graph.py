@@ -56,10 +56,12 @@ class _Edges(NamedTuple):
 
 def build_path_graph(model: FaultModel) -> PathGraph:
     """Return the paths of all observables."""
-    nodes = model.list_bits(0, model.node_count)
+    nodes = model.list_bits(0, model.detector_stop)
     observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
     bits, rows = np.unique(observables.elements), observables.list_rows()
-    components = label_components(nodes.select(np.flatnonzero(nodes.sizes == 2)), model.node_count)
+    components = label_components(
+        nodes.select(np.flatnonzero(nodes.sizes == 2)), model.detector_stop
+    )
     arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [rows[:0]], [rows[:0]]
     vertex_count, edge_count = 1, 0
     for bit in bits:

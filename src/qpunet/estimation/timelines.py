@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.decoherence import measure_wait
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
@@ -25,10 +26,10 @@ from qpunet.estimation.random_numbers import (
 )
 from qpunet.estimation.shots import FaultShots, scale_intensity
 from qpunet.kernels.jit import kernel, leaf_kernel
-from qpunet.kernels.simd import broadcast, convert, load, store
+from qpunet.kernels.simd import broadcast, load, store
 
 WAIT_TERM = np.dtype(
-    [(name, "i4") for name in ("fault", "start", "stop")] + [("rate", "f4"), ("offset", "i8")]
+    [(name, "i4") for name in ("fault", "start", "stop")] + [("rate", "f4"), ("offset", "f8")]
 )
 """A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
 TIMELINE_PREFIX = "timeline_"
@@ -158,7 +159,7 @@ def _add_link_noise(
     total = broadcast(np.float32(0))
     for index, term in enumerate(terms):
         elapsed = load(clocks, term.stop * LANE_COUNT) - load(clocks, term.start * LANE_COUNT)
-        total += convert(max(elapsed + term.offset, 0), np.float32) * term.rate
+        total += measure_wait(elapsed, term.offset) * term.rate
         if index + 1 == len(terms) or terms[index + 1].fault != term.fault:
             store(sums, 0, total)
             total = broadcast(np.float32(0))

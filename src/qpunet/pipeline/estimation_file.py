@@ -7,7 +7,6 @@ import numpy as np
 from qpunet.arrays import Array, map_arrays
 from qpunet.circuit.model import LINK_SAMPLED, PAULI_Z
 from qpunet.compiler.evaluation import Evaluation
-from qpunet.compiler.lowering.link_timeline import to_ticks
 from qpunet.errors import RefusalError
 from qpunet.estimation.fault_model import build_fault_model
 from qpunet.estimation.model_file import write_model_file
@@ -60,7 +59,7 @@ def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:
         groups["start"],
         groups["stop"],
     )
-    terms["offset"] = to_ticks(groups["offset"], evaluation.pilot.tick)
+    terms["offset"] = groups["offset"] / evaluation.pilot.tick
     terms["rate"] = np.where(
         columns + 1 == PAULI_Z, np.maximum(decays["dephasing"] / 2 - flip_rates, 0), flip_rates
     )
