@@ -13,7 +13,7 @@ import msgspec
 
 from faults.estimate_checker import can_follow, check_estimate
 from faults.expected_results import ExpectedResults, SearchLimitError, get_variant
-from faults.history import Call, Event, Note
+from faults.history import BACKUP_CLIENT, Call, Event, Note
 
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
 _STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
@@ -84,7 +84,8 @@ def _pair_with_predecessors(calls: Sequence[Call]) -> Iterator[tuple[int, list[i
         while open_calls and open_calls[0][0] < calls[index].start_s:
             ended.append(heapq.heappop(open_calls)[1])
         yield index, ended
-        heapq.heappush(open_calls, (calls[index].end_s, index))
+        if calls[index].client != BACKUP_CLIENT:
+            heapq.heappush(open_calls, (calls[index].end_s, index))
 
 
 def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
@@ -179,6 +180,8 @@ class _ConfigurationChecker:
                 self._fail("wrong_count", call, f"no set of batches has the counts of {result}")
         if (result["min_pair_fidelity"] or 1.0) < self._expected_results.min_pair_fidelity:
             self._fail("budget", call, f"min_pair_fidelity is {result['min_pair_fidelity']}")
+        if (result["max_pair_age_s"] or 0.0) > (self._expected_results.cutoff_s or math.inf):
+            self._fail("budget", call, f"max_pair_age_s is {result['max_pair_age_s']}")
         self._add_view(View(call, shot_count, error_count, result["state"], batches, result))
         self._check_state(self.views[-1], result["reason"])
 

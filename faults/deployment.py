@@ -159,6 +159,7 @@ class Deployment:
     Attributes:
         command_prefix: a command such as `prlimit` through which new machines are started.
         has_computing_hosts: if false, new machines get `--cores 0`.
+        has_disk_stalls: whether new machines run preload/disk_stalls.py.
         worker_processes: those that `kill_workers` ends.
     """
 
@@ -169,6 +170,7 @@ class Deployment:
     hosts: list[Host] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)
     has_computing_hosts: bool = True
+    has_disk_stalls: bool = False
     worker_processes: list[psutil.Process] = field(default_factory=list)
 
     @property
@@ -188,6 +190,11 @@ class Deployment:
         endpoints = read_client_file(machine.directory / "client.toml").endpoints
         for index in range(len(self.hosts), host_count):
             self.hosts.append(Host(f"host-{index}", machine, endpoints[index]))
+
+    def restore_backup(self, backup_directory: Path) -> None:
+        """Start a cluster of one host from a backup."""
+        self._add_machine().run_command("restore", backup_directory)
+        self.grow(1)
 
     def start_machines(self, may_fail: bool = False) -> None:
         """Run `cluster up` on every machine at once, because each waits for the others."""
@@ -311,6 +318,8 @@ class Deployment:
         options = ("--cores", "1", *options) if self.has_computing_hosts else ("--cores", "0")
         machine = Machine(directory, options, {**self.environment})
         machine.command_prefix = self.command_prefix
+        if self.has_disk_stalls:
+            machine.environment["FAULTS_DISK_STALL_FILE"] = str(directory.with_suffix(".stall"))
         self.machines.append(machine)
         return machine
 

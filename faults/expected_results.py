@@ -140,6 +140,7 @@ class ExpectedResults(msgspec.Struct, dict=True):
     is_recomputed: bool = True
     estimates: list[dict[str, Any]] = []
     is_estimated: bool = False
+    cutoff_s: float | None = None
 
     def find_batches(
         self, outcome_digest: str | None, shot_count: int, listed: frozenset[int] | None = None
@@ -295,6 +296,7 @@ def compute_expected_results(
         is_complete=batch_count * compiled.batch_size >= configuration.shots,
         estimates=estimates,
         is_estimated=configuration.estimate is not None,
+        cutoff_s=configuration.link.cutoff,
     )
 
 

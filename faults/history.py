@@ -8,6 +8,8 @@ from typing import Any
 import msgspec
 
 NO_REPLY = 0
+BACKUP_CLIENT = "backup"
+"""It reads a restored backup, which must follow earlier replies but then has its own history."""
 
 
 class Call(msgspec.Struct, tag=True, omit_defaults=True):

@@ -121,6 +121,28 @@ class Injector:
         ):
             yield
 
+    @contextlib.contextmanager
+    def block_connections(self, links: Sequence[tuple[Host, Host]]) -> Iterator[None]:
+        """Drop the connections of each (caller, callee), but not those that the callee opens."""
+        network = self._deployment.network
+        assert network
+        addresses = [(a.machine.address, b.machine.address) for a, b in links]
+        ports = {port for _, callee in links for _, port in callee.list_listening_addresses()}
+        with (
+            self.record_fault("block connections", _join_names({b for _, b in links})),
+            network.drop_packets(addresses, 100, ports),
+        ):
+            yield
+
+    @contextlib.contextmanager
+    def stall_disk(self, host: Host) -> Iterator[None]:
+        """Block the syncs of the agents on the machine of `host`. Those of etcd continue."""
+        path = Path(host.machine.environment["FAULTS_DISK_STALL_FILE"])
+        with self.record_fault("stall disk", host.name):
+            path.touch()
+            yield
+            path.unlink()
+
     def partition_hosts(
         self, direction: str, hosts: Sequence[Host]
     ) -> contextlib.AbstractContextManager[None]:

@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 ISOLATION_COMMAND = ("unshare", "--net")
@@ -43,7 +43,7 @@ class Network:
     def __init__(self) -> None:
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         """For each address, a process that keeps its namespace until its input closes."""
-        self._rules: Counter[tuple[str, str, int]] = Counter()
+        self._rules: Counter[tuple[str, str]] = Counter()
         self._lock = threading.Lock()
         _run_ip(
             (),
@@ -77,12 +77,18 @@ class Network:
         return ["nsenter", f"--net=/proc/{self._holders[address].pid}/ns/net"]
 
     @contextlib.contextmanager
-    def drop_packets(self, links: Iterable[tuple[str, str]], percent: int) -> Iterator[None]:
+    def drop_packets(
+        self, links: Iterable[tuple[str, str]], percent: int, ports: Collection[int] = ()
+    ) -> Iterator[None]:
         """Silently drop `percent` of the packets of each (source, destination), in a `with` block.
 
-        The blocks of several threads may overlap.
+        With `ports`, only TCP packets to those ports. The blocks of several threads may overlap.
         """
-        rules = [(source, destination, percent) for source, destination in links]
+        selector = f"tcp dport {{ {', '.join(map(str, ports))} }}" if ports else ""
+        rules = [
+            (destination, f"ip saddr {source} {selector} numgen random mod 100 <= {percent - 1}")
+            for source, destination in links
+        ]
         with self._lock:
             self._rules.update(rules)
             self._install_rules()
@@ -95,8 +101,7 @@ class Network:
 
     def _install_rules(self) -> None:
         scripts = dict.fromkeys(self._holders, _TABLE)
-        for source, destination, percent in self._rules:
-            rule = f"ip saddr {source} numgen random mod 100 <= {percent - 1} drop"
-            scripts[destination] += f"add rule ip faults input {rule}; "
+        for destination, rule in self._rules:
+            scripts[destination] += f"add rule ip faults input {rule} drop; "
         for address, script in scripts.items():
             subprocess.run([*self.get_command_prefix(address), "nft", script], check=True)

@@ -19,6 +19,7 @@ from faults.expected_results import CONFIGURATION_NAMES, build_submission
 from faults.forced_requests import send_forced_requests
 from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
+from faults.partial_failures import enable_disk_stalls, inject_partial_failures
 from faults.relay_scenario import disturb_relay_groups
 from faults.run_outages import share_output_directory
 from faults.scenario_steps import (
@@ -400,6 +401,7 @@ CAMPAIGN_SCENARIOS = {
     "network-3": Scenario(inject_random_faults, 3, has_network=True, has_sharing=True),
     "random-5": Scenario(inject_random_faults, 5, has_sharing=True),
     "random-3": Scenario(inject_random_faults, 3, has_sharing=True),
+    "partial-failures": Scenario(inject_partial_failures, 3, True, enable_disk_stalls),
     "etcd-quorum": Scenario(lose_etcd_quorum, 9),
     "stalls": Scenario(stall_every_role, 3),
     "long-outage": Scenario(outlast_blob_retention, 3),

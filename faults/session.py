@@ -19,6 +19,7 @@ _RESULT_KEYS = (
     "outcome_digest",
     "min_pair_fidelity",
     "mean_pair_fidelity",
+    "max_pair_age_s",
     "reused_shots",
     "estimate",
 )

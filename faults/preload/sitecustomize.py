@@ -22,3 +22,8 @@ if "FAULTS_WORKER_FAULT" in os.environ:
     import worker_faults  # type: ignore[import-not-found]
 
     worker_faults.plant_worker_fault()
+
+if "FAULTS_DISK_STALL_FILE" in os.environ:
+    import disk_stalls  # type: ignore[import-not-found]
+
+    disk_stalls.install_disk_stalls()

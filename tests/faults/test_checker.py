@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from faults.checker import check_history
 from faults.expected_results import ExpectedBatch, ExpectedResults
-from faults.history import NO_REPLY, Call, History, Note, read_history
+from faults.history import BACKUP_CLIENT, NO_REPLY, Call, History, Note, read_history
 from qpunet.spec.batches import combine_digests
 
 BATCHES = [
@@ -23,7 +23,7 @@ ESTIMATES = [
 ]
 DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None}
 EXPECTED_RESULTS_BY_NAME = {
-    "plain": ExpectedResults(BATCHES, min_pair_fidelity=0.9),
+    "plain": ExpectedResults(BATCHES, min_pair_fidelity=0.9, cutoff_s=0.03),
     "ordered": ExpectedResults(BATCHES, is_ordered=True),
     "refused": ExpectedResults(None),
     "wide": ExpectedResults(BATCHES, estimates=ESTIMATES),
@@ -47,6 +47,7 @@ def create_submission(name="plain", start_s=0, sweep_id="id"):
 def create_results(start_s, indices, state="running", row=None, **fields):
     digest = combine_digests(BATCHES[index].digest for index in indices) if indices else None
     result = {"state": state, "reason": None, "outcome_digest": digest, "min_pair_fidelity": 0.95}
+    result["max_pair_age_s"] = 0.03
     result["counts"] = EXPECTED_RESULTS_BY_NAME["plain"].sum_counts(indices)
     return create_call("results", start_s, [DEFAULT_FIELDS | result | (row or {})], **fields)
 
@@ -110,6 +111,7 @@ def test_accepts_any_commit_order_overlapping_reads_and_outages():
         ("wrong_state", [create_call("cancel", 1), create_results(2, [0])]),
         ("missing_reason", [create_results(1, [], "queued")]),
         ("budget", [create_results(1, [0], row={"min_pair_fidelity": 0.89})]),
+        ("budget", [create_results(1, [0], row={"max_pair_age_s": 0.031})]),
         ("lost_acknowledgement", [create_call("results", 1, "no sweep", status=404)]),
         ("lost_acknowledgement", [create_call("list", 1, [])]),
         ("duplicate_sweep", [create_submission(start_s=1, sweep_id="other")]),
@@ -253,3 +255,13 @@ def test_batches_far_from_a_prefix_are_no_violation(
         events.append(create_batch_list(2, *((index, 10, str(index)) for index in indices)))
     violations = check_history(events, {"plain": ExpectedResults(batches)})
     assert {violation.rule for violation in violations} == rules
+
+
+def test_a_backup_holds_what_was_shown_before_it_and_may_then_advance_alone():
+    def read_backup(call):
+        return replace(call, client=BACKUP_CLIENT)
+
+    calls = [create_submission(), create_results(1, [0]), create_results(3, [0])]
+    assert find_rules(*calls, read_backup(create_results(2, [0, 1]))) == set()
+    assert find_rules(*calls, read_backup(create_results(2, []))) == {"stale_read"}
+    assert find_rules(*calls, read_backup(create_call("list", 2, []))) == {"lost_acknowledgement"}

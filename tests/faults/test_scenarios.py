@@ -35,6 +35,7 @@ def test_promises_hold_under_random_faults(tmp_path, expected_results_by_name):
     [
         ("partitioned-3", {"jump clock", *(f"partition {direction}" for direction in DIRECTIONS)}),
         ("idle-connections", {"idle connections"}),
+        ("partial-failures", {"stall disk", "block connections", "empty caches"}),
     ],
 )
 def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, expected_faults):
