@@ -69,10 +69,19 @@ def _compare_less(left: Value, right: Value) -> Bit:
     return is_less
 
 
+def _subtract_values(left: Value, right: Value) -> Value:
+    difference, borrow = [], FALSE
+    for left_bit, right_bit in itertools.zip_longest(left, right, fillvalue=FALSE):
+        difference.append(left_bit ^ right_bit ^ borrow)
+        borrow ^= multiply_bits(left_bit ^ right_bit, right_bit ^ borrow)
+    return difference
+
+
 OPERATORS: dict[str, Callable[[Value, Value], Value]] = {
     "^": functools.partial(_map_bits, frozenset.__xor__),
     "&": functools.partial(_map_bits, multiply_bits),
     "|": functools.partial(_map_bits, _compute_or),
+    "-": _subtract_values,
     "==": lambda left, right: [compare_equal(left, right)],
     "!=": lambda left, right: [compare_equal(left, right) ^ TRUE],
     "<": lambda left, right: [_compare_less(left, right)],

@@ -1,28 +1,42 @@
-"""Extends Qiskit's OpenQASM 3 importer with constants, loop indices and classical expressions."""
+"""Extends Qiskit's OpenQASM 3 importer, and corrects it where it departs from the specification."""
 
 import copy
 import dataclasses
+import functools
+import re
 from collections.abc import Sequence
+from math import pi
 from typing import Any
 
 import openqasm3
 from openqasm3 import ast
-from qiskit.circuit import ClassicalRegister, Gate
+from qiskit.circuit import Clbit, Gate, Qubit
 from qiskit.circuit.classical import expr
-from qiskit.circuit.classical.types import Bool, Uint
+from qiskit.circuit.classical.types import Uint
+from qiskit.circuit.library import GlobalPhaseGate, UGate, XGate
+from qiskit.exceptions import QiskitError
 from qiskit_qasm3_import import types
 from qiskit_qasm3_import.converter import ConvertVisitor
 from qiskit_qasm3_import.data import Scope, Symbol
-from qiskit_qasm3_import.exceptions import raise_from_node
-from qiskit_qasm3_import.expression import ValueResolver
-from qiskit_qasm3_import.state import LocalScope
+from qiskit_qasm3_import.exceptions import ConversionError, raise_from_node
+from qiskit_qasm3_import.state import GateScope, LocalScope, State
 
+from qpunet.circuit.importers import qasm3_modifiers
 from qpunet.circuit.importers.errors import check_operation_count
+from qpunet.circuit.importers.qasm3_expressions import (
+    INTEGER_WIDTH,
+    ConstantResolver,
+    ExpressionBuilder,
+    Operand,
+    check_comparison,
+    check_integer_range,
+    find_common_width,
+    is_in_range,
+)
 from qpunet.circuit.importers.qasm_size import check_bit_count
-from qpunet.circuit.importers.qiskit_circuits import OPERATOR_SYMBOLS
+from qpunet.circuit.text import build_line_error
+from qpunet.errors import InvalidInputError
 
-_OPERATORS = {symbol: getattr(expr, name.lower()) for name, symbol in OPERATOR_SYMBOLS.items()}
-_LOGICAL_OPERATORS = {"&&": expr.logic_and, "||": expr.logic_or}
 _INTEGER_TYPES = types.Int | types.Uint
 _CONSTANT_TYPES = {
     ast.IntType: _INTEGER_TYPES,
@@ -31,107 +45,175 @@ _CONSTANT_TYPES = {
     ast.BoolType: types.Bool,
     ast.DurationType: types.Duration,
 }
+_PHYSICAL_QUBIT = re.compile(rb"\$([0-9]{1,30})")
+_COMPOUND_MEASUREMENT = re.compile(rb"=(?<=[-+*/&|~^<>%]=)\s*+measure\b")
+"""The parser drops the operator of `c ^= measure q`."""
 
 
 def _has_identifier(node: Any, name: str) -> bool:
     if isinstance(node, ast.Identifier):
         return bool(node.name == name)
     children = list(vars(node).values()) if dataclasses.is_dataclass(node) else node
-    return isinstance(children, list) and any(_has_identifier(child, name) for child in children)
-
-
-def _cast_expression(node: Any, target_type: Any) -> Any:
-    return node if node.type == target_type else expr.cast(node, target_type)
-
-
-class _Resolver(ValueResolver):  # type: ignore[misc]
-    def visit_BinaryExpression(self, node: Any) -> Any:
-        if node.op.name != "%":
-            return super().visit_BinaryExpression(node)
-        (left, _), (right, _) = self.visit(node.lhs), self.visit(node.rhs)
-        if not (isinstance(left, int) and isinstance(right, int) and left >= 0 and right > 0):
-            raise_from_node(node, "'%' needs constant integers that are not negative")
-        return left % right, types.Int(const=True)
+    return isinstance(children, list | tuple) and any(_has_identifier(c, name) for c in children)
 
 
 class _Visitor(ConvertVisitor):  # type: ignore[misc]
     """`lines` has the source line of each instruction of the outermost circuit."""
 
-    def __init__(self, implied_gates: Sequence[Any]) -> None:
+    def __init__(
+        self, implied_gates: Sequence[Any], physical_qubit_count: int, promotes_registers: bool
+    ) -> None:
         super().__init__()
         self._implied_gates = implied_gates
+        self._physical_qubit_count = physical_qubit_count
+        self._promotes_registers = promotes_registers
         self.lines: list[int] = []
         self._iteration_count = 1
         self._statement_count = 0
+        self._circuit: Any = None
 
     def visit(self, node: Any, context: Any = None) -> Any:
         self._statement_count += 1
         check_operation_count(max(self._statement_count, len(self.lines)))
-        if isinstance(node, ast.QubitDeclaration | ast.ClassicalDeclaration):
-            size = getattr(getattr(node, "type", node), "size", None)
-            added_count = self._resolve_constant_int(size, context) if size else 1
-            check_bit_count(context.circuit.width() + added_count)
         try:
+            if isinstance(node, ast.QubitDeclaration | ast.ClassicalDeclaration):
+                size = getattr(getattr(node, "type", node), "size", None)
+                added_count = self._resolve_constant_int(size, context) if size else 1
+                check_bit_count(context.circuit.width() + added_count)
             super().visit(node, context)
+        except InvalidInputError:
+            raise
         except IndexError:
             raise_from_node(node, "an index is outside its register")
-        if context.scope is not Scope.GATE:
+        except (ArithmeticError, ConversionError, QiskitError, TypeError, ValueError) as error:
+            if re.match(r"[0-9]+,[0-9]+:", message := getattr(error, "message", str(error))):
+                raise
+            raise_from_node(node, message)
+        if context.circuit is self._circuit:
             self.lines += [node.span.start_line] * (len(context.circuit.data) - len(self.lines))
         return context
 
     def visit_Program(self, node: Any, context: Any) -> Any:
+        self._circuit = context.circuit
         for gate in self._implied_gates:
             self._define_gate(
                 gate.name, gate.constructor, gate.num_params, gate.num_qubits, node, context
             )
+        if self._physical_qubit_count:  # `barrier;` also holds the qubits that are named later.
+            self._resolve_qarg(ast.Identifier(f"${self._physical_qubit_count - 1}"), context)
         return super().visit_Program(node, context)
 
+    def visit_Include(self, node: Any, context: Any) -> Any:
+        super().visit_Include(node, context)
+        build_u3_gate = qasm3_modifiers.build_u3_gate
+        context.symbol_table.get("u3").data = build_u3_gate
+        context.symbol_table.get("u2").data = functools.partial(build_u3_gate, pi / 2)
+        return context
+
+    def _parse_annotation(self, node: Any, _context: Any) -> None:
+        raise_from_node(node, f"the annotation @{node.keyword} of a box is not supported")
+
     def _resolve_generic(self, node: Any, context: Any, strict: bool) -> Any:
-        return _Resolver(context, strict).resolve(node)
+        return ConstantResolver(context, strict).resolve(node)
+
+    def visit_QuantumGateDefinition(self, node: Any, context: Any) -> Any:
+        """Read the body with each call's arguments. Qiskit would bind them sorted by name."""
+        visible_symbols = dict(context.symbol_table[0].symbols)
+
+        @functools.cache
+        def build_gate(*angles: float) -> Any:
+            state, gate = State(), Gate(node.name.name, len(node.qubits), list(angles))
+            state.symbol_table[0].symbols = visible_symbols
+            with GateScope(state) as inner:
+                inner.circuit.add_bits([Qubit() for _ in node.qubits])
+                values = [(angle, types.Float(const=True)) for angle in angles]
+                values += [(qubit, types.Qubit()) for qubit in inner.circuit.qubits]
+                for name, value in zip([*node.arguments, *node.qubits], values, strict=True):
+                    inner.symbol_table.insert(Symbol(name.name, *value, Scope.GATE, node))
+                for statement in node.body:
+                    self.visit(statement, inner)
+            gate.definition = inner.circuit
+            return gate
+
+        return self._define_gate(
+            node.name.name, build_gate, len(node.arguments), len(node.qubits), node, context
+        )
+
+    def _resolve_angle(self, node: Any, context: Any) -> float:
+        angle = super()._resolve_angle(node, context)
+        if not isinstance(angle, int | float):
+            raise_from_node(node, f"the angle {angle} has a parameter without a value")
+        return float(angle)
 
     def _apply_gate_modifier(self, modifier: Any, gate: Any, context: Any) -> Any:
-        """Keep names unique: Qiskit calls the inverse of `g` `g_dg`, which a program may define."""
-        result = super()._apply_gate_modifier(modifier, gate, context)
-        if type(result) is Gate:
-            result.name = f"{modifier.modifier.name} @ {gate.name} ({result.name})"
-        return result
+        name, argument = modifier.modifier.name, modifier.argument
+        if name == "inv":
+            return qasm3_modifiers.invert_gate(gate)
+        resolver = ConstantResolver(context)
+        if name != "pow":
+            control_count = resolver.resolve_integer(argument) if argument else 1
+            return qasm3_modifiers.control_gate(gate, control_count, name == "negctrl")
+        resolver.resolve(argument)
+        if resolver.has_truncated:
+            raise ValueError("the exponent divides integers, which rounds; write 0.5, not 1/2")
+        exponent = self._resolve_constant_float(argument, context)
+        return qasm3_modifiers.exponentiate_gate(gate, exponent)
 
-    def _build_expression(self, node: Any, context: Any) -> Any:
-        """Return the Qiskit expression of `node`, with OpenQASM's implicit casts made explicit."""
-        if isinstance(node, ast.UnaryExpression) and node.op.name in "!~":
-            operand = self._build_expression(node.expression, context)
-            return expr.bit_not(
-                _cast_expression(operand, Bool()) if node.op.name == "!" else operand
-            )
-        if isinstance(node, ast.Cast) and isinstance(node.type, ast.BoolType):
-            return self._resolve_condition(node.argument, context)
-        if isinstance(node, ast.Cast) and isinstance(node.type, ast.IntType | ast.UintType):
-            operand = self._build_expression(node.argument, context)
-            width = self._resolve_constant_int(node.type.size, context) if node.type.size else 64
-            return _cast_expression(operand, Uint(width))
-        symbol = node.op.name if isinstance(node, ast.BinaryExpression) else ""
-        if symbol in _LOGICAL_OPERATORS:
-            sides = [self._resolve_condition(side, context) for side in (node.lhs, node.rhs)]
-            return _LOGICAL_OPERATORS[symbol](*sides)
-        if symbol in ("<<", ">>"):
-            shift = expr.shift_left if symbol == "<<" else expr.shift_right
-            return shift(*(self._build_expression(side, context) for side in (node.lhs, node.rhs)))
-        if symbol in _OPERATORS:
-            sides = [self._build_expression(side, context) for side in (node.lhs, node.rhs)]
-            common_type = Uint(max(getattr(side.type, "width", 1) for side in sides))
-            return _OPERATORS[symbol](*(_cast_expression(side, common_type) for side in sides))
-        value, value_type = self._resolve_generic(node, context, True)
-        if isinstance(value_type, types.BitArray) and not isinstance(value, ClassicalRegister):
-            value = ClassicalRegister(name=context.unique_name("slice"), bits=value)
-            context.circuit.add_register(value)
-        elif not isinstance(value_type, types.Bit | types.BitArray) and not (
-            isinstance(value, int) and value >= 0
-        ):
-            raise_from_node(node, "a condition takes bits and integers that are not negative")
-        return expr.lift(value)
+    def _append_gate(self, gate: Any, node: Any, context: Any) -> None:
+        for modifier in reversed(node.modifiers):
+            gate = self._apply_gate_modifier(modifier, gate, context)
+        operands = [self._resolve_qarg(operand, context) for operand in node.qubits]
+        if len(operands) != gate.num_qubits:
+            raise ValueError(f"the gate takes {gate.num_qubits} qubits, found {len(operands)}")
+        for qubits in self._broadcast_gate(operands, node) if operands else [()]:
+            context.circuit.append(gate, qubits, copy=False)
+
+    def visit_QuantumGate(self, node: Any, context: Any) -> Any:
+        symbol = context.symbol_table.get(node.name.name, node)
+        if node.duration or not (symbol and isinstance(symbol.type, types.Gate)):
+            return super().visit_QuantumGate(node, context)  # It raises the error.
+        angles = [self._resolve_angle(argument, context) for argument in node.arguments]
+        expected_count = 3 if symbol.data is UGate else symbol.type.n_classical
+        if len(angles) != expected_count:
+            raise ValueError(f"'{symbol.name}' takes {expected_count} angles, found {len(angles)}")
+        # Both stdgates.inc and Qiskit define CX as `ctrl @ U(pi, 0, pi)`.
+        is_x_gate = symbol.data is UGate and angles == [pi, 0, pi] and len(node.qubits) > 1
+        self._append_gate(XGate() if is_x_gate else symbol.data(*angles), node, context)
+        return context
+
+    def visit_QuantumPhase(self, node: Any, context: Any) -> Any:
+        angle = self._resolve_angle(node.argument, context)
+        self._append_gate(GlobalPhaseGate(angle), node, context)
+        return context
+
+    def visit_QuantumMeasurementStatement(self, node: Any, context: Any) -> Any:
+        """Qiskit would measure a single qubit once for each bit of a register."""
+        if not isinstance(node.measure, ast.QuantumMeasurement):
+            raise ValueError("expected 'measure'")
+        if node.target:
+            qubits = self._resolve_qarg(node.measure.qubit, context)
+            bits = self._resolve_carg(node.target, context)
+            sizes = [1 if isinstance(x, Qubit | Clbit) else len(x) for x in (qubits, bits)]
+            if sizes[0] != sizes[1]:
+                raise ValueError(f"{sizes[0]} qubits are measured into {sizes[1]} bits")
+        return super().visit_QuantumMeasurementStatement(node, context)
+
+    def _build_operand(self, node: Any, context: Any) -> Operand:
+        return ExpressionBuilder(context, self._promotes_registers).build_operand(node)
+
+    def _store_expression(self, target: Any, node: Any, context: Any) -> None:
+        ExpressionBuilder(context, self._promotes_registers).store_value(target, node)
 
     def _resolve_condition(self, node: Any, context: Any) -> Any:
-        return _cast_expression(self._build_expression(node, context), Bool())
+        return self._build_operand(node, context).build_condition()
+
+    def visit_BranchingStatement(self, node: Any, context: Any) -> Any:
+        """A branch that a constant rules out may have indices outside their registers."""
+        condition = self._build_operand(node.condition, context)
+        if not condition.is_constant:
+            return super().visit_BranchingStatement(node, context)
+        self._visit_block(node.if_block if condition.value else node.else_block, context)
+        return context
 
     def visit_ConstantDeclaration(self, node: Any, context: Any) -> Any:
         value, value_type = self._resolve_generic(node.init_expression, context, True)
@@ -139,52 +221,64 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
             value, value_type = float(value), types.Float(const=True)
         is_valid = isinstance(value_type, _CONSTANT_TYPES.get(type(node.type), ()))
         if is_valid and value_type.const and isinstance(value_type, _INTEGER_TYPES):
-            size = self._resolve_constant_int(node.type.size, context) if node.type.size else 64
-            is_signed = isinstance(node.type, ast.IntType)
-            is_valid = (is_signed or value >= 0) and value.bit_length() <= min(size, 64) - is_signed
+            value_type = ConstantResolver(context).resolve_integer_type(node.type, True)
+            is_valid = is_in_range(value, value_type) and value.bit_length() <= INTEGER_WIDTH
         if not (is_valid and value_type.const):
             raise_from_node(node, f"'{node.identifier.name}' needs a constant that fits its type")
         symbol = Symbol(node.identifier.name, value, value_type, context.scope, node)
         context.symbol_table.insert(symbol)
         return context
 
-    def _store_expression(self, target: Any, node: Any, context: Any) -> None:
-        location = self._build_expression(target, context)
-        if isinstance(location, expr.Value):
-            raise_from_node(target, "only bits can be assigned to")
-        context.circuit.store(
-            location, _cast_expression(self._build_expression(node, context), location.type)
-        )
+    def _declare_integer(self, node: Any, context: Any) -> None:
+        name = node.identifier.name
+        integer_type = ConstantResolver(context).resolve_integer_type(node.type, False)
+        zero = expr.lift(0, Uint(integer_type.size))
+        variable = context.circuit.add_var(context.unique_name(f"@{name}"), zero)
+        context.symbol_table.insert(Symbol(name, variable, integer_type, context.scope, node))
 
     def visit_ClassicalDeclaration(self, node: Any, context: Any) -> Any:
         """A `bool` is a bit. A number with an initial value is a constant."""
-        if isinstance(node.type, ast.BoolType):
-            node.type = ast.BitType()
-        if isinstance(node.init_expression, ast.QuantumMeasurement | None):
-            return super().visit_ClassicalDeclaration(node, context)
-        if not isinstance(node.type, ast.BitType):
-            return self.visit_ConstantDeclaration(node, context)
-        declaration = copy.copy(node)
+        value, declaration = node.init_expression, copy.copy(node)
         declaration.init_expression = None
+        if isinstance(node.type, ast.BoolType):
+            declaration.type = ast.BitType()
+        if value and not isinstance(declaration.type, ast.BitType):
+            return self.visit_ConstantDeclaration(node, context)
+        if isinstance(node.type, ast.IntType | ast.UintType):
+            self._declare_integer(node, context)
+            return context
         super().visit_ClassicalDeclaration(declaration, context)
-        self._store_expression(node.identifier, node.init_expression, context)
+        if isinstance(value, ast.QuantumMeasurement):
+            measurement = ast.QuantumMeasurementStatement(value, node.identifier)
+            self.visit_QuantumMeasurementStatement(measurement, context)
+        elif value:
+            self._store_expression(node.identifier, value, context)
         return context
 
     def visit_ClassicalAssignment(self, node: Any, context: Any) -> Any:
         value = node.rvalue
         if symbol := node.op.name.removesuffix("="):
-            if symbol not in _OPERATORS:
+            if symbol not in ("&", "|", "^"):
                 raise_from_node(node, f"the operator '{node.op.name}' is not supported")
             value = ast.BinaryExpression(ast.BinaryOperator[symbol], node.lvalue, value)
         self._store_expression(node.lvalue, value, context)
         return context
 
     def visit_SwitchStatement(self, node: Any, context: Any) -> Any:
-        target = _cast_expression(self._build_expression(node.target, context), Uint(64))
-        with context.circuit.switch(target) as case:
-            for labels, body in [*node.cases, *([(None, node.default)] if node.default else [])]:
-                values = [self._resolve_constant_int(label, context) for label in labels or ()]
-                with case(*(values or [case.DEFAULT])):
+        target = self._build_operand(node.target, context)
+        cases = [
+            ([self._build_operand(label, context) for label in labels], body)
+            for labels, body in [*node.cases, *([((), node.default)] if node.default else [])]
+        ]
+        all_labels = [label for labels, _ in cases for label in labels]
+        for label in all_labels:
+            if not label.is_constant:
+                raise ValueError("a case needs constant integers")
+            check_comparison(target, label)
+        width = find_common_width(target, *all_labels)
+        with context.circuit.switch(target.build_bits(width)) as case:
+            for labels, body in cases:
+                with case(*([label.value % (1 << width) for label in labels] or [case.DEFAULT])):
                     self._visit_block(body.statements, context)
         return context
 
@@ -197,14 +291,15 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
             raise_from_node(node, "a loop needs a range with a start and an end, or a set")
         if not isinstance(node.type, ast.IntType | ast.UintType):
             raise_from_node(node, "only integer loop variables are supported")
+        index_type = ConstantResolver(context).resolve_integer_type(node.type, True)
         outer_count = self._iteration_count
         self._iteration_count *= len(values)
-        check_operation_count(self._iteration_count * len(node.block))
-        if _has_identifier(node.block, node.identifier.name):
+        check_operation_count(self._iteration_count * max(len(node.block), 1))
+        is_in_gate = context.circuit is not self._circuit
+        if is_in_gate or not values or _has_identifier(node.block, node.identifier.name):
             for value in values:
-                index = Symbol(
-                    node.identifier.name, value, types.Int(const=True), Scope.LOCAL, node
-                )
+                check_integer_range(value, index_type)
+                index = Symbol(node.identifier.name, value, index_type, Scope.LOCAL, node)
                 self._visit_block(node.block, context, index)
         else:
             super().visit_ForInLoop(node, context)
@@ -224,7 +319,19 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return super().visit_DelayInstruction(node, context)
 
 
-def parse_version_3(text: str, implied_gates: Sequence[Any]) -> tuple[Any, list[int]]:
-    """Return the `QuantumCircuit` of an OpenQASM 3 program, and the line of each instruction."""
-    visitor = _Visitor(implied_gates)
-    return visitor.convert(openqasm3.parse(text)).circuit, visitor.lines
+def parse_version_3(
+    code: bytes, implied_gates: Sequence[Any], promotes_registers: bool
+) -> tuple[Any, list[int]]:
+    """Return the `QuantumCircuit` of an OpenQASM 3 program, and the line of each instruction.
+
+    Args:
+        code: the program without comments.
+        promotes_registers: as in `ExpressionBuilder`.
+    """
+    if match := _COMPOUND_MEASUREMENT.search(code):
+        line = code.count(b"\n", 0, match.start()) + 1
+        raise build_line_error(code, line, "a measurement can be assigned only with '='")
+    physical_qubit_count = max(map(int, _PHYSICAL_QUBIT.findall(code)), default=-1) + 1
+    check_bit_count(physical_qubit_count)
+    visitor = _Visitor(implied_gates, physical_qubit_count, promotes_registers)
+    return visitor.convert(openqasm3.parse(code.decode())).circuit, visitor.lines

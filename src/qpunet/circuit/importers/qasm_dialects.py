@@ -17,10 +17,12 @@ _Constructors = dict[str, tuple[int, int, Callable[..., Any]]]
 """By name: the number of parameters, the number of qubits, and what builds the operation."""
 
 
+def _build_gpi_matrix(phase: float) -> Any:
+    return 1j * library.RGate(pi, phase).to_matrix()
+
+
 def _build_ms_gate(first_phase: float, second_phase: float, angle: float) -> Any:
-    first, second = (
-        1j * library.RGate(pi, phase).to_matrix() for phase in (first_phase, second_phase)
-    )
+    first, second = map(_build_gpi_matrix, (first_phase, second_phase))
     matrix = np.cos(angle / 2) * np.eye(4) - 1j * np.sin(angle / 2) * np.kron(second, first)
     return library.UnitaryGate(matrix)
 
@@ -49,7 +51,7 @@ BRAKET_GATES: _Constructors = _STANDARD_GATES | {
     "vi": (0, 1, library.SXdgGate),
     "phaseshift": (1, 1, library.PhaseGate),
     "prx": (2, 1, library.RGate),
-    "gpi": (1, 1, lambda phase: library.RGate(pi, phase)),
+    "gpi": (1, 1, lambda phase: library.UnitaryGate(_build_gpi_matrix(phase), f"gpi({phase})")),
     "gpi2": (1, 1, lambda phase: library.RGate(pi / 2, phase)),
     "cnot": (0, 2, library.CXGate),
     "cv": (0, 2, library.CSXGate),
@@ -113,7 +115,7 @@ def rewrite_braket_pragmas(code: bytes) -> bytes:
         if match[1] == b"verbatim":
             return b""
         if match[1] == b"noise" and match[3].decode() in _BRAKET_CHANNELS:
-            return match[2] + b";"
+            return match[2].replace(b"/", b"*1.0/") + b";"  # A probability of 1/10 is not 0.
         problem = (
             "result types are not supported; measure the qubits instead"
             if match[1] == b"result"

@@ -60,10 +60,12 @@ def _parse_version_2(
     return _Program(parse(source), find_line)
 
 
-def _parse_version_3(text: str, implied_gates: Sequence[Any]) -> _Program:
+def _parse_version_3(
+    code: bytes, implied_gates: Sequence[Any], promotes_registers: bool = False
+) -> _Program:
     from qpunet.circuit.importers.qasm3_visitor import parse_version_3
 
-    circuit, lines = parse_version_3(text, implied_gates)
+    circuit, lines = parse_version_3(code, implied_gates, promotes_registers)
     return _Program(circuit, lines.__getitem__)
 
 
@@ -75,11 +77,12 @@ def _parse_standard_or_braket(text: str, code: bytes) -> _Program:
         text = code.decode()
         gates = qasm_dialects.list_implied_gates(qasm_dialects.BRAKET_GATES, code)
     if not _VERSION_DEPENDENT_OPERATOR.search(code):
+        source = code
         for pattern, replacement in _VERSION_2_SPELLINGS:
-            code = re.sub(pattern, replacement, code)
+            source = re.sub(pattern, replacement, source)
         with contextlib.suppress(qasm2.QASM2ParseError):
-            return _parse_version_2(text, code, code.decode(), gates)
-    return _parse_version_3(text, gates)
+            return _parse_version_2(text, source, source.decode(), gates)
+    return _parse_version_3(code, gates)
 
 
 def _parse_quantinuum(code: bytes) -> _Program:
@@ -89,7 +92,8 @@ def _parse_quantinuum(code: bytes) -> _Program:
     gates = qasm_dialects.list_implied_gates(qasm_dialects.QUANTINUUM_GATES, code)
     with contextlib.suppress(qasm2.QASM2ParseError):
         return _parse_version_2(text, code, text, gates)
-    return _parse_version_3(re.sub(r"OPENQASM[^;]*;", "", text, count=1), gates)
+    code = re.sub(rb"OPENQASM[^;]*;", b"", code, count=1)
+    return _parse_version_3(code, gates, promotes_registers=True)
 
 
 def _describe_parser_error(error: BaseException) -> str:
@@ -97,7 +101,7 @@ def _describe_parser_error(error: BaseException) -> str:
     causes = error.__cause__.args if error.__cause__ else ()
     if token := getattr(causes[0], "offendingToken", None) if causes else None:
         return f"line {token.line}: unexpected {token.text!r}"
-    return re.sub(r"^([0-9]+),[0-9]+:", r"line \1:", str(error).strip('"'))
+    return re.sub(r"^(?:L|<input>:)?([0-9]+)(?:,|:C)[0-9]+:", r"line \1:", str(error).strip('"'))
 
 
 def _parse_program(text: str, code: bytes) -> _Program:

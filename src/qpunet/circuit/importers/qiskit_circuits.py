@@ -1,17 +1,19 @@
 """Qiskit circuits to Stim text. Needs the `qiskit` extra."""
 
 from collections.abc import Hashable, Iterator, Sequence
-from numbers import Real
+from numbers import Integral, Real
 from typing import Any
 
 from qiskit import circuit as qiskit_circuit
 from qiskit.circuit.classical import expr, types
+from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Clifford
 
 from qpunet.circuit.importers import conditions
 from qpunet.circuit.importers.builder import TextBuilder
 from qpunet.circuit.importers.conditions import FALSE, TRUE, Bit, Value
 from qpunet.circuit.importers.errors import (
+    LocatedError,
     Location,
     UnsupportedOperationError,
     check_operation_count,
@@ -22,6 +24,7 @@ from qpunet.circuit.importers.qiskit_gates import (
     describe_operation,
     list_instructions,
 )
+from qpunet.errors import InvalidInputError
 
 OPERATOR_SYMBOLS = {
     "LOGIC_AND": "&",
@@ -29,6 +32,7 @@ OPERATOR_SYMBOLS = {
     "BIT_AND": "&",
     "BIT_OR": "|",
     "BIT_XOR": "^",
+    "SUB": "-",
     "EQUAL": "==",
     "NOT_EQUAL": "!=",
     "LESS": "<",
@@ -81,7 +85,10 @@ def _list_addresses(target: Any, scope: _Scope) -> list[Hashable]:
     if isinstance(target, qiskit_circuit.ClassicalRegister):
         return [scope[bit] for bit in target]
     if isinstance(target, expr.Index) and isinstance(target.index, expr.Value):
-        return [_list_addresses(target.target, scope)[target.index.value]]
+        addresses, index = _list_addresses(target.target, scope), target.index.value
+        if index >= len(addresses):
+            raise UnsupportedOperationError(f"has the index {index} into {len(addresses)} bits")
+        return [addresses[index]]
     if not isinstance(target, expr.Var):
         raise UnsupportedOperationError(f"has the unsupported expression {target!s:.80}")
     if target.standalone:
@@ -100,8 +107,10 @@ class _QiskitConverter:
 
     def _evaluate_expression(self, node: Any, scope: _Scope) -> Value:
         """Return the value of a condition, an expression, a register, a bit or an integer."""
-        if isinstance(node, int):
-            return conditions.build_constant(node)
+        if isinstance(node, Integral):
+            return conditions.build_constant(int(node))
+        if isinstance(node, tuple) and isinstance(node[0], qiskit_circuit.Clbit):
+            node = node[0], bool(node[1])
         if isinstance(node, tuple):
             return conditions.OPERATORS["=="](
                 *(self._evaluate_expression(side, scope) for side in node)
@@ -215,6 +224,21 @@ class _QiskitConverter:
             raise UnsupportedOperationError("is not a supported instruction")
 
 
+def _check_circuit_size(circuit: Any, gates: GateConverter) -> None:
+    """Counting builds each definition, which evaluates the angles of its body."""
+    operation_count = 0
+    for index, instruction in enumerate(circuit.data):
+        try:
+            operation_count += gates.count_operations(instruction.operation)
+        except InvalidInputError:
+            raise
+        except (ArithmeticError, QiskitError, TypeError, ValueError) as error:
+            description = describe_operation(instruction.operation)
+            location = Location(index, f"instruction {index}", description)
+            raise LocatedError(location, f"cannot be expanded: {error!s:.200}") from None
+    check_operation_count(operation_count)
+
+
 def convert_qiskit_circuit(circuit: Any, dt_s: float | None, are_names_unique: bool = False) -> str:
     """Return the Stim text of a `QuantumCircuit`. Qubits keep their indices.
 
@@ -231,8 +255,7 @@ def convert_qiskit_circuit(circuit: Any, dt_s: float | None, are_names_unique: b
     with locate_errors(Location(0, "the circuit", circuit.name)):
         for variable in circuit.iter_input_vars():
             raise UnsupportedOperationError(f"has the input {variable.name}, which has no value")
-        operations = (instruction.operation for instruction in circuit.data)
-        check_operation_count(sum(map(converter.gates.count_operations, operations)))
+        _check_circuit_size(circuit, converter.gates)
     scope = {bit: index for index, bit in enumerate(circuit.clbits)}
     for index, (operation, qubits, bits) in enumerate(list_instructions(circuit)):
         position = f"instruction {index}, on qubits {qubits}"

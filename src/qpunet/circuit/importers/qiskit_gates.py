@@ -4,13 +4,22 @@ import contextlib
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from qiskit.circuit import AnnotatedOperation, Barrier, Gate, QuantumCircuit
+import numpy as np
+from qiskit.circuit import (
+    AnnotatedOperation,
+    Barrier,
+    ControlledGate,
+    ForLoopOp,
+    Gate,
+    QuantumCircuit,
+)
 from qiskit.circuit.library import (
     LinearFunction,
     PermutationGate,
     UnitaryGate,
     get_standard_gate_name_mapping,
 )
+from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator
 from qiskit.transpiler.passes import HighLevelSynthesis
 
@@ -39,7 +48,9 @@ def list_instructions(circuit: Any) -> Iterator[tuple[Any, list[int], list[int]]
 
 
 def describe_operation(operation: Any) -> str:
-    has_angles = isinstance(operation, Gate) and operation.params and operation.name != "unitary"
+    if isinstance(getattr(operation, "base_gate", operation), UnitaryGate):
+        return str(operation.label or operation.name)
+    has_angles = isinstance(operation, Gate) and operation.params
     angles = f"({', '.join(map(str, operation.params))})" if has_angles else ""
     return f"{operation.name}{angles}"
 
@@ -49,6 +60,9 @@ def _is_standard(operation: Any) -> bool:
 
 
 def _has_matrix(operation: Any) -> bool:
+    """A controlled single-qubit gate is one gate, although Qiskit may define it by two CX."""
+    if type(operation) is ControlledGate and operation.num_qubits == 2:
+        operation = operation.base_gate
     return _is_standard(operation) or isinstance(operation, UnitaryGate)
 
 
@@ -66,7 +80,10 @@ def _synthesize_gate(operation: Any) -> Any:
     """Return a gate with a definition, for an operation that Qiskit leaves to its transpiler."""
     circuit = QuantumCircuit(operation.num_qubits)
     circuit.append(operation, circuit.qubits)
-    return HighLevelSynthesis(qubits_initially_zero=False)(circuit).to_gate()
+    try:
+        return HighLevelSynthesis(qubits_initially_zero=False)(circuit).to_gate()
+    except (QiskitError, TypeError) as error:
+        raise UnsupportedOperationError(f"cannot be synthesized: {error!s:.200}") from None
 
 
 class GateConverter:
@@ -79,7 +96,8 @@ class GateConverter:
 
     def count_operations(self, operation: Any) -> int:
         """Return the size of `operation` with its definitions and loops, without expanding them."""
-        if self._are_names_unique and operation.name in self._sizes_by_name:
+        is_cached = self._are_names_unique and operation.name in self._sizes_by_name
+        if is_cached and isinstance(operation, Gate):
             return self._sizes_by_name[operation.name]
         if isinstance(operation, Barrier):
             return max(int(operation.num_qubits), 1)
@@ -91,7 +109,7 @@ class GateConverter:
             for instruction in body.data:
                 size += self.count_operations(instruction.operation)
                 check_operation_count(size)
-        size = max(size, 1) * (len(operation.params[0]) if operation.name == "for_loop" else 1)
+        size = max(size, 1) * (len(operation.params[0]) if isinstance(operation, ForLoopOp) else 1)
         if isinstance(operation, Gate):
             self._sizes_by_name[operation.name] = size
         return size
@@ -102,9 +120,13 @@ class GateConverter:
             return self._expand_gate(_synthesize_gate(operation))
         if not isinstance(operation, Gate):
             return None
-        if not (self._are_names_unique or _is_standard(operation)) or operation.name == "unitary":
+        key: Hashable
+        if isinstance(operation, UnitaryGate):
+            key = operation.to_matrix().tobytes()
+        elif self._are_names_unique or _is_standard(operation):
+            key = (operation.base_class, operation.name, operation.num_qubits, *operation.params)
+        else:
             return self._expand_gate(operation)
-        key = (operation.base_class, operation.name, operation.num_qubits, *operation.params)
         if key not in self._gates_by_key:
             self._gates_by_key[key] = self._expand_gate(operation)
         return self._gates_by_key[key]
@@ -139,8 +161,10 @@ class GateConverter:
         """Keep the structure of a definition, unless only the gate as a whole is Clifford."""
         if operation.is_parameterized():
             raise UnsupportedOperationError("has a parameter without a value")
+        if any(isinstance(angle, float) and not np.isfinite(angle) for angle in operation.params):
+            raise UnsupportedOperationError("has an angle that is not finite")
         if operation.num_qubits <= MAX_MATRIX_QUBIT_COUNT and _has_matrix(operation):
-            return convert_gate(operation.to_matrix(), "little", operation.name in ("t", "tdg"))
+            return convert_gate(Operator(operation).data, "little", operation.name in ("t", "tdg"))
         if operation.definition is None:
             raise UnsupportedOperationError("is not a unitary gate with a definition")
         try:
