@@ -23,13 +23,14 @@ from qpunet.circuit.importers.matrices import (
     Gates,
     convert_gate,
     convert_pauli_channel,
-    convert_unitary,
     has_rotation,
 )
 from qpunet.circuit.importers.stim_circuits import format_stim_lines
 from qpunet.circuit.model import BARRIER, PAULI_NAMES
 from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
+
+_CIRQ_PACKAGES = ("cirq", "cirq_aqt", "cirq_google", "cirq_ionq", "cirq_pasqal", "stimcirq")
 
 
 def _convert_channel(operation: Any) -> Gates:
@@ -78,6 +79,22 @@ def _decompose_operation(operation: Any) -> list[Any]:
     if parts is None or any(set(part.qubits) - set(operation.qubits) for part in parts):
         raise UnsupportedOperationError("has no decomposition into Clifford gates")
     return list(parts)
+
+
+def _is_composite(value: Any) -> bool:
+    """Return whether a gate or operation is a user's sequence of gates, or modifies one.
+
+    Cirq's own gates decompose too, as CNOT does into CZ and rotations, but each is one gate.
+    """
+    if isinstance(value, cirq.CircuitOperation):
+        return True
+    # Tags, controls, parallel gates and `cirq.inverse` wrap what they modify.
+    is_own_class = type(value).__module__.startswith("cirq.")
+    for name in ("sub_operation", "gate", "sub_gate", "_original"):
+        if is_own_class and (inner := getattr(value, name, None)) is not None:
+            return _is_composite(inner)
+    methods = (getattr(value, name, None) for name in ("_decompose_", "_decompose_with_context_"))
+    return any(m and m.__module__.partition(".")[0] not in _CIRQ_PACKAGES for m in methods)
 
 
 def _is_correlated_error(gate: Any) -> bool:
@@ -140,8 +157,12 @@ class _CirqConverter:
         """Return the gates or the channel of `operation`, or None if it must be decomposed."""
         gate = operation.gate
         # Cirq's gates compare by value where they can, and most of them are hashable.
-        key = gate if gate is not None and isinstance(gate, Hashable) else None
-        if key is None or key not in self.gates_by_key:
+        key: Any = type(gate), len(operation.qubits), gate
+        try:
+            is_cached = gate is not None and key in self.gates_by_key
+        except TypeError:
+            return self._expand_gate(operation)
+        if not is_cached:
             self.gates_by_key[key] = self._expand_gate(operation)
         return self.gates_by_key[key]
 
@@ -152,9 +173,9 @@ class _CirqConverter:
         if any(map(_is_wait_or_annotation, parts)):
             return None
         if not cirq.has_unitary(operation):
-            is_composite = cirq.decompose_once(operation, default=None) is not None
-            return None if is_composite else _convert_channel(operation)
-        if len(operation.qubits) <= 2:
+            has_parts = cirq.decompose_once(operation, default=None) is not None
+            return None if has_parts else _convert_channel(operation)
+        if len(operation.qubits) <= 2 and not _is_composite(operation):
             is_t_gate = operation.gate in (cirq.T, cirq.T**-1)
             return convert_gate(cirq.unitary(operation), "big", is_t_gate)
         is_narrow = len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
@@ -165,7 +186,7 @@ class _CirqConverter:
         except UnsupportedOperationError:
             if not is_narrow:
                 raise
-        return convert_unitary(cirq.unitary(operation), "big")
+        return convert_gate(cirq.unitary(operation), "big", is_t_gate=False)
 
     def _convert_decomposition(self, operation: Any) -> Gates:
         gates: Gates = []
@@ -191,7 +212,7 @@ class _CirqConverter:
             raise UnsupportedOperationError("has a confusion_map, which is not supported")
         else:
             bits = [
-                self.builder.add_measurement("M", f"{'!' * is_inverted}{qubit}", [qubit])
+                self.builder.add_measurement("M", f"{'!' * bool(is_inverted)}{qubit}", [qubit])
                 for qubit, is_inverted in zip(qubits, gate.full_invert_mask(), strict=True)
             ]
         self._store_result(str(gate.mkey), bits)

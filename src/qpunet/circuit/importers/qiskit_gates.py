@@ -76,10 +76,25 @@ def _has_only_gates(operation: Any) -> bool:
     )
 
 
+def _rename_custom_gates(operation: Any) -> Any:
+    """The transpiler would take a user's gate named `x` for the library's."""
+    if isinstance(operation, AnnotatedOperation):
+        return AnnotatedOperation(_rename_custom_gates(operation.base_op), operation.modifiers)
+    if type(operation) is not Gate:
+        return operation
+    gate = Gate("custom_gate", operation.num_qubits, [])
+    if (body := operation.definition) is None:
+        raise UnsupportedOperationError("is not a unitary gate with a definition")
+    gate.definition = body.copy_empty_like()
+    for part, qubits, _ in list_instructions(body):
+        gate.definition.append(_rename_custom_gates(part), qubits)
+    return gate
+
+
 def _synthesize_gate(operation: Any) -> Any:
     """Return a gate with a definition, for an operation that Qiskit leaves to its transpiler."""
     circuit = QuantumCircuit(operation.num_qubits)
-    circuit.append(operation, circuit.qubits)
+    circuit.append(_rename_custom_gates(operation), circuit.qubits)
     try:
         return HighLevelSynthesis(qubits_initially_zero=False)(circuit).to_gate()
     except (QiskitError, TypeError) as error:

@@ -1,0 +1,104 @@
+"""Random and composite Cirq and Qiskit gates against those libraries' own matrices."""
+
+import dataclasses
+import random
+from math import pi
+
+import cirq
+import numpy as np
+import pytest
+import qiskit
+import stim
+from qiskit.circuit import library
+from qiskit.quantum_info import Operator
+
+from qpunet.circuit.importers.conversion import convert_circuit_object
+from qpunet.errors import InvalidInputError
+from tests.circuit.test_importers import assert_same_unitary
+
+A, B = cirq.LineQubit.range(2)
+
+
+@dataclasses.dataclass(frozen=True)
+class CompositeGate(cirq.Gate):
+    """`operations` on line qubits. The list makes `hash` raise."""
+
+    qubit_count: int
+    operations: list
+
+    def _num_qubits_(self):
+        return self.qubit_count
+
+    def _decompose_(self, qubits):
+        return [item.transform_qubits(lambda qubit: qubits[qubit.x]) for item in self.operations]
+
+
+FOLDED_CNOT = CompositeGate(2, [cirq.CX(A, B)] * 3)
+ECHO = CompositeGate(1, [cirq.X(A)] * 2)
+SUBCIRCUIT = cirq.CircuitOperation(cirq.FrozenCircuit(cirq.CZ(A, B)), repetitions=2)
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected"),
+    [
+        (FOLDED_CNOT(B, A), "CX 1 0 1 0 1 0"),
+        (cirq.inverse(FOLDED_CNOT(A, B)).with_tags("tag"), "CX 0 1 0 1 0 1"),
+        (ECHO(A), "X 0 0"),
+        (ECHO(B).controlled_by(A), "CX 0 1 0 1"),
+        (CompositeGate(2, [SUBCIRCUIT])(A, B), "CZ 0 1 0 1"),
+        (CompositeGate(1, [cirq.T(A)] * 2)(A), "S 0"),
+        (cirq.ISWAP(A, B), "ISWAP 0 1"),
+        (cirq.measure(A, B, invert_mask=tuple(np.array([False, True]))), "M 0 !1"),
+    ],
+)
+def test_cirq_gate_keeps_its_parts(operation, expected):
+    assert convert_circuit_object(cirq.Circuit(operation)) == expected + "\n"
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_nested_cirq_gates_keep_their_unitary_and_gate_count(seed):
+    generator, qubits = random.Random(seed), cirq.LineQubit.range(3)
+    # Each gate is paired with the number of two-qubit gates in it.
+    gates = [(cirq.H, 0), (cirq.S, 0), (cirq.Y**0.5, 0), (cirq.CX, 1), (cirq.ISWAP, 1)]
+    for qubit_count in (1, 2, 2, 3):
+        parts = generator.choices([x for x in gates if cirq.num_qubits(x[0]) <= qubit_count], k=3)
+        parts += gates[5:][-1:]
+        operations = [
+            gate(*generator.sample(qubits[:qubit_count], cirq.num_qubits(gate)))
+            ** generator.choice([1, -1])
+            for gate, _ in parts
+        ]
+        gates.append((CompositeGate(qubit_count, operations), sum(count for _, count in parts)))
+    gate, expected_count = gates[-1]
+    text = convert_circuit_object(cirq.Circuit(gate(*qubits)))
+    assert_same_unitary(text, cirq.unitary(gate), "big")
+    groups = [group for item in stim.Circuit(text) for group in item.target_groups()]
+    assert sum(len(group) == 2 for group in groups) == expected_count
+
+
+@pytest.mark.parametrize("control_state", [0, 1])
+@pytest.mark.parametrize("gate", [library.RGate(pi, 0), library.UnitaryGate([[0, 1], [1, 0]])])
+def test_controlled_qiskit_gate_is_one_two_qubit_gate(gate, control_state):
+    circuit = qiskit.QuantumCircuit(2)
+    circuit.append(gate.control(ctrl_state=control_state, annotated=False), [1, 0])
+    text = convert_circuit_object(circuit)
+    assert_same_unitary(text, Operator(circuit).data, "little")
+    groups = [group for item in stim.Circuit(text) for group in item.target_groups()]
+    assert sum(len(group) == 2 for group in groups) == 1
+
+
+@pytest.mark.parametrize("name", ["h", "rz", "permutation", "block"])
+def test_annotated_qiskit_gate_is_not_taken_for_the_library_gate_of_its_name(name):
+    body, circuit = qiskit.QuantumCircuit(1, name=name), qiskit.QuantumCircuit(2)
+    body.y(0)
+    circuit.append(body.to_gate().control(annotated=True), [1, 0])
+    circuit.append(body.to_gate().inverse(annotated=True).power(3), [1])
+    assert_same_unitary(convert_circuit_object(circuit), Operator(circuit).data, "little")
+
+
+def test_annotated_qiskit_gate_without_a_value_is_refused():
+    circuit = qiskit.QuantumCircuit(1)
+    gate = library.RGate(qiskit.circuit.Parameter("angle"), 0)
+    circuit.append(gate.power(2, annotated=True), [0])
+    with pytest.raises(InvalidInputError, match="instruction 0"):
+        convert_circuit_object(circuit)
