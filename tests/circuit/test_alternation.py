@@ -5,7 +5,7 @@ import pytest
 import stim
 
 from qpunet import Sweep
-from qpunet.circuit.alternation import alternate_rounds
+from qpunet.circuit.alternation import alternate_rounds, alternate_with_noise
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.noise_model import add_noise
 from qpunet.errors import InvalidInputError
@@ -130,6 +130,20 @@ def test_folded_and_flattened_text_give_one_circuit():
             "CX 1 2;E(0.2) X1 X2;ELSE_CORRELATED_ERROR(0.3) Z1;CX 0 2;E(0.1) X0 X2",
         ),
         ("CX 0 2;I[delay=1ms] 0 1;CX 1 2", "CX 1 2;I[delay=1ms] 0 1;CX 0 2"),
+        (
+            "Z_ERROR(0.1) 0 2;CX 0 2;Z_ERROR(0.2) 1 2;CX 1 2",
+            "Z_ERROR(0.2) 1 2;CX 1 2;Z_ERROR(0.1) 0 2;CX 0 2",
+        ),
+        (
+            "X_ERROR(0.1) 0;CX 0 2;X_ERROR(0.2) 1;CX 1 2",
+            "X_ERROR(0.2) 1;CX 1 2;X_ERROR(0.1) 0;CX 0 2",
+        ),
+        (
+            "DEPOLARIZE2(0.1) 0 2;CX 0 2;DEPOLARIZE2(0.2) 0 2;CX 0 2",
+            "DEPOLARIZE2(0.2) 0 2;CX 0 2;DEPOLARIZE2(0.1) 0 2;CX 0 2",
+        ),
+        ("CX 0 2;CX 1 2;DEPOLARIZE2(0.1) 0 2 1 2", "CX 1 2;CX 0 2;DEPOLARIZE2(0.1) 0 2 1 2"),
+        ("DEPOLARIZE2(0.1) 0 2 1 2;CX 0 2;CX 1 2", "DEPOLARIZE2(0.1) 0 2 1 2;CX 1 2;CX 0 2"),
         ("CX 0 2 1 2", "CX 1 2 0 2"),
         ("TICK;Z_ERROR(0.1) 0 1;CX 0 2;TICK;CX 1 2", "TICK;Z_ERROR(0.1) 0 1;CX 1 2;TICK;CX 0 2"),
         ("CX 0 2;TICK;X 0;TICK;CX 1 2", "CX 1 2;TICK;X 0;TICK;CX 0 2;X 2"),
@@ -153,12 +167,36 @@ def test_checks_that_are_measured_in_turn_each_alternate():
     [
         ("CX 0 1\nCX 1 2", "line 6, 'CX 0 1'.* another effect in reverse order"),
         ("CX 0 2\nHERALDED_ERASE(0.1) 0\nCX 1 2", "line 8.* heralds"),
+        ("CX 0 1\nZ_ERROR(0.1) 2 3\nCX 3 2\nZ_ERROR(0.1) 0 1", "line 9.* before it or after it"),
+        (
+            "X_ERROR(0.1) 2\nCX 0 2\nX_ERROR(0.2) 2\nCX 1 2\nX_ERROR(0.3) 2",
+            "line 11.* before it or after it",
+        ),
         ("MPP Z0*Z1", "no round of two-qubit gates"),
     ],
 )
 def test_refusal_names_the_reason(gates, message):
     with pytest.raises(InvalidInputError, match=message):
         alternate_rounds(PARITY_ROUND.format(gates) * 2)
+
+
+@pytest.mark.parametrize("model", ["standard", "si1000"])
+def test_file_without_ticks_gets_the_noise_of_its_alternated_gates(model):
+    forward = PARITY_ROUND.format("CX 0 2\nZ 0\nZ 0\nZ 0\nCX 1 2")
+    backward = PARITY_ROUND.format("CX 1 2\nZ 0\nZ 0\nZ 0\nCX 0 2")
+    options = {"noise": 0.01, "noise_model": model, "alternate_rounds": True}
+    readout = "M 0 1\n" + "".join(f"DETECTOR rec[-{lookback}]\n" for lookback in range(1, 5))
+    circuit = {"path": stim.Circuit(forward * 2 + readout)} | options
+    (text,) = Sweep(circuit=circuit, network={"qpu_count": 2}).submission.circuits.values()
+    expected = stim.Circuit(add_noise(forward + backward + readout, 0.01, model))
+    actual = stim.Circuit(text.decode()).detector_error_model()
+    assert actual.approx_equals(expected.detector_error_model(), atol=1e-12)
+
+
+def test_added_pauli_has_no_noise():
+    text = alternate_with_noise(PARITY_ROUND.format("CX 0 2\nX 0\nCX 1 2") * 2, 0.01, "si1000")
+    lines = text.splitlines()
+    assert lines[lines.index("X 2") + 1 :][:2] == ["X_ERROR(0.05) 2", "M 2"]
 
 
 def test_key_can_be_swept_for_a_file():

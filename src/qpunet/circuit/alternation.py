@@ -4,15 +4,19 @@ A *round* is the gates between two measurements or resets. It repeats an earlier
 entangles the same pairs of qubits, so X and Z checks that are measured in turn each alternate.
 """
 
+import contextlib
+
 from qpunet.circuit import limits
 from qpunet.circuit.instructions import (
     Block,
     Instruction,
     Items,
     format_items,
+    iterate_instructions,
     list_qubits,
     read_items,
 )
+from qpunet.circuit.noise_model import add_noise
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.circuit.round_reversal import IrreversibleRoundError, reverse_round
 from qpunet.circuit.text import build_line_error, normalize_circuit_text
@@ -89,18 +93,10 @@ class _Alternator:
         return [*result, *self._finish_round(open_round)]
 
 
-def alternate_rounds(text: str | bytes) -> str:
-    """Return Stim `text` with the gates of every second round, and their noise, in reverse order.
-
-    Without noise, the result is the same operation as `text`, with the same order of results.
-
-    Raises:
-        InvalidInputError: `text` is malformed, a round cannot be reversed, or none is repeated.
-    """
-    validate_circuit_text(text)
-    text, alternator = normalize_circuit_text(text), _Alternator()
+def _alternate_circuit(text: bytes, items: Items) -> Items:
+    alternator = _Alternator()
     try:
-        items = alternator.alternate_items(read_items(text))
+        items = alternator.alternate_items(items)
     except IrreversibleRoundError as error:
         line, reason = error.args
         problem = f"circuit.alternate_rounds cannot reverse this round: {reason}"
@@ -110,4 +106,31 @@ def alternate_rounds(text: str | bytes) -> str:
             "circuit.alternate_rounds is set, but no round of two-qubit gates between "
             "measurements or resets is repeated"
         )
-    return format_items(items)
+    return items
+
+
+def alternate_rounds(text: str | bytes) -> str:
+    """Return Stim `text` with the gates of every second round, and their noise, in reverse order.
+
+    Without noise, the result is the same operation as `text`, with the same order of results.
+
+    Raises:
+        InvalidInputError: `text` is malformed, a round cannot be reversed, or none is repeated.
+    """
+    validate_circuit_text(text)
+    text = normalize_circuit_text(text)
+    return format_items(_alternate_circuit(text, read_items(text)))
+
+
+def alternate_with_noise(text: str | bytes, probability: float, model: str) -> str:
+    """Return noiseless `text` with both `alternate_rounds` and `add_noise` applied.
+
+    Without `TICK`s, idle noise depends on the order of the gates, so they are reversed first.
+    """
+    validate_circuit_text(text)
+    instructions = iterate_instructions(read_items(normalize_circuit_text(text)))
+    if model == "standard" or any(item.name == "TICK" for item in instructions):
+        # An error is raised again below, with the line of `text`, unless the noise caused it.
+        with contextlib.suppress(InvalidInputError):
+            return alternate_rounds(add_noise(text, probability, model))
+    return add_noise(text, probability, model, _alternate_circuit)

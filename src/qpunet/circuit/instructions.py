@@ -21,13 +21,17 @@ def list_qubits(targets: str) -> list[int]:
 
 
 class Instruction(NamedTuple):
-    """`name` is canonical. `tag` and `arguments` keep their brackets, and `line` starts at 1."""
+    """`name` is canonical. `tag` and `arguments` keep their brackets, and `line` starts at 1.
+
+    A noise model skips a gate that `is_noiseless`.
+    """
 
     name: str
     tag: str = ""
     arguments: str = ""
     targets: str = ""
     line: int = 0
+    is_noiseless: bool = False
 
     def __str__(self) -> str:
         return self.name + self.tag + self.arguments + self.targets

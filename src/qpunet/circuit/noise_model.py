@@ -1,7 +1,7 @@
 """The noise models that can be added to any noiseless circuit."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from itertools import accumulate
 from typing import NamedTuple
@@ -20,6 +20,8 @@ from qpunet.circuit.instructions import (
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
 from qpunet.errors import InvalidInputError
+
+_Rewrite = Callable[[bytes, Items], Items]
 
 
 class NoiseProbabilities(NamedTuple):
@@ -55,7 +57,7 @@ def _check_noiseless(scanned: ScannedText) -> None:
 
 def _is_operation(instruction: Instruction) -> bool:
     gate = instruction.gate
-    is_gate = gate.is_unitary and not instruction.is_wait
+    is_gate = gate.is_unitary and not (instruction.is_wait or instruction.is_noiseless)
     return bool(is_gate or gate.is_reset or instruction.is_measurement)
 
 
@@ -182,7 +184,12 @@ class _NoiseWriter:
         return result + self._add_interval_noise(interval)
 
 
-def add_noise(text: str | bytes, probability: float, model: str = "standard") -> str:
+def add_noise(
+    text: str | bytes,
+    probability: float,
+    model: str = "standard",
+    rewrite_items: _Rewrite | None = None,
+) -> str:
     """Return noiseless Stim `text` with noise of strength `probability`. Blocks stay folded.
 
     Each unitary gate is followed by depolarization, each single-qubit measurement is preceded by a
@@ -192,17 +199,22 @@ def add_noise(text: str | bytes, probability: float, model: str = "standard") ->
     Args:
         model: "standard" gives each of these `probability`. "si1000" has the strengths and the idle
             noise of Gidney et al., arXiv:2108.10457.
+        rewrite_items: takes the normalized text and its items, and returns those that get noise.
 
     Raises:
         InvalidInputError: `text` is malformed or has noise, or `probability` is out of range.
     """
-    return add_channels(text, _choose_probabilities(model, probability))
+    return add_channels(text, _choose_probabilities(model, probability), rewrite_items)
 
 
-def add_channels(text: str | bytes, noise: NoiseProbabilities) -> str:
+def add_channels(
+    text: str | bytes, noise: NoiseProbabilities, rewrite_items: _Rewrite | None = None
+) -> str:
     """Like `add_noise`, with each probability given."""
     validate_circuit_text(text)  # Errors must quote the lines of `text`, not of the result.
     scanned = scan_text(text)
     _check_noiseless(scanned)
     items = read_items(scanned.text)
+    if rewrite_items:
+        items = rewrite_items(scanned.text, items)
     return format_items(_NoiseWriter(items, noise).add_noise(items))

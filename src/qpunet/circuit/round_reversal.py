@@ -10,14 +10,26 @@ import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import NamedTuple
 
 import stim
 
 from qpunet.circuit.gates import GATE_DATA, SINGLE_QUBIT_NAMES
 from qpunet.circuit.instructions import Instruction, format_items, list_qubits
+from qpunet.circuit.scanner import WITHOUT_EFFECT
 
 _Step = list[Instruction]
 _PAULI_NAMES = ("I", "X", "Y", "Z")
+_FLIP_NAMES = ("X_ERROR", "Z_ERROR")
+_TRAILING, _LEADING = range(2)
+
+
+class _Gap(NamedTuple):
+    """The noise between two runs of gates. A run is empty at either end of an interval."""
+
+    gates: _Step
+    noise: _Step
+    next_gates: _Step
 
 
 class IrreversibleRoundError(Exception):
@@ -59,31 +71,105 @@ def _collect_groups(instructions: Iterable[Instruction]) -> set[frozenset[int]]:
     return {frozenset(list_qubits(g)) for item in instructions for g in item.list_groups()}
 
 
-def _count_trailing_noise(gates: _Step, noise: _Step, next_gates: _Step) -> int:
-    """Return how many lines of `noise` belong to `gates`, and not to the `next_gates` after it."""
-    groups, next_groups = _collect_groups(gates), _collect_groups(next_gates)
-    for index, channel in enumerate(noise):
-        channel_groups = _collect_groups([channel])
-        if channel_groups <= next_groups and not channel_groups <= groups:
-            return index
-    return len(noise)
+def _is_noise_of(channel: Instruction, gates: _Step) -> bool:
+    """Return whether `channel` acts on exactly the qubits of some applications of `gates`."""
+    groups, qubits = _collect_groups(gates), set(channel.qubits)
+    if channel.gate.is_two_qubit_gate:
+        return _collect_groups([channel]) <= groups
+    return qubits == {qubit for group in groups if group <= qubits for qubit in group}
 
 
-def _split_interval(instructions: _Step) -> Iterator[_Step]:
+def _list_gaps(instructions: _Step) -> list[_Gap]:
+    """Return the noise before, between and after the runs of gates of one interval."""
+    gaps = [_Gap([], [], [])]
+    for is_gate, run in itertools.groupby(instructions, _is_gate):
+        (gaps[-1].next_gates if is_gate else gaps[-1].noise).extend(run)
+        if is_gate:
+            gaps.append(_Gap(gaps[-1].next_gates, [], []))
+    return gaps
+
+
+class _NoiseAttribution:
+    """Decides whether a noise line between two runs of gates follows or precedes its gates.
+
+    Its qubits decide where they can, and else the round's other lines with its name do.
+    """
+
+    def __init__(self, gaps: Iterable[_Gap]) -> None:
+        self._matched_sides: dict[str, set[int]] = defaultdict(set)
+        self._outer_sides: dict[str, set[int]] = defaultdict(set)
+        for gap in gaps:
+            for channel in gap.noise:
+                if len(sides := self._match_sides(channel, gap)) == 1:
+                    self._matched_sides[channel.name] |= sides
+                if bool(gap.gates) != bool(gap.next_gates):
+                    self._outer_sides[channel.name].add(_TRAILING if gap.gates else _LEADING)
+
+    @staticmethod
+    def _match_sides(channel: Instruction, gap: _Gap) -> set[int]:
+        candidates = (_TRAILING, gap.gates), (_LEADING, gap.next_gates)
+        return {side for side, gates in candidates if _is_noise_of(channel, gates)}
+
+    def _choose_side(self, channel: Instruction, gap: _Gap) -> int:
+        gate_qubits = _collect_qubits(gap.gates + gap.next_gates)
+        if channel.name in WITHOUT_EFFECT or gate_qubits.isdisjoint(channel.qubits):
+            return _TRAILING  # It commutes with both runs.
+        sides = self._match_sides(channel, gap)
+        matched_sides, outer_sides = (
+            self._matched_sides[channel.name],
+            self._outer_sides[channel.name],
+        )
+        if len(sides) != 1:
+            sides = matched_sides or outer_sides or {_TRAILING}
+        elif sides == {_LEADING} and channel.gate.is_single_qubit_gate:
+            sides = matched_sides | outer_sides  # It may be the idle noise of the earlier gates.
+        if len(sides) > 1:
+            raise IrreversibleRoundError(
+                channel.line,
+                "this noise can belong to the gates before it or after it; separate them by TICK",
+            )
+        return min(sides)
+
+    def split_noise(self, gap: _Gap) -> tuple[_Step, _Step]:
+        """Return the noise of `gap.gates` and that of `gap.next_gates`."""
+        parts: tuple[_Step, _Step] = [], []
+        side = _TRAILING if gap.gates else _LEADING
+        for channel in gap.noise:
+            if gap.gates and gap.next_gates and channel.name != "ELSE_CORRELATED_ERROR":
+                side = self._choose_side(channel, gap)
+            parts[side].append(channel)
+        return parts
+
+
+def _count_noisy_layers(layers: list[_Step], noise: _Step) -> int:
+    """Return how many of `layers`, from the one that adjoins `noise`, hold the gates of `noise`."""
+    count = 1
+    for channel in noise if len(layers) > 1 else ():
+        if _is_noise_of(channel, list(itertools.chain(*layers))):
+            while not _is_noise_of(channel, list(itertools.chain(*layers[:count]))):
+                count += 1
+    return count
+
+
+def _split_interval(gaps: list[_Gap], attribution: _NoiseAttribution) -> Iterator[_Step]:
     """Yield the steps of gates and noise that no `TICK` or wait separates."""
-    runs = [list(run) for _, run in itertools.groupby(instructions, _is_gate)]
-    leading_noise = [] if _is_gate(runs[0][0]) else runs.pop(0)
-    for gates, noise, next_gates in itertools.zip_longest(
-        runs[::2], runs[1::2], runs[2::2], fillvalue=_Step()
-    ):
-        count = _count_trailing_noise(gates, noise, next_gates)
-        steps = _split_layers(gates)
-        has_pair_noise = any(item.gate.is_two_qubit_gate for item in noise[:count])
+    leading_noise = gaps[0].noise
+    for gap in gaps[1:]:
+        noise, next_noise = attribution.split_noise(gap)
+        steps = _split_layers(gap.gates)
+        has_pair_noise = any(item.gate.is_two_qubit_gate for item in noise)
         if has_pair_noise and not _is_entangling(steps[-1]):
-            steps = [gates]  # One noisy gate, written as several.
-        steps[0][:0] = leading_noise
-        steps[-1] += noise[:count]
-        leading_noise = noise[count:]
+            steps = [list(gap.gates)]  # One noisy gate, written as several.
+        # Layers that share their noise are one step. A flip at either end can be a measurement's
+        # or a reset's.
+        shared_noise = [x for x in noise if gap.next_gates or x.name not in _FLIP_NAMES]
+        count = _count_noisy_layers(steps[::-1], shared_noise)
+        steps[-count:] = [list(itertools.chain(*steps[-count:]))]
+        shared_noise = [x for x in leading_noise if gap is not gaps[1] or x.name not in _FLIP_NAMES]
+        count = _count_noisy_layers(steps, shared_noise)
+        steps[:count] = [[*leading_noise, *itertools.chain(*steps[:count])]]
+        steps[-1] += noise
+        leading_noise = next_noise
         yield from steps
     if leading_noise:
         yield leading_noise
@@ -91,12 +177,16 @@ def _split_interval(instructions: _Step) -> Iterator[_Step]:
 
 def _split_steps(instructions: _Step) -> list[_Step]:
     """Each `TICK` and each wait is a step of its own."""
+    groups = itertools.groupby(instructions, lambda item: item.name == "TICK" or item.is_wait)
+    runs = [(is_separator, _list_gaps(list(run))) for is_separator, run in groups]
+    all_gaps = [gap for is_separator, gaps in runs if not is_separator for gap in gaps]
+    has_inner_noise = any(gap.gates and gap.next_gates for gap in all_gaps)
+    attribution = _NoiseAttribution(all_gaps if has_inner_noise else [])
     steps: list[_Step] = []
-    for is_separator, run in itertools.groupby(
-        instructions, lambda item: item.name == "TICK" or item.is_wait
-    ):
-        items = list(run)
-        steps += [[item] for item in items] if is_separator else _split_interval(items)
+    for is_separator, gaps in runs:
+        steps += (
+            [[x] for x in gaps[0].noise] if is_separator else _split_interval(gaps, attribution)
+        )
     return steps
 
 
@@ -277,6 +367,7 @@ def reverse_round(operations: list[Instruction]) -> list[Instruction]:
     _check_correlated_errors([*steps, last_noise])
     for reversal in _iterate_reversals(steps):
         if (correction := _find_pauli_correction(operations, reversal)) is not None:
+            correction = [gate._replace(is_noiseless=True) for gate in correction]
             return first_noise + reversal + correction + last_noise
     line = next(item.line for item in operations if item.is_entangling)
     raise IrreversibleRoundError(line, "its gates have another effect in reverse order")

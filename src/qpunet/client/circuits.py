@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from qpunet.circuit import limits
-from qpunet.circuit.alternation import alternate_rounds
+from qpunet.circuit.alternation import alternate_rounds, alternate_with_noise
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
 from qpunet.circuit.noise_model import add_noise
@@ -36,9 +36,11 @@ def load_circuit(source: object, options: CircuitOptions) -> bytes:
         )
     try:
         text = _convert_circuit(source, options.dt)
-        if options.noise is not None:
+        if options.noise is not None and options.alternate_rounds:
+            text = alternate_with_noise(text, options.noise, options.noise_model).encode()
+        elif options.noise is not None:
             text = add_noise(text, options.noise, options.noise_model).encode()
-        if options.alternate_rounds:
+        elif options.alternate_rounds:
             text = alternate_rounds(text).encode()
         validate_circuit_text(text)
     except InvalidInputError as error:
