@@ -49,6 +49,12 @@ def test_bases_pair_whatever_their_seeds_and_labels_but_not_across_engines():
         ("bias_x_memory_x bias_z_memory_z bias_z_memory_x bias_x_memory_z", ["0+3", "2+1"]),
         ("z/3x3_z x/3x3_x", ["1+0"]),
         ("surgery_x cnot_z xzzx", []),
+        ("bias_z/mem_x bias_x/mem_z", []),
+        ("bias_x/mem_x bias_z/mem_z", []),
+        ("a_z/b_x a_x/b_z", []),
+        ("mem_x_bias_x mem_x_bias_z", []),
+        ("mem_x_bias_z mem_z_bias_z mem_x_bias_x mem_z_bias_x", ["0+1", "2+3"]),
+        ("a_x_b_x a_x_b_z a_z_b_x a_z_b_z", None),
     ],
 )
 def test_circuit_files_pair_by_name(names, expected, tmp_path):
@@ -57,7 +63,9 @@ def test_circuit_files_pair_by_name(names, expected, tmp_path):
         (tmp_path / f"{index}.stim").write_text(f"M {index}")
         circuits.append({"path": tmp_path / f"{index}.stim", "name": name})
     sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
-    assert list_combined(build_results(sweep, [(1,)] * len(sweep))) == expected
+    results = build_results(sweep, [(1,)] * len(sweep))
+    assert list_combined(results) == (expected or [])
+    assert ("could be the basis" in str(results.compare())) == (expected is None)
 
 
 @pytest.mark.parametrize(

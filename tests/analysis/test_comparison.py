@@ -90,7 +90,9 @@ def test_each_quantity_has_its_own_pareto_front():
         {"errors": 500, "ebits": 40, "faults": 0.5, "predicted": 1e-2},
     )
     fronts = {k: v["ebits_per_shot"] for k, v in group["pareto_fronts_by_metric"].items()}
-    assert (fronts["rate"], fronts["predicted"], fronts["faults"]) == ([0, 1], [0, 1, 2], [0, 3])
+    assert (fronts["predicted"], fronts["faults"]) == ([0, 1, 2], [0, 3])
+    for metric in ("rate", "round_rate", "sampled_rate"):
+        assert fronts[metric] == group["pareto_fronts"]["ebits_per_shot"] == [0, 1, 2]
 
 
 def test_the_tighter_of_sample_and_estimate_is_ranked():
@@ -194,8 +196,10 @@ def test_seeds_are_pooled_and_not_ranked():
     assert comparison["groups"][0]["ranking"] == [1, 0]
     assert "#0 is pooled with #2" in str(results) and "20,000 committed" in str(results)
     assert "only the longest counts" not in str(results)
-    text = str(build_results(build_sweep({"batch_size": [64, 128]}), [(100,), (150,)]))
+    text = str(build_results(build_sweep({"max_errors": [640, 1280]}), [(100,), (150,)]))
     assert "only the longest counts" in text and "10,000 committed" in text
+    text = str(build_results(build_sweep({"batch_size": [64, 128]}), [(100,), (150,)]))
+    assert "20,000 committed" in text
 
 
 def test_engines_are_never_ranked_together():

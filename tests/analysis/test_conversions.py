@@ -7,10 +7,15 @@ from pathlib import Path
 import pytest
 import sinter
 
-from qpunet import Results, Sweep
+from qpunet import InvalidInputError, Results, Sweep
 from qpunet.analysis.output_files import open_output_file
 from qpunet.spec.batches import Tally
-from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
+from qpunet.spec.results import (
+    CommittedTotals,
+    build_configuration_result,
+    build_sweep_results,
+    remove_details,
+)
 from tests.support.results import SURFACE_CODE, build_plan, build_results
 
 
@@ -117,3 +122,23 @@ def test_failed_write_keeps_the_old_file(tmp_path):
         file.write(b"new")
         raise KeyboardInterrupt
     assert [(entry.name, entry.read_text()) for entry in tmp_path.iterdir()] == [(path.name, "old")]
+
+
+def test_sinter_reads_the_csv_of_long_parameters_and_many_observables(tmp_path):
+    lists = [[0, 1], [*range(40_000)], [*range(1, 40_001)]]
+    axes = {"postselected_detectors": lists}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+    results = build_results(sweep, [(1,), (2,), (3,)])
+    results.configurations[0]["observable_errors"] = [1] * 10_000
+    results.write_files(tmp_path)
+    rows = sinter.read_stats_from_csv_files(tmp_path / "results.csv")
+    assert [row.errors for row in rows] == [1, 2, 3]
+    short, first, second = (row.json_metadata["postselected_detectors"] for row in rows)
+    assert short == [0, 1] and first != second
+
+
+@pytest.mark.parametrize("level", ["qpus", "links"])
+def test_frame_of_results_without_details_names_the_option(results, level):
+    summary = Results({**results, "configurations": [*map(remove_details, results.configurations)]})
+    with pytest.raises(InvalidInputError, match="is_detailed=True"):
+        summary.to_dataframe(level)

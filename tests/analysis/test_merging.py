@@ -121,3 +121,56 @@ def test_results_without_newer_keys_pool_with_their_defaults():
         result["parameters"]["circuit.alternate_rounds"],
     )
     assert list_counts(old.merge(run_once((2,), seed=1))) == [(3, 20_000)]
+
+
+def test_one_seed_pools_across_batch_sizes(tmp_path):
+    default = run_once({"errors": 1, "batch_size": 64, "stream_batch_size": 1024})
+    equal, other = (run_once({"errors": 2, "shots": 9000}, batch_size=n) for n in (1024, 64))
+    assert list_counts(default.merge(equal)) == [(1, 10_000)]
+    other.merge(default).write_files(tmp_path)
+    merged = Results.from_file(tmp_path)
+    assert list_counts(merged) == list_counts(merged.merge(equal, other, default)) == [(3, 19_000)]
+
+
+@pytest.mark.parametrize(("batch_size", "expected"), [(1024, 1), (64, 1), (32, 2), (1000, 2)])
+def test_unrecorded_default_batch_size_never_counts_a_shot_twice(batch_size, expected):
+    default = run_once({"errors": 1, "batch_size": 64})
+    merged = default.merge(run_once((1,), batch_size=batch_size))
+    assert (
+        list_counts(merged) == list_counts(merged.merge(default)) == [(expected, expected * 10_000)]
+    )
+
+
+@pytest.mark.parametrize("seed", [0, 2])
+@pytest.mark.parametrize("state", ["failed", "cancelled"])
+def test_pooled_run_that_did_not_complete_is_shown(state, seed):
+    stopped = run_once({"shots": 100, "state": state}, seed=1)
+    stopped.configurations[0]["reason"] = "the decoder raised"
+    merged = run_once((1,), seed=seed).merge(stopped)
+    assert merged["state"] == merged.configurations[0]["state"] == state
+    assert "seed 1: the decoder raised" in str(merged)
+    assert merged.merge(run_once((1,), seed=1))["state"] == "completed"
+
+
+@pytest.mark.parametrize("evidence", ["shots", "conflict", "estimate"])
+def test_refuted_estimate_does_not_survive_a_merge(evidence):
+    outcome = {"errors": 30} if evidence == "shots" else {"estimated": 1e-8}
+    wrong, other = run_once({"estimated": 1e-13}), run_once(outcome, seed=1)
+    if evidence == "conflict":
+        estimate = other.configurations[0]["estimate"]
+        estimate |= dict.fromkeys(estimate) | {"state": "conflict", "run_count": 12}
+    for merged in (wrong.merge(other), other.merge(wrong).merge(wrong)):
+        estimate = merged.configurations[0]["estimate"]
+        assert (estimate["state"], estimate["logical_error_rate"]) == ("conflict", None)
+        assert not merged.to_dataframe()["rate_is_estimated"].any()
+
+
+def test_stored_estimate_that_its_shots_refute_is_not_ranked():
+    frame = run_once({"errors": 30, "estimated": 1e-13}).to_dataframe()
+    assert frame["rate"].tolist() == [0.003]
+
+
+def test_estimate_of_an_older_engine_stays_with_its_result():
+    old = run_once({"estimated": 1e-13, "engine_version": 3})
+    merged = old.merge(run_once((0,), seed=1)).configurations
+    assert [bool(result["estimate"]) for result in merged] == [True, False]

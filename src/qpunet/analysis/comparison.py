@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from qpunet.analysis.axes import build_axes
-from qpunet.analysis.bases import Combination
+from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, Combination
 from qpunet.analysis.formatting import describe_parameters, format_list, format_parameter
 from qpunet.analysis.keys import (
     DEFAULT_PARAMETERS,
@@ -192,6 +192,8 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
         )
     if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
         notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")
+    if indices := [f"#{row.index}" for row in combination.ambiguous_rows]:
+        notes.append(f"No X plus Z for {format_list(indices)}: {AMBIGUOUS_BASIS_REASON}.")
     return notes
 
 

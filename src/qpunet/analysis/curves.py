@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.analysis.bases import Combination, get_basis
+from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, Combination, get_basis
 from qpunet.analysis.comparison import is_appended_reference
 from qpunet.analysis.keys import (
     CONTINUOUS_KEYS,
@@ -221,4 +221,7 @@ def list_curve_families(
     omissions = [omission for omission in omissions if len(omission.rows[0].results) == 1]
     reason = "no X plus Z, because the bases have different plans"
     omissions += [Omission(pair, reason) for pair in combination.mismatches]
+    if combination.ambiguous_rows:
+        reason = f"no X plus Z, because {AMBIGUOUS_BASIS_REASON}"
+        omissions.append(Omission(combination.ambiguous_rows, reason))
     return sorted(families, key=_get_family_order), omissions

@@ -71,6 +71,10 @@ def build_data_frame(results: Sequence[Result], level: str) -> pd.DataFrame:
         combined = combine_bases(build_pooled_rows(results)).rows
         rows = [*map(_flatten_result, results), *map(_flatten_combined_row, combined)]
     elif level in ("qpus", "links"):
+        if any(level not in result for result in results):
+            raise InvalidInputError(
+                f"level = {level!r}: these results have no details; ask for is_detailed=True"
+            )
         rows = [
             {"index": result["index"], "committed_shots": result["committed_shots"], **entry}
             for result in results

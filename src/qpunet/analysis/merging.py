@@ -1,7 +1,7 @@
 """Merges results documents, so that independent shots pool and no shot counts twice.
 
-Runs of one configuration with one seed repeat each other's shots, so only the longest counts. A
-pooled result keeps its runs in `pooled_from`, which lets a later merge recognise them.
+Runs of one configuration with one seed and batch size repeat each other's shots, so only the
+longest counts. A pooled result keeps its runs in `pooled_from`, where a later merge finds them.
 """
 
 from collections import Counter
@@ -16,23 +16,36 @@ from qpunet.analysis.rows import (
     Row,
     build_row,
     count_impossible_shots,
+    find_estimate_conflict,
     group_by,
     read_rate,
 )
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
+from qpunet.spec.estimates import CONFLICT
 from qpunet.spec.results import build_accuracy, build_sweep_results
 from qpunet.spec.states import FINAL_STATES
 
+_BATCH_SIZE_KEYS = ("batch_size", "stream_batch_size")
+_ESTIMATE_FIGURE_KEYS = tuple(
+    key + suffix
+    for key in ("logical_error_rate", "confidence_interval")
+    for suffix in ("", "_per_round")
+)
 _SUMMED_KEYS = ("requested_shots", "committed_shots", "reused_shots", "committed_batches")
 _MEASURED_SUFFIXES = ("_per_shot", "_occupancy", "stall_time_s", "detection_fraction")
 
 
 def _list_runs(result: Result) -> Iterator[Document]:
-    """Yield the unpooled runs of `result`."""
+    """Yield the unpooled runs of `result`. Their plans differ only in `_BATCH_SIZE_KEYS`."""
     for run in result.get("pooled_from", [result]):
-        yield {**run, "plan": result["plan"], ENGINE_KEY: get_engine_version(result)}
+        plan = result["plan"]
+        if plan and run is not result:
+            plan = {key: plan[key] for key in plan if key not in _BATCH_SIZE_KEYS}
+            plan |= {key: run[key] for key in _BATCH_SIZE_KEYS if key in run}
+        fields = {key: run[key] for key in run if key not in _BATCH_SIZE_KEYS}
+        yield fields | {"plan": plan, ENGINE_KEY: get_engine_version(result)}
 
 
 def _pool_measurements(parts: Sequence[Result], shot_counts: Sequence[int]) -> Document:
@@ -82,7 +95,7 @@ def _pool_counts(runs: Sequence[Result]) -> Document:
 
 
 def _pool_runs(runs: Sequence[Result]) -> Document:
-    """Return the result of the shots of `runs`, which have one plan and different seeds."""
+    """Return the result of the shots of `runs`, which have one plan and different streams."""
     shot_counts = [run["committed_shots"] for run in runs]
     pooled = _pool_measurements(runs, shot_counts) | _pool_counts(runs)
     for level in ("qpus", "links"):
@@ -95,7 +108,9 @@ def _pool_runs(runs: Sequence[Result]) -> Document:
         "costs": _add_counts(run["costs"] for run in runs),
         "source": None,
         "pooled_from": [
-            {key: run[key] for key in run if key != "plan"} | {"index": index}
+            {key: run[key] for key in run if key != "plan"}
+            | {key: run["plan"][key] for key in _BATCH_SIZE_KEYS if key in (run["plan"] or ())}
+            | {"index": index}
             for index, run in enumerate(runs)
         ],
     }
@@ -106,25 +121,78 @@ def _measure_progress(run: Result) -> tuple[int, bool, str]:
     return run["committed_shots"], run["state"] == "completed", run["outcome_digest"] or ""
 
 
-def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
-    """Pool the longest run of each seed, and keep the tightest estimate and every label."""
-    by_progress = sorted(runs, key=_measure_progress)
-    by_seed = {run["parameters"]["seed"]: run for run in by_progress if run["committed_shots"]}
+def _identify_stream(run: Result) -> tuple[int, int]:
+    """Return the seed and the batch size that key the random streams, or 0 for an unknown size."""
+    size = run["parameters"].get("batch_size") or (run["plan"] or {}).get("stream_batch_size")
+    return run["parameters"]["seed"], size or 0
+
+
+def _may_have_stream(run: Result, stream: tuple[int, int]) -> bool:
+    """Before engine 4, a default size is only known to be a power of 2, and at least the plan's."""
+    seed, size = stream
+    is_default = size.bit_count() == 1 and size >= (run["plan"] or {}).get("batch_size", 1)
+    return is_default and _identify_stream(run) == (seed, 0)
+
+
+def _list_independent_runs(longest: Mapping[tuple[int, int], Result]) -> list[Result]:
+    """Return those of the `longest` runs of each stream that cannot repeat each other's shots."""
+    runs: dict[tuple[int, int], Result] = {}
+    for stream in sorted(longest, key=lambda s: (_measure_progress(longest[s]), s), reverse=True):
+        run = longest[stream]
+        if run["committed_shots"] and not any(
+            _may_have_stream(run, other) or _may_have_stream(runs[other], stream)
+            for other in runs
+            if other[0] == stream[0]
+        ):
+            runs[stream] = run
     # A JSON tool that holds numbers as doubles rounds a large seed, which gives no new shots.
-    by_shots = {(float(s), by_seed[s]["outcome_digest"]): by_seed[s] for s in sorted(by_seed)}
-    merged = _pool_runs([*by_shots.values()]) if len(by_shots) > 1 else dict(by_progress[-1])
-    estimates = {
-        (rate.width, rate): r["estimate"] for r in runs if (rate := read_rate(r.get("estimate")))
+    by_shots = {(float(s[0]), s[1], runs[s]["outcome_digest"]): runs[s] for s in sorted(runs)}
+    return [*by_shots.values()]
+
+
+def _pool_states(runs: Sequence[Result], is_active: bool) -> Document:
+    """Return the `state` and `reason` of the pool of `runs`. A failure is never hidden."""
+    states = {run["state"] for run in runs} | ({"running"} if is_active else set())
+    reasons = (f"seed {r['parameters']['seed']}: {r['reason']}" for r in runs if r["reason"])
+    return {
+        "state": next((s for s in ("failed", "running", "cancelled") if s in states), max(states)),
+        "reason": ("; ".join(reasons) or None) if len(runs) > 1 else runs[0]["reason"],
     }
-    if estimates:
-        merged["estimate"] = estimates[min(estimates)]
-    states = {run["parameters"]["seed"]: run["state"] for run in by_progress}
-    if by_seed and set(states.values()).difference(FINAL_STATES):
-        merged["state"] = "running"
+
+
+def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
+    """Return the tightest estimate, unless a conflict, the shots or another estimate refute it."""
+    estimates: list[Document] = [run["estimate"] for run in runs if run.get("estimate")]
+    if conflicts := [estimate for estimate in estimates if estimate["state"] == CONFLICT]:
+        return min(conflicts, key=lambda estimate: estimate["reason"] or "")
+    by_rate = {rate: estimate for estimate in estimates if (rate := read_rate(estimate))}
+    if not by_rate:
+        return merged.get("estimate") or next(iter(estimates), None)
+    tightest = min(by_rate, key=lambda rate: (rate.width, rate))
+    reason = find_estimate_conflict(merged, tightest)
+    for other in sorted(by_rate):
+        lower, higher = sorted((tightest, other))
+        # The intervals stay apart with doubled logarithmic margins, which is about 4 sigma.
+        if lower.value and higher.low**2 / higher.value > lower.high**2 / lower.value:
+            reason = reason or f"two estimates give {lower.value:.2e} and {higher.value:.2e}"
+    conflict = dict.fromkeys(_ESTIMATE_FIGURE_KEYS) | {"state": CONFLICT, "reason": reason}
+    return by_rate[tightest] | (conflict if reason else {})
+
+
+def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
+    """Pool the longest run of each stream, and keep one estimate and every label."""
+    by_progress = sorted(runs, key=_measure_progress)
+    longest = {_identify_stream(run): run for run in by_progress}
+    counted = _list_independent_runs(longest)
+    merged = _pool_runs(counted) if len(counted) > 1 else dict((counted or by_progress)[-1])
+    merged["estimate"] = _choose_estimate(runs, merged)
+    if counted:
+        is_active = any(run["state"] not in FINAL_STATES for run in longest.values())
+        merged |= _pool_states(counted, is_active)
     label = LABEL_SEPARATOR.join(sorted(set(labels))) or None
     for result in (merged, *merged.get("pooled_from", ())):
         result |= {
-            "estimate": merged.get("estimate"),
+            "estimate": merged["estimate"],
             "parameters": result["parameters"] | {"label": label},
         }
     return merged

@@ -38,6 +38,14 @@ def _score_row(row: Row) -> tuple[float, float]:
     return point.value or min(predicted, point.high / 10), predicted
 
 
+def _score_metric(row: Row, metric: str) -> tuple[float, ...]:
+    """The measured rates have the ranking's own score, so a chart's front is the table's."""
+    if metric in ("rate", "round_rate", "impossible"):
+        return _score_row(row)
+    value = row.points[metric].value
+    return (value, *_score_row(row)) if metric.startswith("sampled_") else (value,)
+
+
 def _find_pareto_fronts(scored: Iterable[tuple[tuple[float, ...], Row]]) -> Document:
     """Return, for each cost and by rising cost, the rows that no other beats in score and cost."""
     entries = list(scored)
@@ -182,7 +190,7 @@ def rank_group(
         "pareto_fronts": _find_pareto_fronts(zip(scores, ranked, strict=True)),
         "pareto_fronts_by_metric": {
             metric: _find_pareto_fronts(
-                ((row.points[metric].plotted_value,), row) for row in cuts if metric in row.points
+                (_score_metric(row, metric), row) for row in cuts if metric in row.points
             )
             for metric in metrics
         },

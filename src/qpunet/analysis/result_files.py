@@ -72,7 +72,12 @@ class _Estimate(_Rates):
     run_count: _Count
 
 
-class _Plan(TypedDict):
+class _BatchSizes(TypedDict):
+    batch_size: NotRequired[_PositiveCount]
+    stream_batch_size: NotRequired[_PositiveCount]
+
+
+class _Plan(_BatchSizes):
     ebits_per_shot: _Quantity
     expected_faults: dict[str, float]
     pairs_by_style: dict[str, _Count]
@@ -90,7 +95,7 @@ class _Link(TypedDict):
     expired_pairs_per_shot: _Quantity | None
 
 
-class _Run(_Rates):
+class _Run(_Rates, _BatchSizes):
     index: _Count
     parameters: _Parameters
     state: _State

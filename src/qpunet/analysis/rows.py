@@ -15,6 +15,7 @@ from qpunet.analysis.identity import (
     identify_routing,
     read_parameters,
 )
+from qpunet.spec.estimates import find_count_conflict
 from qpunet.spec.rates import compute_confidence_interval
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
@@ -119,8 +120,16 @@ def read_rate(figures: Result | None, suffix: str = "") -> Point | None:
     return Point(figures[f"logical_error_rate{suffix}"] or 0.0, low, high, "run_count" in figures)
 
 
+def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
+    """Return the reason if the sampled counts of `result` refute the `estimated` rate per shot."""
+    kept_shots = result["committed_shots"] - result["discards"]
+    return find_count_conflict(estimated.value, estimated[1:3], result["errors"], kept_shots)
+
+
 def _read_points(result: Result) -> dict[str, Point]:
     sampled, estimated = read_rate(result), read_rate(result.get("estimate"))
+    if estimated and find_estimate_conflict(result, estimated):
+        estimated = None
     is_estimate_tighter = estimated and (not sampled or estimated.width < sampled.width)
     tightest = result["estimate"] if is_estimate_tighter else result
     points = {

@@ -13,6 +13,7 @@ from qpunet.analysis.keys import ENGINE_KEY
 from qpunet.analysis.rows import count_impossible_shots
 
 _MAX_OUTCOME_COUNT = 1024
+_MAX_FIELD_LENGTH = 131_072
 """sinter reads with Python's `csv`, which refuses a field of more than 128 KiB."""
 
 
@@ -25,13 +26,31 @@ def _build_custom_counts(result: Result) -> Counter[str]:
         expired_pairs=round((result["expired_pairs_per_shot"] or 0) * shot_count),
         duration_us=round((result["mean_duration_s"] or 0) * shot_count * 1e6),
     )
-    counts.update({f"L{i}_errors": count for i, count in enumerate(result["observable_errors"])})
     counts["impossible_shots"] = count_impossible_shots(result)
     outcomes = {f"outcome_{bits}": n for bits, n in (result.get("outcome_counts") or {}).items()}
     outcomes |= {f"M{i}_ones": n for i, n in enumerate(result.get("measurement_counts") or ())}
     if len(outcomes) <= _MAX_OUTCOME_COUNT:
         counts.update(outcomes)
-    return +counts
+    observables = Counter({f"L{i}_errors": n for i, n in enumerate(result["observable_errors"])})
+    return (
+        counts + observables
+        if _measure_field(counts + observables) <= _MAX_FIELD_LENGTH
+        else +counts
+    )
+
+
+def _measure_field(value: object) -> int:
+    return len(json.dumps(value, separators=(",", ":")))
+
+
+def _shorten_metadata(metadata: dict[str, Any]) -> None:
+    """Replace the longest values by their digests, until `metadata` fits one field."""
+    if _measure_field(metadata) <= _MAX_FIELD_LENGTH:
+        return
+    for key in sorted(metadata, key=lambda key: -_measure_field(metadata[key])):
+        metadata[key] = f"sha256:{_hash_json(metadata[key])}"
+        if _measure_field(metadata) <= _MAX_FIELD_LENGTH:
+            return
 
 
 def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
@@ -40,6 +59,7 @@ def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
         metadata |= {"state": result["state"], "reason": result["reason"]}
     if "impossible_fraction" in result:
         metadata["errors_are"] = "impossible_shots"
+    _shorten_metadata(metadata)
     cpu_ns = sum(cost for key, cost in result["costs"].items() if key.endswith("_cpu_ns"))
     return sinter.TaskStats(
         strong_id=_hash_json([snapshot_digest, metadata, result["decoder"]]),

@@ -158,7 +158,7 @@ def _list_group_notes(
             )
             seeds = [str(run["parameters"]["seed"]) for run in runs]
             if len(set(seeds)) < len(seeds):
-                note += " Of runs with one seed, only the longest counts."
+                note += " For one seed and batch_size, only the longest counts."
             yield Text(note)
         for index in entry["indices"]:
             yield from list_notes(results[index])

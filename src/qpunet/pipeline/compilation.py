@@ -89,6 +89,7 @@ class CompiledConfiguration:
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
             "batch_size": self.batch_size,
+            "stream_batch_size": self._stream_batch_size,
             "timeline_digest": self.timeline_digest,
             "alternatives": self.plan.alternatives,
             "qubit_coordinates": find_qubit_coordinates(
@@ -182,10 +183,13 @@ class CompiledConfiguration:
             return None
 
     @property
-    def _seed_parameters(self) -> bytes:
+    def _stream_batch_size(self) -> int:
         """A decoder that lowers the default batch size does not change the random streams."""
-        batch_size = self.configuration.batch_size or choose_batch_size(self.circuit)
-        return f"{self.engine_version} {self.configuration.seed} {batch_size}".encode()
+        return self.configuration.batch_size or choose_batch_size(self.circuit)
+
+    @property
+    def _seed_parameters(self) -> bytes:
+        return f"{self.engine_version} {self.configuration.seed} {self._stream_batch_size}".encode()
 
     @property
     def _record_qpus(self) -> Array:
