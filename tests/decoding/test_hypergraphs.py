@@ -186,6 +186,25 @@ def test_chromobius_equals_the_library():
     assert tally_shots(COLOR, "chromobius", shots).errors == expected < shots.observables.sum() / 3
 
 
+def test_chromobius_keeps_the_observables_of_the_likeliest_parallel_fault():
+    text = codes.generate_code_memory(codes.build_color_code(3), 3, 0.001)
+    shots, error_model = sample_shots(text, 20_000), stim.Circuit(text).detector_error_model()
+    lines, faults_by_detectors = [], {}
+    for instruction in error_model.flattened():
+        if instruction.type == "error":
+            detectors = tuple(re.findall(r"D\d+", str(instruction)))
+            faults_by_detectors.setdefault(detectors, []).append(instruction)
+        else:
+            lines.append(instruction)
+    lines += [max(faults, key=lambda f: f.args_copy()) for faults in faults_by_detectors.values()]
+    likeliest = stim.DetectorErrorModel("\n".join(map(str, lines)))
+    assert likeliest.num_errors < error_model.num_errors
+    decoder = chromobius.compile_decoder_for_dem(likeliest)
+    events = np.packbits(shots.detectors, axis=1, bitorder="little")
+    expected = (decoder.predict_obs_flips_from_dets_bit_packed(events) != shots.observables).sum()
+    assert tally_shots(text, "chromobius", shots).errors == pytest.approx(expected, rel=0.25)
+
+
 def test_chromobius_refuses_detectors_without_colors_or_with_wrong_ones():
     with pytest.raises(RefusalError, match=r"detector 0 has coordinates \[.*expected a fourth"):
         create_model(generate_memory(), "chromobius")

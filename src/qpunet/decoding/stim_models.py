@@ -34,7 +34,9 @@ def build_chromobius_model(text: str) -> dict[str, Array]:
             )
     faults = (fault for fault in error_model.flattened() if fault.type == "error")
     defect_count = sum(fault.args_copy()[0] * len(fault.targets_copy()) for fault in faults)
-    return _encode_model(error_model) | {"defect_count": np.array([defect_count])}
+    return _encode_model(error_model, is_likeliest_first=False) | {
+        "defect_count": np.array([defect_count])
+    }
 
 
 def is_decomposable(text: str | bytes) -> bool:
@@ -52,18 +54,18 @@ def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
     )
 
 
-def _encode_model(error_model: Any) -> dict[str, Array]:
+def _encode_model(error_model: Any, *, is_likeliest_first: bool = True) -> dict[str, Array]:
     return {
         "node_detectors": np.arange(error_model.num_detectors, dtype=np.int32),
-        "error_model": encode_text(_format_likeliest_first(error_model)),
+        "error_model": encode_text(_format_sorted_model(error_model, is_likeliest_first)),
     }
 
 
-def _format_likeliest_first(error_model: Any) -> str:
-    """PyMatching gives parallel edges the observables of the first, however unlikely it is."""
+def _format_sorted_model(error_model: Any, is_likeliest_first: bool) -> str:
+    """Of parallel faults, PyMatching keeps the first one's observables, Chromobius the last's."""
 
     def get_probability(line: str) -> float:
         return float(match[1]) if (match := _ERROR_LINE.match(line)) else 0.0
 
     lines = str(error_model.flattened()).split("\n")
-    return "\n".join(sorted(lines, key=get_probability, reverse=True))
+    return "\n".join(sorted(lines, key=get_probability, reverse=is_likeliest_first))
