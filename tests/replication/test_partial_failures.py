@@ -69,6 +69,16 @@ async def test_slow_disks_on_every_host_keep_their_leader_and_can_start_an_epoch
 
 
 @run_async
+async def test_leader_with_a_stalled_disk_gives_way_to_slow_disks(tmp_path):
+    async with FaultyCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        cluster.delay_syncs(1.2, (leader + 1) % 3)
+        cluster.delay_syncs("inf", leader)
+        await cluster.append(leader - 1, create_batch(key, 0), timeout=180)
+
+
+@run_async
 async def test_leader_that_cannot_be_called_is_replaced(tmp_path):
     async with FaultyCluster(tmp_path, 3) as cluster:
         key = await cluster.start_configuration()

@@ -174,6 +174,7 @@ class Driver:
             self.join_refusal,
             self.disk.state,
             self.unreachable_term,
+            self.disk.is_write_overdue,
         )
         if health != self.machine.host.health:
             new_events.insert(0, events.HealthChanged(health))

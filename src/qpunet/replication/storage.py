@@ -71,6 +71,11 @@ class DiskMonitor:
         usual_s = min(4 * self._probe_duration_s, _MAX_WRITE_S)
         return self._open_write_s > max(_STALLED_WRITE_S, usual_s)
 
+    @property
+    def is_write_overdue(self) -> bool:
+        """Whether a write has been open for `_MAX_WRITE_S`."""
+        return self._open_write_s > _MAX_WRITE_S
+
     @contextmanager
     def track_write(self) -> Iterator[None]:
         """Count the block as an open write."""

@@ -20,6 +20,7 @@ class HostHealth(msgspec.Struct, frozen=True):
         is_revoked: a peer has refused this host's certificate.
         join_refusal: why the cluster refuses this host as a member.
         unreachable_term: the term whose leader has not answered this host's calls for seconds.
+        is_write_overdue: a write has been open for longer than any slow disk needs.
     """
 
     etcd: EtcdReport = EtcdReport(None, "")
@@ -29,6 +30,7 @@ class HostHealth(msgspec.Struct, frozen=True):
     join_refusal: str | None = None
     disk_state: DiskState = "responsive"
     unreachable_term: Position | None = None
+    is_write_overdue: bool = False
 
 
 class Started(msgspec.Struct):

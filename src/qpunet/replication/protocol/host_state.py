@@ -163,13 +163,14 @@ class HostState:
 
     def require_usable_disk(self, reports: Mapping[str, ReplicaReport]) -> None:
         """Raise if this host's disk has stalled, unless no majority's `reports` are any better."""
+        better_states = ("responsive", "slow") if self.health.is_write_overdue else ("responsive",)
         if self.health.disk_state == "stalled" and is_majority(
             self.replica.members,
             (
                 name
                 for name, report in reports.items()
                 if name != self.member.name
-                and report.disk_state == "responsive"
+                and report.disk_state in better_states
                 and report.is_writable
                 and (report.admission == "admitted" or report.has_current_disk)
             ),
