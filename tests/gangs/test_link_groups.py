@@ -2,12 +2,15 @@
 
 import asyncio
 import dataclasses
+import mmap
 import os
+import shutil
 import signal
 import time
 
 import pytest
 
+from qpunet.arrays import unpack_arrays
 from qpunet.gangs import node_pool
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_directory import sample_process
@@ -96,6 +99,22 @@ def test_failing_and_hanging_members_leave_the_others_alone(tmp_path, monkeypatc
     assert isinstance(unavailable, ProgramUnavailableError)
     assert isinstance(failed, BatchFailedError)
     assert_lone_results(healthy, results, 9001)
+
+
+@pytest.mark.parametrize("name", ["hops", "idle_sites"])
+def test_a_damaged_member_changes_no_other_result(programs, tmp_path, name):
+    directory = shutil.copytree(programs[0].directory, tmp_path / "damaged")
+    damaged = dataclasses.replace(programs[0], key="damaged", directory=directory)
+    with (directory / "link.bin").open("r+b") as file:
+        table = unpack_arrays(mmap.mmap(file.fileno(), 0))[name]
+    field = next(field for field in table.dtype.names if table.dtype[field].kind == "f")
+    table[field] = 2 * table[field] + 1000
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            return await gather_outcomes(start_group(pool, [damaged, *programs], 2000))
+
+    assert_lone_results(programs, asyncio.run(run())[1:], 2000)
 
 
 def test_members_are_charged_the_link_nodes_time_once(programs, tmp_path, group_sizes):

@@ -97,6 +97,29 @@ class LinkMember:
         return LinkOutput(buffers, self.statistics)
 
 
+def can_share_timeline(members: Sequence[LinkMember]) -> bool:
+    """Return whether a `LinkRun` would read, for each member, only copies of its own arrays.
+
+    Equal keys promise that, but the file of one member may be damaged.
+    """
+    first, site_tables = members[0], dict[bytes, Array]()
+    for member in members:
+        program, sites = member.program, member.program.faults.idle_sites
+        shared = (*first.program.timeline, site_tables.setdefault(program.site_digest, sites))
+        if member.timeline_key != first.timeline_key or not all(
+            map(_is_copy, shared, (*program.timeline, sites))
+        ):
+            return False
+    return True
+
+
+def _is_copy(first: Array, second: Array) -> bool:
+    return first is second or (
+        (first.dtype, first.shape) == (second.dtype, second.shape)
+        and np.array_equal(first.ravel().view(np.uint8), second.ravel().view(np.uint8))
+    )
+
+
 class LinkRun:
     """Computes one timeline, and draws on it the errors that each member would get alone.
 

@@ -4,13 +4,20 @@ Each attempt has its own task, which reports, fails and is cancelled by itself. 
 `RunLinks` request form a group, and a step of any of them advances all.
 """
 
+import errno
 import time
 from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
 from qpunet.arrays import map_arrays
-from qpunet.engine.links import GROUPS_PER_TILE, LinkMember, LinkProgram, LinkRun
+from qpunet.engine.links import (
+    GROUPS_PER_TILE,
+    LinkMember,
+    LinkProgram,
+    LinkRun,
+    can_share_timeline,
+)
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.nodes.messages import EVENT_FRAME, LinkAttempt, LinkResult, RunLinks, ShotRange
 from qpunet.nodes.task import LoadedPrograms, StepSizer, Task
@@ -69,6 +76,7 @@ class LinkGroup:
         self._request = request
         self._programs = programs
         self._members: dict[LinkTask, LinkMember] = {}
+        self._initial_members: list[LinkMember] = []
         self._step_sizer = StepSizer()
         self._next_shot = request.shots.first_shot
         self._run: LinkRun | None = None
@@ -108,11 +116,17 @@ class LinkGroup:
             member = LinkMember(program, derive_batch_key(header.stream_key, header.batch_index))
             if not self._members:
                 self._step_sizer = step_sizers[len(self.tasks)]
-            elif member.timeline_key != self._members[self.tasks[0]].timeline_key:
+            elif not can_share_timeline([*self._list_sources(member), member]):
                 self.remove_task(task)
                 task.join_group(LinkGroup(self._request, self._programs))
                 continue
             self._members[task] = member
+        self._initial_members = list(self._members.values())
+
+    def _list_sources(self, member: LinkMember) -> list[LinkMember]:
+        """Return the members whose timeline and whose sites would stand for those of `member`."""
+        members, digest = list(self._members.values()), member.program.site_digest
+        return members[:1] + [other for other in members if other.program.site_digest == digest][:1]
 
     def _advance_run(self) -> None:
         step_sizer, end_shot = self._step_sizer, self._request.shots.end_shot
@@ -126,6 +140,8 @@ class LinkGroup:
         if self._run.is_finished:
             shots = ShotRange(self._next_shot, self._run.shot_count)
             self._run, self._next_shot = None, shots.end_shot
+            if shots.end_shot == end_shot and not can_share_timeline(self._initial_members):
+                raise OSError(errno.EBADMSG, "A link.bin changed during a shared batch")
             for task, member in self._members.items():
                 task.send_output(member, shots, shots.end_shot == end_shot)
 
