@@ -3,7 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, CommitResults, RefuteBatch
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    CommitResults,
+    RefuteBatch,
+    ReuseBatches,
+)
 from qpunet.ledger.model import Plan
 from qpunet.ledger.state import format_row_key
 from qpunet.scheduler.attestations import attest_result
@@ -154,3 +160,77 @@ def test_no_figure_covers_a_run_before_its_audit(ledger):
     publication = build_publication(ledger.state, key)
     assert (publication.state, publication.run_count) == ("completed", 12)
     assert '"logical_error_rate":1e-9,' in publication.document_json
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+@pytest.mark.parametrize("wrong_index", [0, 1, None])
+def test_a_short_last_batch_and_a_full_one_are_both_audited(ledger, order, wrong_index):
+    key = ledger.start_configuration(shots=101)
+
+    def commit_index(index, worker_id, errors):
+        entry = create_batch(key, index, shot_count=(100, 1)[index], errors=errors)
+        commit(ledger, entry, worker_id, is_audit=worker_id is None)
+
+    for index in order:
+        commit_index(index, "worker", errors=int(index == wrong_index))
+    while audit := ledger.state.get_audits(format_row_key(key)).get("worker"):
+        ledger.reload()
+        commit_index(audit.index, None, errors=0)
+    assert ledger.state.is_being_replaced(key) == (wrong_index is not None)
+    assert (get_counts(ledger, key) == ("completed", 101, 0)) == (wrong_index is None)
+
+
+def test_an_older_reused_batch_does_not_stand_for_a_newer_one(ledger):
+    first, second = (ledger.start_configuration(x, shots=200, reuse_key="shared") for x in "ab")
+    commit_batch(ledger, first, 0, "worker")
+    commit_batch(ledger, second, 1, "worker", errors=0)
+    ledger.apply(ReuseBatches(second, (0,)))
+    [audit] = ledger.state.get_audits(format_row_key(second)).values()
+    commit_batch(ledger, second, audit.index, None, is_audit=True)
+    assert ledger.state.is_being_replaced(second)
+
+
+def test_a_refutation_reaches_an_unrelated_cancelled_configuration(ledger):
+    cancelled, key = (ledger.start_configuration(name, shots=200) for name in "ab")
+    commit_batch(ledger, cancelled, 0, "faulty", errors=0)
+    ledger.apply(CancelSweep(cancelled.sweep_id))
+    ledger.reload()
+    commit_batch(ledger, key, 0, "faulty", errors=0)
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    assert run_replacement(ledger, cancelled) == [("cancelled", 100, 1)]
+
+
+@pytest.mark.parametrize("arbiter_ids", [[None], ["third", "fourth"]])
+def test_two_differently_faulty_workers_refute_no_correct_one(ledger, arbiter_ids):
+    key = ledger.start_configuration(shots=100)
+    commit_batch(ledger, key, 0, "first", seed=1)
+    commit_batch(ledger, key, 0, "second", seed=2, is_audit=True)
+    for arbiter_id in arbiter_ids:
+        assert not ledger.state.refuted_workers.rows
+        commit_batch(ledger, key, 0, arbiter_id, is_audit=True)
+    assert set(ledger.state.refuted_workers.rows) == {"first", "second"}
+    assert run_replacement(ledger, key) == [("completed", 100, 1)]
+
+
+def test_an_audit_between_two_workers_is_void_once_both_are_refuted(ledger):
+    key = ledger.start_configuration(shots=100, reuse_key="shared")
+    commit_batch(ledger, key, 0, "first", errors=0)
+    commit_batch(ledger, key, 0, "second", errors=0, is_audit=True)
+    reusing = ledger.start_configuration("reusing", shots=100, reuse_key="shared")
+    for worker_id in ("second", "first"):
+        assert get_counts(ledger, key) == get_counts(ledger, reusing) == ("completed", 100, 0)
+        other = ledger.start_configuration(worker_id, shots=100)
+        commit_batch(ledger, other, 0, worker_id, errors=0)
+        commit_batch(ledger, other, 0, None, is_audit=True)
+    for other in (key, reusing):
+        assert run_replacement(ledger, other) == [("completed", 100, 1)]
+
+
+def test_a_failed_audit_reaches_a_configuration_whose_own_audit_passed(ledger):
+    key = ledger.start_configuration(shots=200, reuse_key="shared")
+    commit_batch(ledger, key, 0, "worker", errors=0)
+    commit_batch(ledger, key, 1, "worker")
+    reusing = ledger.start_configuration("reusing", shots=100, reuse_key="shared")
+    commit_batch(ledger, key, 1, None, is_audit=True)
+    commit_batch(ledger, reusing, 0, None, is_audit=True)
+    assert run_replacement(ledger, key)[-1] == ("completed", 200, 2)

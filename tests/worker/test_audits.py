@@ -92,3 +92,28 @@ def test_two_workers_that_differ_fail_no_configuration(client, start_worker, tmp
             faulty, correct = (first, second) if fault == "wrong-late-batch" else (second, first)
             assert faulty.process.wait(120) == 3
             assert correct.process.poll() is None
+
+
+WRONG_MODEL_SITE = """
+import sys
+if "qpunet.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.pipeline import compilation
+    build_model = compilation.build_decoder_model
+
+    def build_wrong_model(name, circuit, *arguments, **options):
+        model = build_model(name, circuit, *arguments, **options)
+        if len(circuit.detectors) == 8 * 11:  # The circuit of the admission has another size.
+            model["edge_observables"] = 0 * model["edge_observables"]
+        return model
+
+    compilation.build_decoder_model = build_wrong_model
+"""
+
+
+def test_a_wrong_decoder_model_is_replaced(client, worker_file):
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 11}
+    sweep = create_sweep(seed=next(SEEDS), circuit=circuit | {"noise": 0.002})
+    with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE):
+        results = wait_for_results(client, client.submit(sweep))
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    assert get_outcomes(results) == compute_outcomes(sweep)

@@ -77,12 +77,14 @@ class RunLease(_Lease, frozen=True):
 
     Attributes:
         shot_count: of each batch, for every member; 0 for an estimate.
+        verifies_model: first build each decoder model again, and compare it with its plan's.
     """
 
     members: tuple[Programs, ...]
     phase: Phase
     indices: tuple[int, ...]
     shot_count: int
+    verifies_model: bool = False
 
 
 class CancelLease(_Order, frozen=True):

@@ -9,7 +9,14 @@ An *audits key* is a configuration's row key, or a `runs_key`.
 
 from msgspec.structs import replace
 
-from qpunet.ledger.model import Attestation, Audit, ConfigurationKey, SharedBatch
+from qpunet.ledger.model import (
+    Attestation,
+    Audit,
+    ConfigurationKey,
+    ConfigurationStatus,
+    PeerAudit,
+    SharedBatch,
+)
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.spec.estimates import RunResult
 
@@ -22,18 +29,35 @@ def _is_equivalent(first: Attestation, second: Attestation) -> bool:
     return first.digest == second.digest and difference**2 <= _MAX_SQUARED_DEVIATION * total
 
 
-def open_audit(
-    state: LedgerState, audits_key: str, index: int, attestation: Attestation, is_run: bool = False
-) -> None:
-    """Make the new result `index` the one that stands for all unaudited results of its worker."""
-    assert attestation.worker_id is not None
-    audits = state.get_audits(audits_key)
-    audit = audits.get(attestation.worker_id) or Audit(index, attestation)
-    if audit.challenge is None:
+def _store_audit(state: LedgerState, audits_key: str, audit: Audit) -> None:
+    assert audit.recorded.worker_id is not None
+    state.audits[audits_key] = state.get_audits(audits_key) | {audit.recorded.worker_id: audit}
+
+
+def open_batch_audit(state: LedgerState, status: ConfigurationStatus, audit: Audit) -> None:
+    """Let the latest full batch of a worker stand for all of its unaudited ones.
+
+    A short last batch may have too few shots to show a fault, so it is audited in addition.
+    """
+    row_key = format_row_key(status.key)
+    if previous := state.get_audits(row_key).get(audit.recorded.worker_id or ""):
+        if status.get_shot_count(audit.index) < status.batch_size:
+            audit = replace(previous, next_audit=audit)
+        elif status.get_shot_count(previous.index) < status.batch_size:
+            audit = replace(audit, next_audit=previous)
+        elif previous.challenges or audit.revision < previous.revision:
+            return
+        else:
+            audit = replace(audit, next_audit=previous.next_audit)
+    _store_audit(state, row_key, audit)
+
+
+def open_run_audit(state: LedgerState, runs_key: str, index: int, attestation: Attestation) -> None:
+    """Make the new run `index` the one that stands for all unaudited runs of its worker."""
+    audit = state.get_audits(runs_key).get(attestation.worker_id or "") or Audit(index, attestation)
+    if not audit.challenges:
         audit = replace(audit, index=index, recorded=attestation)
-    if is_run:
-        audit = replace(audit, run_indices=(*audit.run_indices, index))
-    state.audits[audits_key] = audits | {attestation.worker_id: audit}
+    _store_audit(state, runs_key, replace(audit, run_indices=(*audit.run_indices, index)))
 
 
 def close_audit(state: LedgerState, audits_key: str, worker_id: str) -> None:
@@ -48,37 +72,48 @@ def find_audited_worker(state: LedgerState, audits_key: str, index: int) -> str 
     return next((worker_id for worker_id in audits if audits[worker_id].index == index), None)
 
 
+def format_worker_pair(first_id: str, second_id: str) -> str:
+    """Return the key in `peer_audits` of two workers, in either order."""
+    return " ".join(sorted([first_id, second_id]))
+
+
 def compare_repetition(
-    state: LedgerState, audits_key: str, worker_id: str, repetition: Attestation
-) -> str | None:
-    """Apply a repetition of the audited result of `worker_id`, and return any refuted worker.
+    state: LedgerState, subject: PeerAudit, worker_id: str, repetition: Attestation
+) -> list[str]:
+    """Apply a repetition of the audited result of `worker_id`, and return the refuted workers.
 
-    A host's result decides. Between two workers that differ, a third machine decides.
+    A host's result decides, or else the first result on which two workers agree.
     """
-    audits = state.get_audits(audits_key)
-    audit, auditor_id = audits[worker_id], repetition.worker_id
-    challenger_id = audit.challenge.worker_id if audit.challenge else None
-    if _is_equivalent(audit.recorded, repetition):
-        if auditor_id == worker_id and (challenger_id or not repetition.is_audit):
-            return None
-        close_audit(state, audits_key, worker_id)
-        return challenger_id
-    if auditor_id in (None, worker_id):
-        return worker_id
-    if audit.challenge is None:
-        state.audits[audits_key] = audits | {worker_id: replace(audit, challenge=repetition)}
-    elif auditor_id != challenger_id:
-        return worker_id if _is_equivalent(audit.challenge, repetition) else auditor_id
-    return None
+    audits_key = subject.runs_key or format_row_key(subject.key)
+    audit, auditor_id = state.get_audits(audits_key)[worker_id], repetition.worker_id
+    results = {result.worker_id or "": result for result in (audit.recorded, *audit.challenges)}
+    differing_ids = [name for name in results if not _is_equivalent(results[name], repetition)]
+    if auditor_id == worker_id and worker_id in differing_ids:
+        return [worker_id]
+    if auditor_id in results and (audit.challenges or not repetition.is_audit):
+        return []
+    if auditor_id and len(differing_ids) == len(results):
+        _store_audit(state, audits_key, replace(audit, challenges=(*audit.challenges, repetition)))
+        return []
+    if worker_id not in differing_ids:
+        if audit.next_audit:
+            _store_audit(state, audits_key, audit.next_audit)
+        else:
+            close_audit(state, audits_key, worker_id)
+        if auditor_id:
+            pair = format_worker_pair(worker_id, auditor_id)
+            if (subjects := state.peer_audits.get(pair) or ())[-1:] != (subject,):
+                state.peer_audits[pair] = (*subjects, subject)
+    return differing_ids
 
 
-def find_unaudited_origin(state: LedgerState, batch: SharedBatch) -> Attestation | None:
-    """Return the attestation of a shared batch whose worker has not passed its audit."""
+def find_unaudited_origin(state: LedgerState, batch: SharedBatch) -> Audit | None:
+    """Return the audit that a shared batch needs, unless its worker has passed one since."""
     if batch.origin is None:
         return None
-    source, attestation = batch.origin
-    is_open = attestation.worker_id in state.get_audits(format_row_key(source))
-    return attestation if is_open else None
+    source, audit = batch.origin
+    is_open = audit.recorded.worker_id in state.get_audits(format_row_key(source))
+    return audit if is_open else None
 
 
 def get_audited_runs(state: LedgerState, runs_key: str) -> dict[int, RunResult]:
@@ -94,6 +129,8 @@ def mark_worker_results(state: LedgerState, results_key: str) -> None:
 
 
 def register_holder(state: LedgerState, results_key: str, key: ConfigurationKey) -> None:
-    """List the ending configuration `key` under `results_key`, if it may hold a worker's batch."""
+    """List `key`, which ends, under `results_key`, if it may hold a worker's result."""
     if (keys := state.worker_results.get(results_key)) is not None:
         state.worker_results[results_key] = (*keys, key)
+    for worker_id in state.get_audits(format_row_key(key)):
+        state.unaudited_keys[worker_id] = (*(state.unaudited_keys.get(worker_id) or ()), key)

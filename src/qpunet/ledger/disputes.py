@@ -3,7 +3,7 @@
 from qpunet.ledger import audits, estimates, sampling
 from qpunet.ledger.entries import APPLIED, CommitBatch, CommitEstimateRun, Outcome, RefuteBatch
 from qpunet.ledger.errors import MismatchError, RejectionError
-from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus
+from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus, PeerAudit
 from qpunet.ledger.replacements import recompute_configuration
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.ledger.statuses import require_status
@@ -19,9 +19,12 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_sh
         row_key = format_row_key(key)
         if worker_id := audits.find_audited_worker(state, row_key, entry.batch_index):
             sampling.require_planned_batch(state, entry)
-            if refuted_id := audits.compare_repetition(state, row_key, worker_id, attestation):
+            refuted_ids = audits.compare_repetition(state, PeerAudit(key), worker_id, attestation)
+            holders = _list_batch_holders(state, entry) if worker_id in refuted_ids else []
+            for refuted_id in refuted_ids:
                 _refute_worker(state, refuted_id, f"batch {entry.batch_index} of {row_key}")
-            if refuted_id != worker_id and state.get_phase(key) == "sample":
+            _recompute_refuted(state, holders)
+            if worker_id not in refuted_ids and state.get_phase(key) == "sample":
                 sampling.store_progress(state, require_status(state, key))
             return
     has_worker_results = state.worker_results.get(_get_results_key(state, key)) is not None
@@ -49,27 +52,34 @@ def commit_run(state: LedgerState, entry: CommitEstimateRun) -> None:
     sharing_keys = state.estimate_groups.get(runs_key, set())
     if attestation and (worker_id := audits.find_audited_worker(state, runs_key, index)):
         state.changed_keys.update(sharing_keys)
-        if refuted_id := audits.compare_repetition(state, runs_key, worker_id, attestation):
+        subject = PeerAudit(entry.key, runs_key)
+        for refuted_id in audits.compare_repetition(state, subject, worker_id, attestation):
             _refute_worker(state, refuted_id, f"run {index} of {format_row_key(entry.key)}")
     elif recorded in (None, entry.result):
         if estimates.commit_run(state, entry) == APPLIED and attestation and attestation.worker_id:
             audits.mark_worker_results(state, runs_key)
             if attestation.digest:
-                audits.open_audit(state, runs_key, index, attestation, is_run=True)
+                audits.open_run_audit(state, runs_key, index, attestation)
     elif attestation and attestation.worker_id:
         raise MismatchError(f"a worker's run {index} gave {entry.result}, expected {recorded}")
     elif state.worker_results.get(runs_key) is None:
         estimates.commit_run(state, entry)
     else:
-        _restart_runs(state, runs_key, sharing_keys | {entry.key})
+        _restart_runs(state, runs_key, entry.key)
         raise MismatchError(f"a host's run {index} gave {entry.result}, which refutes {recorded}")
 
 
-def _restart_runs(state: LedgerState, runs_key: str, keys: set[ConfigurationKey]) -> None:
+def _restart_runs(state: LedgerState, runs_key: str, known_key: ConfigurationKey) -> None:
+    """Delete the runs `runs_key`, and restart every estimate that has used them, ended or not."""
+    keys = {known_key, *state.estimate_groups.get(runs_key, ())}
+    keys.update(state.worker_results.get(runs_key) or ())
     for table in (state.estimate_runs, state.audits, state.worker_results):
         del table[runs_key]
     for key in sorted(keys):
-        if (estimate := state.get_estimate(key)) and estimate.runs_key == runs_key:
+        estimate = (
+            state.active_estimates.get(key) if key.is_replacement else state.get_estimate(key)
+        )
+        if estimate and estimate.runs_key == runs_key:
             new_state = "cancelled" if estimate.state == "cancelled" else "running"
             estimates.store_estimate(state, key, EstimateStatus(estimate.precision, new_state))
 
@@ -84,16 +94,40 @@ def _get_results_key(state: LedgerState, key: ConfigurationKey) -> str:
     return (batch_format and batch_format.reuse_key) or format_row_key(key)
 
 
-def _list_ended_holders(state: LedgerState, key: ConfigurationKey) -> set[ConfigurationKey]:
-    keys = state.worker_results.get(_get_results_key(state, key)) or ()
-    return set(map(state.get_original_key, keys))
+def _list_holders(state: LedgerState, *keys: ConfigurationKey) -> list[ConfigurationKey]:
+    """Return the configurations that may have counted a batch of any of `keys`."""
+    results_keys = {_get_results_key(state, key) for key in keys}
+    candidates = {*keys, *state.active_statuses}
+    for results_key in results_keys:
+        candidates.update(map(state.get_original_key, state.worker_results.get(results_key) or ()))
+    return sorted(key for key in candidates if _get_results_key(state, key) in results_keys)
 
 
-def _list_holders(state: LedgerState, key: ConfigurationKey) -> list[ConfigurationKey]:
-    """Return the configurations that may have counted a batch of `key`."""
-    results_key = _get_results_key(state, key)
-    keys = {key, *_list_ended_holders(state, key), *state.active_statuses}
-    return sorted(other for other in keys if _get_results_key(state, other) == results_key)
+def _list_batch_holders(state: LedgerState, entry: CommitBatch) -> list[ConfigurationKey]:
+    """Return the configurations that have the recorded batch which `entry` repeats."""
+    digest = state.get_recorded_digest(entry.key, entry.batch_index)
+    keys = _list_holders(state, entry.key)
+    return [key for key in keys if state.get_recorded_digest(key, entry.batch_index) == digest]
+
+
+def _recompute_refuted(state: LedgerState, keys: list[ConfigurationKey]) -> None:
+    for key in keys:
+        recompute_configuration(state, key, _REFUTED, is_refuted=True)
+
+
+def _void_peer_audits(state: LedgerState, worker_id: str) -> None:
+    """Withdraw the results on which `worker_id` agreed with a refuted worker, or with itself."""
+    subjects: list[PeerAudit] = []
+    for other_id in sorted(state.refuted_workers.rows):
+        pair = audits.format_worker_pair(worker_id, other_id)
+        if pair_subjects := state.peer_audits.get(pair):
+            subjects += pair_subjects
+            del state.peer_audits[pair]
+    for subject in subjects:
+        if runs_key := subject.runs_key:
+            _restart_runs(state, runs_key, subject.key)
+    if keys := [subject.key for subject in subjects if not subject.runs_key]:
+        _recompute_refuted(state, _list_holders(state, *keys))
 
 
 def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None:
@@ -103,11 +137,9 @@ def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None
     def has_audit(key: ConfigurationKey) -> bool:
         return worker_id in state.get_audits(format_row_key(key))
 
-    keys = set(filter(has_audit, state.active_statuses))
-    for key in list(keys):
-        keys.update(filter(has_audit, _list_ended_holders(state, key)))
-    for key in sorted(keys):
-        recompute_configuration(state, key, _REFUTED, is_refuted=True)
+    keys = {*state.active_statuses, *(state.unaudited_keys.get(worker_id) or ())}
+    _recompute_refuted(state, sorted(filter(has_audit, keys)))
+    _void_peer_audits(state, worker_id)
     for runs_key in sorted(state.estimate_groups):
         if audit := state.get_audits(runs_key).get(worker_id):
             runs = state.get_estimate_runs(runs_key)

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from qpunet.ledger.audits import register_holder
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -28,6 +29,8 @@ def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: Estimate
         state.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
     else:
         estimate = replace(estimate, decoder_digest=None, target_run_count=estimate.run_count)
+        if previous and estimate.run_count:
+            register_holder(state, estimate.runs_key, key)
         if state.replacements.rows:
             state.ended_keys.append(key)
     previous_digest = previous.decoder_digest if previous else None

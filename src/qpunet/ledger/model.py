@@ -239,14 +239,25 @@ class Audit(msgspec.Struct, frozen=True, array_like=True):
     """A worker's batch or run `index` that awaits a repetition. See `qpunet.ledger.audits`.
 
     Attributes:
-        challenge: another worker's repetition that differs from `recorded`.
+        challenges: other workers' repetitions, which differ from `recorded` and from each other.
         run_indices: all runs of the worker that await this audit.
+        revision: the ledger index at which the batch was first committed.
+        next_audit: that of the worker's short last batch, which is due when this one has passed.
     """
 
     index: int
     recorded: Attestation
-    challenge: Attestation | None = None
+    challenges: tuple[Attestation, ...] = ()
     run_indices: tuple[int, ...] = ()
+    revision: int = 0
+    next_audit: "Audit | None" = None
+
+
+class PeerAudit(msgspec.Struct, frozen=True, array_like=True):
+    """An audit that a worker has passed without a host: of a batch of `key`, or of a run."""
+
+    key: ConfigurationKey
+    runs_key: str | None = None
 
 
 class Replacement(msgspec.Struct, frozen=True):
@@ -271,12 +282,12 @@ class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
     """A batch that other configurations may reuse, in the form of a packed `CommitBatch`.
 
     Attributes:
-        origin: for a worker's batch, the configuration that committed it and its attestation.
+        origin: for a worker's batch, the configuration that committed it and its audit.
     """
 
     result: BatchResult
     counters: PackedCounters | None
-    origin: tuple[ConfigurationKey, Attestation] | None = None
+    origin: tuple[ConfigurationKey, Audit] | None = None
 
 
 class ReuseSources(msgspec.Struct, frozen=True):

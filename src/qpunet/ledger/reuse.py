@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from qpunet.ledger.audits import find_unaudited_origin
 from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.model import (
+    Audit,
     ConfigurationKey,
     ConfigurationStatus,
     Plan,
@@ -89,14 +90,17 @@ def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: 
 
 
 def share_batch(
-    state: LedgerState, status: ConfigurationStatus, reuse_key: str, entry: CommitBatch
+    state: LedgerState,
+    status: ConfigurationStatus,
+    reuse_key: str,
+    entry: CommitBatch,
+    audit: Audit | None,
 ) -> None:
     """Offer the new batch of `entry`, and evict the oldest batches beyond the limit."""
     if _get_sources(state, reuse_key) is None:
         return
     row_key = _format_batch_key(reuse_key, status, entry.batch_index)
-    attestation = entry.attestation
-    origin = (entry.key, attestation) if attestation and attestation.worker_id else None
+    origin = (entry.key, audit) if audit else None
     result = entry.result.copy_for_reuse()
     state.shared_batches[row_key] = SharedBatch(result, entry.counters, origin)
     if entry.result.shot_count == status.batch_size:

@@ -17,6 +17,7 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
+    Audit,
     BatchFormat,
     ConfigurationKey,
     ConfigurationState,
@@ -142,13 +143,16 @@ def commit_batch(
     require_active(status)
     if _is_complete(state, status):  # It only awaits its audits.
         return DUPLICATE
+    audit = None
+    if entry.attestation and entry.attestation.worker_id:
+        audit = Audit(batch_index, entry.attestation, revision=state.position.index)
     if shared := reuse.find_batch(state, key, batch_index):
         _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
     elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
-        reuse.share_batch(state, status, batch_format.reuse_key, entry)
-    if entry.attestation and entry.attestation.worker_id:
+        reuse.share_batch(state, status, batch_format.reuse_key, entry, audit)
+    if audit:
         audits.mark_worker_results(state, batch_format.reuse_key or format_row_key(key))
-        audits.open_audit(state, format_row_key(key), batch_index, entry.attestation)
+        audits.open_batch_audit(state, status, audit)
     store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
 
@@ -208,8 +212,8 @@ def _require_digest(
 def _reuse_batch(
     state: LedgerState, status: ConfigurationStatus, batch_index: int, batch: SharedBatch
 ) -> ConfigurationStatus:
-    if attestation := audits.find_unaudited_origin(state, batch):
-        audits.open_audit(state, format_row_key(status.key), batch_index, attestation)
+    if audit := audits.find_unaudited_origin(state, batch):
+        audits.open_batch_audit(state, status, audit)
     return _add_batch(state, status, batch_index, batch.result, batch.counters)
 
 

@@ -16,6 +16,7 @@ from qpunet.ledger.model import (
     ConfigurationSpec,
     ConfigurationStatus,
     EstimateStatus,
+    PeerAudit,
     Phase,
     Plan,
     Position,
@@ -55,6 +56,8 @@ class LedgerState:
         audits: by audits key and worker ID. See `qpunet.ledger.audits`.
         worker_results: the reuse keys, row keys and runs keys under which a worker has committed,
             each with the configurations that have ended since.
+        unaudited_keys: by worker ID, the configurations that have ended with its audit open.
+        peer_audits: by `format_worker_pair` of the two workers that agreed.
         refuted_workers: by worker ID, why its results are no longer accepted.
         replacements: by the row key of the configuration that is being computed again.
         ended_keys: while there is a replacement, those whose sampling or estimate an entry ends.
@@ -96,6 +99,8 @@ class LedgerState:
         self.shared_counts = ResidentTable("shared_counts", int, source)
         self.audits = Table("audits", dict[str, Audit], source, cache)
         self.worker_results = Table("worker_results", tuple[ConfigurationKey, ...], source, cache)
+        self.unaudited_keys = Table("unaudited_keys", tuple[ConfigurationKey, ...], source, cache)
+        self.peer_audits = Table("peer_audits", tuple[PeerAudit, ...], source, cache)
         self.refuted_workers = ResidentTable("refuted_workers", str, source)
         self.replacements = ResidentTable("replacements", Replacement, source)
         self.ended_keys: list[ConfigurationKey] = []

@@ -17,6 +17,9 @@ _SAMPLE_SIZE = 4
 _SLOTS_PER_AUDIT = 4
 """A full machine still takes one audit for this many compile slots, since results wait for it."""
 
+_HOST_AUDIT_INTERVAL_S = 60.0
+"""A host takes an audit this often even if workers could, since they may all have one fault."""
+
 
 def _get_hostname(worker_id: str | None) -> str | None:
     return worker_id and worker_id.partition(":")[0]
@@ -57,30 +60,34 @@ class AuditQueue:
             for audit in self._audits[work]:
                 if audit.index in work.group.lease_counts:
                     continue
-                if not (machines := self._list_auditors(work, audit)):
+                if not (machines := self._list_auditors(work, audit, now)):
                     self._blocked_works.add(work)
                 usable = (x for x in machines if x.can_run(work, now) and _has_capacity(x, now))
                 if (machine := next(usable, None)) is None:
                     break
+                machine.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
                 yield machine, Task("run", (work,), (audit.index,), is_audit=True)
 
-    def _list_auditors(self, work: Work, audit: Audit) -> list[Machine]:
+    def _list_auditors(self, work: Work, audit: Audit, now: float) -> list[Machine]:
         """Return the most independent kind of machine that can run `work`.
 
         Those are computing machines of another hostname, then hosts that do not compute, then
-        other workers of the same hostname, and last the audited worker itself.
+        other workers of the same hostname, and last the audited worker itself. A host goes first
+        if workers differ, or if its `next_audit_time` has come.
         """
         table = self._machines
-        party_ids = {x.worker_id for x in (audit.recorded, audit.challenge) if x}
+        party_ids = {x.worker_id for x in (audit.recorded, *audit.challenges)}
         hostnames = set(map(_get_hostname, party_ids))
         machines = [*islice(work.machines, _SAMPLE_SIZE), *table.sample_machines(_SAMPLE_SIZE)]
         machines = [x for x in (*machines, *table.hosts) if x.runner_count]
         machines = [x for x in machines if x.can_run(work, math.inf)]
         independent = [x for x in machines if _get_hostname(x.worker_id) not in hostnames]
-        if independent and work.restriction is None:  # Otherwise one may keep failing.
-            return independent
         hosts = [x for x in table.list_inactive_hosts() if x.can_run(work, math.inf)]
+        all_hosts = [x for x in (*independent, *hosts) if not x.is_worker]
+        due_hosts = [x for x in all_hosts if audit.challenges or now >= x.next_audit_time]
+        if independent and work.restriction is None:  # Otherwise one may keep failing.
+            return due_hosts + independent
         if independent or hosts or not (table.hosts or table.standby_hosts):
-            return independent + hosts
+            return due_hosts + independent + hosts
         others = [x for x in machines if x.worker_id not in party_ids]
-        return others or ([] if audit.challenge else machines)
+        return others or ([] if audit.challenges else machines)

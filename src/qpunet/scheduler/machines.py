@@ -144,6 +144,7 @@ class Machine:
     has_run: bool = False
     failure_count: int = 0
     suspended_until: float = -math.inf
+    next_audit_time: float = -math.inf
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf
     overloaded_at: float = -math.inf

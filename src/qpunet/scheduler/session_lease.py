@@ -24,6 +24,7 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
 from qpunet.ledger.reuse import can_complete
+from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.attestations import attest_result
@@ -32,7 +33,7 @@ from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, Sho
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
-from qpunet.scheduler.traits import find_plan_source, get_decoder_name
+from qpunet.scheduler.traits import find_plan_source, get_decoder_name, has_portable_model
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
@@ -241,9 +242,21 @@ class SessionLease:
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count))
+            verifies_model = self._should_verify_model(key)
+            self._send_order(
+                RunLease(*header, tuple(members), phase, indices, shot_count, verifies_model)
+            )
         else:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
+
+    def _should_verify_model(self, key: ConfigurationKey) -> bool:
+        """The oldest open audit of a batch of `key` also covers a worker's decoder model."""
+        if not self.assignment.is_audit or self.assignment.phase != "sample":
+            return False
+        state = self._gateway.host.state
+        audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
+        plan = state.get_plan(key) if audit and audit.index in self.assignment.indices else None
+        return plan is not None and plan.is_from_worker and has_portable_model(plan)
 
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, the estimate fails."""

@@ -189,6 +189,10 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
+        if lease.verifies_model:
+            self._require_decoder(programs.source)
+            builder = self._resources.builder
+            await builder.verify_decoder_model(programs, self._channel.fetch_file, member.account)
         entry = await self._prepare_programs(member, programs, lease.phase)
         try:
             for index in lease.indices:

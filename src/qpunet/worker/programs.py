@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -29,6 +30,8 @@ FileFetcher = Callable[[str], Awaitable[bytes]]
 """Returns the compressed file with a digest, as `LeaseChannel.fetch_file` does."""
 
 _logger = logging.getLogger(__name__)
+
+_MAX_VERIFIED_NAME_COUNT = 256
 
 
 def read_compressed_model(directory: Path, digest: str) -> bytes:
@@ -57,6 +60,7 @@ class ProgramBuilder:
     def __init__(self, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
         self._subprocesses = subprocesses
         self._cache = cache
+        self._verified_names: deque[str] = deque(maxlen=_MAX_VERIFIED_NAME_COUNT)
 
     async def find_plan(
         self,
@@ -111,6 +115,16 @@ class ProgramBuilder:
         return await self._rebuild_programs(
             programs, name, files, fetch_file, account, model_digest
         )
+
+    async def verify_decoder_model(
+        self, programs: Programs, fetch_file: FileFetcher, account: CpuAccount
+    ) -> None:
+        """Raise UnsupportedTaskError unless this machine builds the committed decoder model."""
+        name = list_directory_names(programs.plan).with_decoder
+        if name not in self._verified_names:
+            files: list[ExtraFile] = ["decoder_model"]
+            with await self._rebuild_programs(programs, name, files, fetch_file, account, None):
+                self._verified_names.append(name)
 
     async def open_replay_programs(
         self, programs: Programs, fetch_file: FileFetcher, *, with_reference_sample: bool
