@@ -113,6 +113,16 @@ def format_items(items: Iterable[Instruction | Block]) -> str:
     )
 
 
+def remove_tags(items: Items) -> Items:
+    """Return `items` without their tags, of which Stim accepts fewer than the scanner."""
+    return [
+        item._replace(body=remove_tags(item.body))
+        if isinstance(item, Block)
+        else item._replace(tag="")
+        for item in items
+    ]
+
+
 def iterate_instructions(items: Items) -> Iterator[Instruction]:
     """Yield the instructions in text order, those of a block once."""
     for item in items:

@@ -16,7 +16,7 @@ import stim
 
 from qpunet.circuit.gates import GATE_DATA, SINGLE_QUBIT_NAMES
 from qpunet.circuit.instructions import Instruction, format_items, list_qubits
-from qpunet.circuit.scanner import WITHOUT_EFFECT
+from qpunet.circuit.scanner import WITHOUT_EFFECT, parse_with_stim
 
 _Step = list[Instruction]
 _PAULI_NAMES = ("I", "X", "Y", "Z")
@@ -328,12 +328,12 @@ def _find_pauli_correction(original: _Step, reversal: _Step) -> _Step | None:
     """Return the Paulis after which `reversal` equals `original`, or None if there are none."""
     qubits = sorted(_collect_qubits(original))
     indices = {qubit: index for index, qubit in enumerate(qubits)}
-    gates = filter(_is_gate, _mirror_steps([reversal]) + original)
+    gates = (x._replace(tag="") for x in _mirror_steps([reversal]) + original if _is_gate(x))
     text = format_items(gate.replace_targets(map(indices.get, gate.qubits)) for gate in gates)
     simulator = stim.TableauSimulator()
     # In Stim 1.16, `to_pauli_string` can fail on the tableau of a simulator that has grown.
     simulator.set_inverse_tableau(stim.Tableau(len(qubits)))
-    simulator.do(stim.Circuit(text))
+    simulator.do(parse_with_stim(text))
     try:
         paulis = simulator.current_inverse_tableau().to_pauli_string()
     except ValueError:

@@ -8,7 +8,7 @@ import difflib
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import stim
@@ -123,10 +123,17 @@ def _is_printable_ascii(source: str) -> bool:
     return source.isascii() and source.replace("\n", "").replace("\t", "").isprintable()
 
 
+def parse_with_stim(text: str) -> Any:
+    """Return the `stim.Circuit` of `text`. All text that can have a tag reaches Stim this way.
+
+    Without a final line end, Stim 1.16 allocates memory without bound on an unclosed tag.
+    """
+    return stim.Circuit(text + "\n")
+
+
 def _find_stim_error(source: str) -> str | None:
     try:
-        # Without a final line end, Stim 1.16 allocates memory without bound on an unclosed tag.
-        stim.Circuit(source + "\n")
+        parse_with_stim(source)
     except (ValueError, IndexError) as error:
         return " ".join(str(error).split())[:200]
     return None

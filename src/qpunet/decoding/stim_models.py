@@ -4,9 +4,10 @@ import re
 from typing import Any
 
 import numpy as np
-import stim
 
 from qpunet.arrays import Array
+from qpunet.circuit.instructions import format_items, read_items, remove_tags
+from qpunet.circuit.scanner import parse_with_stim
 from qpunet.circuit.text import normalize_circuit_text
 from qpunet.decoding.bundles import encode_text
 
@@ -41,15 +42,16 @@ def build_chromobius_model(text: str) -> dict[str, Array]:
 
 def is_decomposable(text: str | bytes) -> bool:
     """Return whether Stim splits every fault of an input circuit into edges."""
+    items = remove_tags(read_items(normalize_circuit_text(text)))
     try:
-        _analyze_errors(normalize_circuit_text(text).decode(), should_decompose=True)
+        _analyze_errors(format_items(items), should_decompose=True)
     except ValueError:
         return False
     return True
 
 
 def _analyze_errors(text: str, *, should_decompose: bool) -> Any:
-    return stim.Circuit(text).detector_error_model(
+    return parse_with_stim(text).detector_error_model(
         decompose_errors=should_decompose, approximate_disjoint_errors=True
     )
 
