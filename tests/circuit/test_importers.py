@@ -96,6 +96,8 @@ def test_qasm_measurements_and_feedback(program, expected):
         (QASM2_HEADER + DOUBLING_GATES, "imported operations"),
         (QASM3_HEADER + DOUBLING_GATES, "imported operations"),
         (QASM3_HEADER + "int n = 1; n = 2;", "line 6: only bits can be assigned"),
+        (QASM3_HEADER + "gate g r { x r; }" + "pow(999) @ " * 3 + "g q[0];", "imported operations"),
+        (QASM2_HEADER + "measure q[0] -> b;", "OpenQASM 2: line 6: cannot resolve"),
         ("// empty", "no statements"),
         (QASM2_HEADER + "rz(0.3) q[0];", r"rz\(0.3\) is not a Clifford"),
         (QASM2_HEADER + "rz(1e-7) q[0];", r"rz\(1e-07\) is not a Clifford"),

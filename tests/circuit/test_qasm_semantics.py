@@ -212,6 +212,7 @@ def test_random_conditions_keep_their_values(seed):
         ),
         ("c[1] = measure q[0]; switch (int[2](c)) { case -2 { x q[1]; } }", "M 0; CX rec[-1] 1"),
         ("c = measure q[0:1]; if (int[2](c) < 0) x q[2];", "M 0 1; CX rec[-1] 2"),
+        ("const uint n = 3; for uint i in [0:1] { x q[(i - n + 4) % 4]; }", "X 1 2"),
         ("x q[-3 / 2];", "X 3"),
         ("ctrl @ pow(2) @ sx q[0], q[1];", "CX 0 1"),
         ("ctrl @ U(pi, 0, pi) q[0], q[1];", "CX 0 1"),

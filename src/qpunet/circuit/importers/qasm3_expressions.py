@@ -83,6 +83,8 @@ class ConstantResolver(ValueResolver):  # type: ignore[misc]
             self.has_truncated = True
             value += value < 0  # C rounds toward zero, and Python toward minus infinity.
         if isinstance(value_type, types.Uint) and value_type.const:
+            if value < 0 and value_type.size == INTEGER_WIDTH:  # As in `(i - j + n) % n`.
+                return value, types.Int(const=True)
             check_integer_range(value, value_type)
         return value, value_type
 

@@ -12,7 +12,6 @@ from qiskit.circuit import Barrier, Gate, QuantumCircuit
 from qiskit.circuit.library import UGate, UnitaryGate
 from qiskit.quantum_info import Operator
 
-from qpunet.circuit.importers.errors import check_operation_count
 from qpunet.circuit.importers.matrices import MATRIX_TOLERANCE, MAX_MATRIX_QUBIT_COUNT
 from qpunet.circuit.importers.qiskit_gates import describe_operation, list_instructions
 
@@ -60,9 +59,8 @@ def exponentiate_gate(gate: Any, exponent: float) -> Any:
     """Return `pow(exponent) @ gate`. A fractional power is the principal one."""
     modifier = f"pow({exponent})"
     if type(gate) is Gate and exponent == int(exponent):
-        check_operation_count(repeat_count := abs(int(exponent)))
         factor = invert_gate(gate) if exponent < 0 else gate
-        body = [(factor, range(gate.num_qubits))] * repeat_count
+        body = [(factor, range(gate.num_qubits))] * abs(int(exponent))
         return _build_defined_gate(modifier, gate, gate.num_qubits, body)
     if exponent != int(exponent) or not isinstance(gate, Gate):
         _check_matrix(modifier, gate, gate.num_qubits)

@@ -34,6 +34,7 @@ from qpunet.circuit.importers.qasm3_expressions import (
     is_in_range,
 )
 from qpunet.circuit.importers.qasm_size import check_bit_count
+from qpunet.circuit.importers.qiskit_gates import GateConverter
 from qpunet.circuit.text import build_line_error
 from qpunet.errors import InvalidInputError
 
@@ -71,6 +72,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         self._iteration_count = 1
         self._statement_count = 0
         self._circuit: Any = None
+        self._count_operations = GateConverter(are_names_unique=True).count_operations
 
     def visit(self, node: Any, context: Any = None) -> Any:
         self._statement_count += 1
@@ -147,6 +149,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
 
     def _apply_gate_modifier(self, modifier: Any, gate: Any, context: Any) -> Any:
         name, argument = modifier.modifier.name, modifier.argument
+        check_operation_count(operation_count := self._count_operations(gate))
         if name == "inv":
             return qasm3_modifiers.invert_gate(gate)
         resolver = ConstantResolver(context)
@@ -157,6 +160,8 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if resolver.has_truncated:
             raise ValueError("the exponent divides integers, which rounds; write 0.5, not 1/2")
         exponent = self._resolve_constant_float(argument, context)
+        if type(gate) is Gate:
+            check_operation_count(operation_count * abs(int(exponent)))
         return qasm3_modifiers.exponentiate_gate(gate, exponent)
 
     def _append_gate(self, gate: Any, node: Any, context: Any) -> None:

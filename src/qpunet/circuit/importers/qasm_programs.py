@@ -101,7 +101,11 @@ def _describe_parser_error(error: BaseException) -> str:
     causes = error.__cause__.args if error.__cause__ else ()
     if token := getattr(causes[0], "offendingToken", None) if causes else None:
         return f"line {token.line}: unexpected {token.text!r}"
-    return re.sub(r"^(?:L|<input>:)?([0-9]+)(?:,|:C)[0-9]+:", r"line \1:", str(error).strip('"'))
+    return re.sub(
+        r"^(?:L|<input>:)?([0-9]+)(?:,|:C)[0-9]+:",
+        r"line \1:",
+        getattr(error, "message", str(error)),
+    )
 
 
 def _parse_program(text: str, code: bytes) -> _Program:
