@@ -40,11 +40,13 @@ _MAX_LIST_WIDTH = 100
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
     from qpunet.client.connection import find_client_file
+    from qpunet.deployment.launcher import is_local_cluster_running
     from qpunet.deployment.temporary_keys import enable_temporary_keys
 
     client_file = find_client_file()
     if client_file is None:
-        enable_temporary_keys(data_directory)  # People publish the output directory.
+        if not is_local_cluster_running(data_directory):
+            enable_temporary_keys(data_directory)  # People publish the output directory.
         print_message(f"Starting a local cluster in {data_directory}")
         os.environ[PLAN_CACHE_VARIABLE] = str(get_plan_cache_directory())
         with qpunet.LocalCluster(data_directory, **options) as cluster:
@@ -81,9 +83,9 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
 
 
 def _wait_for_sweep(
-    client: qpunet.Client, sweep: qpunet.Sweep, output: Path, records: RunRecords
+    client: qpunet.Client, sweep: qpunet.Sweep, records: RunRecords
 ) -> qpunet.Results:
-    sweep_id = client.submit_or_resume(sweep, scope=str(output.resolve()))
+    sweep_id = client.submit_or_resume(sweep, scope=records.read_or_create_scope())
     try:
         with records.hold_record(sweep_id):
             _settle_other_sweeps(client, records, sweep_id)
@@ -102,7 +104,11 @@ def _has_stopped_cluster(output: Path) -> bool:
 
 
 def _is_final(results: qpunet.Results) -> bool:
-    """A sweep with a failed or cancelled part is submitted again by the next `run`."""
+    """The next `run` submits a sweep again if it has a plug-in, or a failed or cancelled part."""
+    from qpunet.spec.optional_decoders import PLUGIN_PREFIX
+
+    if any(row["decoder"].startswith(PLUGIN_PREFIX) for row in results.configurations):
+        return False
     parts = (part for row in results.configurations for part in (row, row["estimate"]) if part)
     return all(part["state"] not in ("failed", "cancelled") for part in parts)
 
@@ -140,7 +146,7 @@ def run_sweep(
         results = qpunet.Results.from_file(output) if is_finished else None
     if results is None:
         with connect_or_start(output / "cluster", given_options) as client:
-            results = _wait_for_sweep(client, sweep, output, records)
+            results = _wait_for_sweep(client, sweep, records)
     else:
         print_message(f"Sweep {results.sweep_id} has already finished")
     with records.lock_output():

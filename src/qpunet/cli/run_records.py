@@ -10,6 +10,8 @@ import hashlib
 from collections.abc import Iterator
 from pathlib import Path
 
+from qpunet.analysis.output_files import write_output_file
+
 _SUFFIX = ".sweep"
 
 
@@ -27,6 +29,14 @@ class RunRecords:
         with (self._directory / "lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield
+
+    def read_or_create_scope(self) -> str:
+        """Return the directory's `scope` for `submit_or_resume`, which it keeps when it moves."""
+        path = self._directory / "scope"
+        with self.lock_output():
+            if not path.exists():
+                write_output_file(path, hashlib.sha256(bytes(path.resolve())).hexdigest())
+            return path.read_text(errors="replace")
 
     @contextlib.contextmanager
     def hold_record(self, sweep_id: str) -> Iterator[None]:
@@ -59,10 +69,11 @@ class RunRecords:
         """The settings file of the local cluster is rewritten whenever that starts."""
         from qpunet.deployment.machine import DataDirectory
         from qpunet.spec.code_digest import hash_source_code
+        from qpunet.spec.optional_decoders import get_decoder_versions
 
         output_directory = self._directory.parent
         cluster = DataDirectory(output_directory / "cluster")
-        state = hash_source_code(), cluster.settings_file.stat().st_mtime_ns
+        state = hash_source_code(), get_decoder_versions(), cluster.settings_file.stat().st_mtime_ns
         results = (output_directory / "results.json").read_bytes()
         return hashlib.sha256(repr(state).encode() + submission + results).digest()
 

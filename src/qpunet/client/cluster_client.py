@@ -23,7 +23,7 @@ from qpunet.client.connection import (
     decode_document,
     find_client_file,
 )
-from qpunet.deployment.client_file import ClientSettings, read_client_file
+from qpunet.deployment.client_file import OUTDATED_HEADER, ClientSettings, read_client_file
 from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
@@ -103,35 +103,43 @@ class Client:
         Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
         """
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
+        return str(self._post_sweep(sweep, key).json()["sweep_id"])
+
+    def _post_sweep(self, sweep: Sweep, key: str) -> httpx.Response:
         body = sweep.submission.model_copy(update={"idempotency_key": key}).encode_json()
-        reply = self.request("POST", "/v1/sweeps", json=body)
-        return str(reply.json()["sweep_id"])
+        return self.request("POST", "/v1/sweeps", json=body)
+
+    def _post_rerun(self, sweep_id: str, key: str | None) -> httpx.Response:
+        path = f"{_get_sweep_path(sweep_id)}/rerun"
+        return self.request("POST", path, json={"idempotency_key": key})
 
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
         """Like `submit`, but return the user's earlier sweep with this content and `scope`.
 
         An earlier sweep is submitted again if it or one of its estimates was cancelled or failed,
-        or if it was submitted for another engine version.
+        or if it has results of another version of the engine or of an optional decoder. So is a
+        finished one that used a decoder plug-in, or whose decoder was not installed.
         """
         prefix = repr((scope, ENGINE_VERSION)).encode()
         content = hashlib.sha256(prefix + sweep.submission.encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
-        sweep_ids = (self.submit(sweep, idempotency_key=key) for key in keys)
-
-        def has_stopped(sweep_id: str) -> bool:
-            progress = self.get_progress(sweep_id)
+        reply = self._post_sweep(sweep, next(keys))
+        while True:
+            progress = self.get_progress(sweep_id := str(reply.json()["sweep_id"]))
             parts = [progress, *(row["estimate"] for row in progress["configurations"])]
-            return any(part and part["state"] in ("cancelled", "failed") for part in parts)
-
-        return next(itertools.filterfalse(has_stopped, sweep_ids))
+            if any(part and part["state"] in ("cancelled", "failed") for part in parts):
+                reply = self._post_sweep(sweep, next(keys))
+            elif OUTDATED_HEADER in reply.headers:
+                reply = self._post_rerun(sweep_id, next(keys))  # It keeps requested estimates.
+            else:
+                return sweep_id
 
     def rerun(self, sweep_id: str, *, idempotency_key: str | None = None) -> str:
         """Submit a stored sweep again on the current engine, and return the new sweep's ID.
 
         The stored sweep stays as it is. `idempotency_key` is as for `submit`.
         """
-        path, options = f"{_get_sweep_path(sweep_id)}/rerun", {"idempotency_key": idempotency_key}
-        return str(self.request("POST", path, json=options).json()["sweep_id"])
+        return str(self._post_rerun(sweep_id, idempotency_key).json()["sweep_id"])
 
     def run(self, sweep: Sweep, *, show_progress: bool = False) -> Results:
         """Submit `sweep` and return its final results."""

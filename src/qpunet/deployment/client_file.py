@@ -17,6 +17,9 @@ HEARTBEAT_HEADER = "Qpunet-Heartbeat"
 IDEMPOTENCY_HEADER = "Idempotency-Key"
 """Equal in all attempts of one change, which then takes effect at most once."""
 
+OUTDATED_HEADER = "Qpunet-Outdated"
+"""In the reply to a repeated submission, if a new sweep may give other results."""
+
 _FORMAT_VERSION = 1
 
 

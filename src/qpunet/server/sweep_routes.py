@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from qpunet.deployment import replay
 from qpunet.deployment.agent import Agent
+from qpunet.deployment.client_file import OUTDATED_HEADER
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
 from qpunet.ledger.errors import RejectionError
@@ -33,6 +34,7 @@ from qpunet.server.changes import (
 )
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.cooperation import iterate_cooperatively
+from qpunet.server.outdated_sweeps import is_outdated
 from qpunet.server.submissions import is_stored, parse_submission, rebuild_submission
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind
@@ -108,7 +110,12 @@ def _get_submission_lock(request: Request, user: User) -> asyncio.Lock:
 
 
 async def _append_sweep(
-    agent: Agent, user: User, entry: SubmitSweep, header_key: str, blobs: Sequence[bytes] = ()
+    agent: Agent,
+    user: User,
+    response: Response,
+    entry: SubmitSweep,
+    header_key: str,
+    blobs: Sequence[bytes] = (),
 ) -> models.SubmitReply:
     entry = replace(
         entry,
@@ -118,6 +125,8 @@ async def _append_sweep(
     )
     state = agent.host.state
     if await is_stored(state, entry):
+        if await is_outdated(state, state.sweeps[entry.sweep_id]):
+            response.headers[OUTDATED_HEADER] = "1"
         return models.SubmitReply(sweep_id=entry.sweep_id)
     if state.get_sweep(entry.sweep_id) is None:
         try:
@@ -133,14 +142,18 @@ async def _append_sweep(
 
 @router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=describe_body(Submission))
 async def submit_sweep(
-    request: Request, agent: AgentDependency, user: CurrentUser, header_key: IdempotencyHeader = ""
+    request: Request,
+    response: Response,
+    agent: AgentDependency,
+    user: CurrentUser,
+    header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
     task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
     is_large = len(task.body) > _MAX_CONCURRENT_BODY_BYTES
     async with _get_submission_lock(request, user) if is_large else contextlib.nullcontext():
         parsed = await _parse_body(agent, task)
-        return await _append_sweep(agent, user, parsed.entry, header_key, parsed.blobs)
+        return await _append_sweep(agent, user, response, parsed.entry, header_key, parsed.blobs)
 
 
 async def _copy_estimate_requests(
@@ -174,6 +187,7 @@ async def _append_estimate_requests(
 )
 async def rerun_sweep(
     request: Request,
+    response: Response,
     agent: AgentDependency,
     user: CurrentUser,
     sweep: SweepDependency,
@@ -185,7 +199,7 @@ async def rerun_sweep(
     key = options.idempotency_key or ""
     async with _get_submission_lock(request, user):
         entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
-        reply = await _append_sweep(agent, user, entry, header_key)
+        reply = await _append_sweep(agent, user, response, entry, header_key)
     state = agent.host.state
     await _copy_estimate_requests(state, changes, sweep, state.sweeps[reply.sweep_id])
     return reply

@@ -1,7 +1,9 @@
 """The decoders that a machine may lack: those of extras, and plug-ins."""
 
+import hashlib
 from importlib.metadata import entry_points
 from importlib.util import find_spec
+from pathlib import Path
 
 from qpunet.spec.code_digest import get_library_versions
 
@@ -31,13 +33,30 @@ def list_optional_decoders() -> frozenset[str]:
     return frozenset(extras + plugins)
 
 
+def _hash_package(module_name: str) -> str:
+    """Return the digest of the Python files of a module's top-level package, without an import."""
+    digest = hashlib.sha256()
+    if spec := find_spec(module_name.partition(".")[0]):
+        directories = dict.fromkeys(
+            Path(d).resolve() for d in spec.submodule_search_locations or ()
+        )
+        paths = [path for directory in directories for path in sorted(directory.rglob("*.py"))]
+        for path in filter(Path.is_file, paths or [Path(spec.origin or "")]):
+            digest.update(path.read_bytes())
+    return digest.hexdigest()[:12]
+
+
 def get_decoder_versions() -> dict[str, str]:
-    """Return the version of the package of each of `list_optional_decoders`."""
+    """Return the version of the package of each of `list_optional_decoders`.
+
+    A plug-in's also has the digest of its source, since its author edits it under one version.
+    """
     versions = {
         name: get_library_versions().get(module.replace("_", "-")) or "unknown"
         for name, module in OPTIONAL_MODULES.items()
         if find_spec(module)
     }
     for point in entry_points(group=ENTRY_POINT_GROUP):
-        versions[PLUGIN_PREFIX + point.name] = (point.dist and point.dist.version) or "unknown"
+        version = (point.dist and point.dist.version) or "unknown"
+        versions[PLUGIN_PREFIX + point.name] = f"{version}+{_hash_package(point.module)}"
     return versions

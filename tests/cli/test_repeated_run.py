@@ -1,0 +1,83 @@
+"""Which stored results a repeated `run` or `submit_or_resume` may return."""
+
+import shutil
+
+import pytest
+
+from qpunet import Results
+from qpunet.deployment import launcher
+from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.commands import read_json_output
+
+SWEEP = """
+circuit = { generator = "repetition_code:memory", distance = 5, noise = 0.02 }
+shots = 2000
+network.qpu_count = 2
+"""
+SIZE_OPTIONS = ["--hosts", 1, "--cores", 2]
+SIZE = launcher.ClusterSize(hosts=1, cores=2)
+
+
+@pytest.fixture
+def install_plugin(tmp_path, monkeypatch):
+    """Return a function that makes `plugin:mine` one of sinter's decoders, always as version 1."""
+    site_directory = tmp_path / "site"
+    site_directory.mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(site_directory), prepend=":")
+
+    def install(sinter_name):
+        metadata = site_directory / "mine-1.dist-info"
+        metadata.mkdir(exist_ok=True)
+        (metadata / "METADATA").write_text("Name: mine\nVersion: 1\n")
+        (metadata / "entry_points.txt").write_text("[qpunet.decoders]\nmine = mine:create\n")
+        (site_directory / "mine.py").write_text(
+            f"import sinter\ndef create(): return sinter.BUILT_IN_DECODERS[{sinter_name!r}]\n"
+        )
+
+    return install
+
+
+def test_run_follows_the_installation_and_the_edit_of_a_plugin(tmp_path, install_plugin):
+    (tmp_path / "sweep.toml").write_text(SWEEP + 'sweep.decoder = ["none", "plugin:mine"]')
+    command = ["run", tmp_path / "sweep.toml", "-o", tmp_path / "output", *SIZE_OPTIONS]
+    _, refused = read_json_output(*command, expected_code=3)["configurations"]
+    assert "is not installed" in refused["reason"]
+    install_plugin("vacuous")
+    undecoded = read_json_output(*command)["configurations"][1]
+    assert undecoded["committed_shots"] == 2000
+    install_plugin("pymatching")
+    assert read_json_output(*command)["configurations"][1]["errors"] < undecoded["errors"] / 2
+
+
+def test_an_unfinished_sweep_is_resumed_only_with_the_same_plugin(tmp_path, install_plugin):
+    install_plugin("vacuous")
+    sweep = create_sweep(
+        decoder="plugin:mine", batch_size=None, sweep={"shots": [100, ENDLESS_SHOTS]}
+    )
+    with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
+        sweep_id = cluster.client.submit_or_resume(sweep)
+        wait_until(lambda: "completed" in cluster.client.get_progress(sweep_id)["state_counts"])
+        assert cluster.client.submit_or_resume(sweep) == sweep_id
+    install_plugin("pymatching")
+    with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
+        new_ids = {cluster.client.submit_or_resume(sweep) for _ in range(2)}
+    assert len(new_ids) == 1
+    assert sweep_id not in new_ids
+
+
+def test_a_moved_output_directory_keeps_its_estimates(tmp_path):
+    (tmp_path / "sweep.toml").write_text(SWEEP.replace("2000", "100"))
+    command = ["run", tmp_path / "sweep.toml", *SIZE_OPTIONS, "-o"]
+    read_json_output(*command, tmp_path / "output")
+    expected = read_json_output("estimate", tmp_path / "output", "--precision", 2)
+    assert expected["configurations"][0]["estimate"]["state"] == "completed"
+    shutil.move(tmp_path / "output", tmp_path / "moved")
+    assert read_json_output(*command, tmp_path / "moved") == expected
+    assert Results.from_file(tmp_path / "moved") == expected
+
+
+def test_run_leaves_the_keys_of_a_cluster_that_it_did_not_start(tmp_path):
+    (tmp_path / "sweep.toml").write_text(SWEEP)
+    with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
+        read_json_output("run", tmp_path / "sweep.toml", "-o", tmp_path)
+    assert cluster.settings.token in (tmp_path / "cluster" / "client.toml").read_text()
