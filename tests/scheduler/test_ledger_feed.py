@@ -7,7 +7,13 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
-from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, RequestEstimates, ReuseBatches
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    DiscardPlan,
+    RequestEstimates,
+    ReuseBatches,
+)
 from qpunet.ledger.reuse import find_batch
 from qpunet.scheduler import ledger_feed
 from qpunet.scheduler.estimate_publisher import build_publication
@@ -108,3 +114,21 @@ def test_all_work_ends_despite_cancellations_requests_and_elections(ledger, monk
         > 0
         == ledger.state.sweeps.state_counts["failed"]
     )
+
+
+def test_batches_that_are_dropped_with_a_plan_are_leased_again(ledger):
+    """A new leader may apply a discard and a delayed plan before it looks at the ledger again."""
+    key = ledger.start_configuration(shots=300, max_errors=100)
+    ledger.apply(create_batch(key, 1))
+    cluster = Cluster(ledger, seed=0)
+    cluster.feed.update_key(key)
+    work = cluster.scheduler.queue.works[key]
+    work.claim_batches((0,))
+    assert work.find_pending_batch() == 2
+    for entry in (DiscardPlan(key), create_plan(key), create_batch(key, 0)):
+        ledger.apply(entry)
+    cluster.feed.update_key(key)
+    work.release_batches((0,))
+    for _ in range(200):
+        cluster.run_step()
+    assert ledger.state.get_status(key).state == "completed"

@@ -2,6 +2,7 @@
 
 import cProfile
 import random
+import statistics
 from collections import Counter
 
 import pytest
@@ -9,7 +10,14 @@ import pytest
 from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.scheduler.ledger_feed import get_batch_limit
-from qpunet.scheduler.protocol import HOST_TIMEOUT_S, Assignment, Grant, SessionOpened
+from qpunet.scheduler.protocol import (
+    HOST_TIMEOUT_S,
+    Assignment,
+    Grant,
+    LeaseUsage,
+    SessionOpened,
+    ShotCost,
+)
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.work import WorkTraits
 from tests.support.scheduling import BATCH_SIZE, Job, Simulation
@@ -44,10 +52,14 @@ def test_small_configurations_compile_in_parallel():
 def test_a_machine_has_at_most_one_unfinished_compiled_configuration_for_each_core():
     simulation = Simulation()
     simulation.submit("ada", 300, 60, batch_seconds=4, compile_seconds=20)
+    counts = []
     for _ in range(600):
         simulation.run(1)
         finished_count = sum(job.finished_at is not None for job in simulation.jobs.values())
-        assert len(simulation.compile_counts) <= finished_count + 8
+        counts.append(len(simulation.compile_counts) - finished_count)
+    assert max(counts) <= 8
+    period_s = 20 + 60 * 4  # Of eight configurations on eight cores, which end one by one.
+    assert statistics.mean(counts[: 2 * period_s]) <= statistics.mean(range(1, 9))
     assert simulation.get_utilization(600) > 0.98
 
 
@@ -347,3 +359,39 @@ def test_a_search_that_fails_on_a_host_keeps_no_other_configuration_waiting():
     failure = MemberFailed(lease.lease_id, lease.keys[0], "failed", "cannot compile")
     granted = exchange_events(scheduler, failure, LeaseEnded(lease.lease_id))
     assert {assignment.keys[0] for assignment in (lease, *granted)} == set(keys)
+
+
+def test_one_users_uncommitted_results_keep_no_other_user_from_leases():
+    scheduler, keys = Scheduler(), [ConfigurationKey(user, 0) for user in ("ada", "bob")]
+    events, lease_counts = list_opening_events(), Counter()
+    for key in keys:
+        add_planned_work(scheduler, key, 10**5)
+        events.append(Prepared(key, "sample", 4))
+        while granted := exchange_events(scheduler, *events):
+            lease_counts.update(lease.keys[0] for lease in granted)
+            assert lease_counts.total() < 50
+            events = [LeaseUsage(lease.lease_id, 1, running_count=0) for lease in granted]
+    assert lease_counts[keys[0]] >= lease_counts[keys[1]] >= 8
+
+
+def test_a_lease_has_few_batches_if_their_results_are_large():
+    scheduler, key = Scheduler(), ConfigurationKey("ada", 0)
+    work = add_planned_work(scheduler, key, 10**5)
+    scheduler.queue.record_cost(work, ShotCost(key, 1e-6, 0, result_bytes=2 << 20))
+    granted = exchange_events(scheduler, *list_opening_events(), Prepared(key, "sample", 4))
+    assert {len(lease.indices) for lease in granted} == {1}
+
+
+def test_a_started_sweep_says_that_it_waits_for_its_users_other_sweeps():
+    simulation = Simulation()
+    for _ in range(24):
+        simulation.submit("ada", 1, 10**5, 1, 1)
+        simulation.run(5)
+    simulation.run(10)
+    batch_counts = {key: len(job.committed) for key, job in simulation.jobs.items()}
+    simulation.run(80)
+    status = simulation.scheduler.get_status(simulation.now)
+    waiting = {
+        key for key, job in simulation.jobs.items() if len(job.committed) == batch_counts[key]
+    }
+    assert waiting and {key.sweep_id for key in waiting} == status.waiting_sweep_ids

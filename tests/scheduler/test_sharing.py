@@ -45,8 +45,8 @@ def test_a_search_that_is_lost_with_its_machine_starts_again():
     assert all(job.finished_at for job in jobs)
 
 
-@pytest.mark.parametrize(("delay_seconds", "min_early_count"), [(20, 5), (40, 10)])
-def test_a_late_plan_joins_the_others_at_their_current_batch(delay_seconds, min_early_count):
+@pytest.mark.parametrize("delay_seconds", [20, 40])
+def test_a_late_plan_joins_the_others_at_their_current_batch(delay_seconds):
     simulation = Simulation(hosts_per_machine=1)
     jobs = create_family([100] * 4)
     for index, job in enumerate(jobs):
@@ -55,7 +55,7 @@ def test_a_late_plan_joins_the_others_at_their_current_batch(delay_seconds, min_
     while not jobs[-1].has_plan:
         simulation.run(0.1)
     early_count = simulation.timeline_count
-    assert early_count > min_early_count
+    assert early_count > 10
     simulation.run_until_idle(timeout=200)
     assert all(job.committed == Counter(range(100)) for job in jobs)
     assert simulation.timeline_count <= 100 + early_count

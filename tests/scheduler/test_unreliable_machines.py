@@ -215,3 +215,55 @@ def test_the_queued_cpu_time_is_about_what_the_work_then_takes():
     simulation.run_until_idle(timeout=200)
     assert queued_seconds == pytest.approx(simulation.cpu_seconds.total(), rel=0.15)
     assert simulation.scheduler.get_status(simulation.now).queued_cpu_seconds == 0
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("user", ["ada", "bob"])
+def test_a_failing_sweep_suspends_no_worker_for_other_sweeps(worker_count, user):
+    simulation, workers = create_cluster(0, worker_count)
+    [healthy] = simulation.submit("ada", 1, 10**5, batch_seconds=8, compile_seconds=1)
+    simulation.run(10)
+    for worker in workers:
+        worker.failure = lambda job: None if job is healthy else ("failed", "the plug-in raised")
+    simulation.submit(user, 120, 4, 0.1, 0.1, traits=WorkTraits("family"))
+    for _ in range(5):
+        batch_count = len(healthy.committed)
+        simulation.run(20)
+        assert len(healthy.committed) >= batch_count + 2  # Half of one worker's cores give 2.5.
+
+
+def test_a_worker_that_fails_everything_gets_little_of_a_sweep():
+    simulation, workers = create_cluster(0, 2)
+    attempts = []
+    workers[0].failure = lambda job: attempts.append(job) or ("failed", "a local defect")
+    simulation.submit("ada", 300, 4, batch_seconds=5, compile_seconds=0.1)
+    simulation.run(100)
+    assert len(attempts) < 30
+
+
+@pytest.mark.parametrize("core_count", [3, 16])
+@pytest.mark.parametrize("slow_user_count", [1, 3])
+def test_a_user_gets_a_share_beside_compilations_of_an_hour(core_count, slow_user_count):
+    simulation = Simulation(hosts_per_machine=1, core_count=core_count)
+    for index in range(slow_user_count):
+        simulation.submit(f"slow-{index}", 2 * core_count, 100, 1, compile_seconds=3600)
+        simulation.run(20)
+    jobs = simulation.submit("ada", 10 * core_count, 1, 0.5, 1.5)  # 20 s of all cores.
+    simulation.run(2 * 20 * (1 + slow_user_count))
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize(("host_count", "worker_count"), [(1, 0), (0, 1)])
+@pytest.mark.parametrize("start_time", [0, 5])
+def test_repeated_transient_failures_show_their_reason(host_count, worker_count, start_time):
+    simulation, _ = create_cluster(host_count, worker_count)
+    [job] = simulation.submit("ada", 1, 10**4, 0.5, 0.5)
+    simulation.run(start_time)
+    *_, [executor] = simulation.machines.values()
+    executor.failure = lambda _: ("transient", "No space left on device")
+    simulation.run(20)
+    [reason] = get_wait_reasons(simulation)
+    assert "No space left on device" in reason
+    executor.failure, batch_count = None, len(job.committed)
+    simulation.run(70)
+    assert len(job.committed) > batch_count and not get_wait_reasons(simulation)

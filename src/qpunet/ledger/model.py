@@ -146,6 +146,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         outcome_digest: set once the configuration has ended.
         reused_shots: the part of `committed_shots` that other configurations ran.
         min_shots: `max_errors` ends no shorter prefix. A replacement covers what was shown before.
+        discard_count: how many of its plans have been discarded.
     """
 
     key: ConfigurationKey
@@ -161,6 +162,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     outcome_digest: str | None = None
     reused_shots: int = 0
     min_shots: int = 0
+    discard_count: int = 0
 
     @property
     def is_active(self) -> bool:

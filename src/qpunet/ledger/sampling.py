@@ -99,7 +99,8 @@ def discard_plan(
         state.batch_formats.pop(key, None)
         add_blob_references(state, plan.decoder_digest, -1)
         status = drop_held_batches(state, status)
-        update_status(state, replace(status, state=new_state, batch_size=0))
+        count = status.discard_count + 1
+        update_status(state, replace(status, state=new_state, batch_size=0, discard_count=count))
     return APPLIED
 
 

@@ -25,11 +25,11 @@ def _get_hostname(worker_id: str | None) -> str | None:
     return worker_id and worker_id.partition(":")[0]
 
 
-def _has_capacity(machine: Machine, now: float) -> bool:
+def _has_capacity(machine: Machine, work: Work) -> bool:
     count = sum(x.assignment.is_audit and x.running_count > 0 for x in machine.list_leases())
     slot_count = sum(executor.info.compile_slot_count for executor in machine.executors)
     max_count = slot_count / _SLOTS_PER_AUDIT if machine.is_full else slot_count
-    return machine.accepts_leases(now) and count < max_count
+    return machine.accepts_leases(work.sweep.user) and count < max_count
 
 
 class AuditQueue:
@@ -62,7 +62,7 @@ class AuditQueue:
                     continue
                 if not (machines := self._list_auditors(work, audit, now)):
                     self._blocked_works.add(work)
-                usable = (x for x in machines if x.can_run(work, now) and _has_capacity(x, now))
+                usable = (x for x in machines if x.can_run(work, now) and _has_capacity(x, work))
                 if (machine := next(usable, None)) is None:
                     break
                 machine.next_audit_time = now + _HOST_AUDIT_INTERVAL_S

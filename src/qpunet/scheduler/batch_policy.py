@@ -15,6 +15,7 @@ _LEASES_PER_SECOND = 400
 """Leases grow so that the whole cluster needs about this many."""
 
 _MAX_LEASE_BATCH_COUNT = 64
+_MAX_LEASE_RESULT_BYTES = 1 << 20
 _MAX_MEMBER_COUNT = 16
 _MAX_SKIPPED_BATCH_COUNT = 128
 """How far a member may run ahead of its own first pending batch. The ledger lists each such one."""
@@ -79,7 +80,8 @@ def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) ->
     )
     by_duration = int(lease_seconds / max(seconds, 1e-6))
     by_remainder = works[0].count_pending_batches() // (4 * works[0].family.core_count)
-    return max(1, min(by_duration, by_remainder, _MAX_LEASE_BATCH_COUNT // len(works)))
+    by_size = _MAX_LEASE_RESULT_BYTES // max(sum(work.result_bytes for work in works), 1)
+    return max(1, min(by_duration, by_remainder, by_size, _MAX_LEASE_BATCH_COUNT // len(works)))
 
 
 def build_batch_task(

@@ -54,7 +54,8 @@ class _Result(NamedTuple):
     handle_commit: _HandleCommit
 
 
-def _estimate_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
+def estimate_result_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
+    """Return about the size of `entry` in the ledger."""
     if isinstance(entry, CommitEstimateRun):
         return _RESULT_BYTES
     item_count = len(entry.result.qpu_records) + len(entry.result.tally.outcome_counts)
@@ -68,7 +69,9 @@ class Committer:
     def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
         self._verify = verify_batch
         self._host = host
-        self._results: deque[_Result] = deque()
+        self._results: dict[str, deque[_Result]] = {}
+        """By user, in the order of their turns."""
+        self._result_count = 0
         self._changed = Notifier()
         self._tasks = TaskSet()
         self._entry_count = 0
@@ -84,7 +87,9 @@ class Committer:
         handle_commit: _HandleCommit,
     ) -> None:
         """Queue a checked result. `handle_commit` later gets its key and any rejection."""
-        self._results.append(_Result(entry, is_from_worker, handle_commit))
+        queue = self._results.setdefault(self._host.state.sweeps[entry.key.sweep_id].owner, deque())
+        queue.append(_Result(entry, is_from_worker, handle_commit))
+        self._result_count += 1
         if self._is_entry_due():
             self._changed.notify()
 
@@ -93,20 +98,33 @@ class Committer:
         try:
             while True:
                 await self._changed.wait_until(self._is_entry_due)
-                results, size = list[_Result](), 0
-                while self._results and len(results) < _MAX_RESULT_COUNT:
-                    size += _estimate_bytes(self._results[0].entry)
-                    if results and size > _MAX_ENTRY_BYTES:
-                        break
-                    results.append(self._results.popleft())
+                results, size = self._take_results()
                 self._entry_count += 1
                 self._tasks.start(self._commit_results(results, self._take_shared_bytes(size)))
         finally:
             await self._tasks.cancel()
 
+    def _take_results(self) -> tuple[list[_Result], int]:
+        """Return the results of the next entry and their size. A user who is served goes last."""
+        results, size = list[_Result](), 0
+        for user, queue in list(self._results.items()):
+            previous_count = len(results)
+            while queue and len(results) < _MAX_RESULT_COUNT:
+                result_bytes = estimate_result_bytes(queue[0].entry)
+                if results and size + result_bytes > _MAX_ENTRY_BYTES:
+                    break
+                results.append(queue.popleft())
+                size += result_bytes
+            if len(results) > previous_count:
+                del self._results[user]
+                if queue:
+                    self._results[user] = queue
+        self._result_count -= len(results)
+        return results, size
+
     def _is_entry_due(self) -> bool:
         min_count = _MAX_RESULT_COUNT // 2 if self._entry_count else 1
-        return len(self._results) >= min_count and self._entry_count < _MAX_ENTRY_COUNT
+        return self._result_count >= min_count and self._entry_count < _MAX_ENTRY_COUNT
 
     async def _commit_results(self, results: list[_Result], is_shared: bool) -> None:
         host_results = [result.entry for result in results if not result.is_from_worker]

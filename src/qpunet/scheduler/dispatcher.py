@@ -8,6 +8,8 @@ import time
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
 from qpunet.ledger.entries import EndConfiguration, EndEstimate, Entry, RecomputeConfiguration
@@ -239,4 +241,7 @@ class Dispatcher:
         return grant
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
-        return self._get_term().scheduler.get_status(time.monotonic())
+        status = self._get_term().scheduler.get_status(time.monotonic())
+        get_original_key = self._host.state.get_original_key
+        reasons = {get_original_key(key): reason for key, reason in status.wait_reasons.items()}
+        return replace(status, wait_reasons=reasons)

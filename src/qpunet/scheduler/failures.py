@@ -43,6 +43,7 @@ class Restriction:
         provisional_names: the `failures` that another machine's search result or plan may have
             caused. They last until a host succeeds.
         repeated_indices: the first batch of each lease that was too slow; -1 for a compilation.
+        retry_count: the transient failures since the last result. Concurrent ones count once.
         unchecked_count: the failures of workers since a host last succeeded.
         host_reason: that of the last failure of a host that was not transient.
         retry_time: no worker gets the work before it.
@@ -60,6 +61,7 @@ class Restriction:
     provisional_names: set[str] = field(default_factory=set)
     repeated_indices: set[int] = field(default_factory=set)
     transient_count: int = 0
+    retry_count: int = 0
     unchecked_count: int = 0
     host_reason: str | None = None
     retry_time: float = -math.inf
@@ -90,7 +92,10 @@ class Restriction:
         self.reason = failure.reason
         if failure.cause == "transient":
             self.transient_count += 1
-            count = self.transient_count if machine.is_worker else min(self.transient_count, 2)
+            self.retry_count += now >= self.exclusions.get(machine.name, now)
+            count = self.transient_count
+            if not machine.is_worker:  # It waits for 1 s, and for up to 8 s in a long outage.
+                count = min(count, 2 + min(self.retry_count // 8, 3))
             self.exclusions[machine.name] = now + get_retry_delay(count)
             return
         self.failures[machine.name] = failure

@@ -131,8 +131,6 @@ class Granter:
         """Return whether it got a lease. After a new family, other machines have their turn."""
         placement, now, has_lease = self._placement, self._placement.now, False
         for _ in range(_MAX_GRANT_COUNT):
-            if not machine.accepts_leases(now):
-                break
             if not machine.is_full:
                 if (task := placement.choose_task(machine)) is None:
                     break
@@ -193,7 +191,7 @@ class Granter:
     def _run_priority(self, sweep: SweepQueue) -> bool:
         for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
             for machine in itertools.islice(family.machines, _SAMPLE_SIZE):
-                if not machine.accepts_leases(self._placement.now):
+                if not machine.accepts_leases(sweep.user):
                     continue
                 task = self._placement.choose_batches(machine, family.works)
                 if task and (not machine.is_full or self._admit_priority(machine, task)):
@@ -211,7 +209,7 @@ class Granter:
         machines.sort(key=lambda x: ((x.load - 1) * x.core_count, x.compile_count))
         for machine in machines:
             is_allowed = machine.has_free_slot or now >= machine.next_priority_time
-            is_usable = machine.slot_count and machine.accepts_leases(now)
+            is_usable = machine.slot_count and machine.accepts_leases(sweep.user)
             if is_allowed and is_usable and (task := placement.start_family(machine, sweep)):
                 if not machine.has_free_slot:
                     machine.next_priority_time = now + _PRIORITY_INTERVAL_S / len(machine.executors)

@@ -6,7 +6,7 @@ from qpunet.leases.cpu_costs import update_cost_estimate
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.scheduler.protocol import Assignment, LeaseUsage
 from qpunet.scheduler.searches import SearchTable
-from qpunet.scheduler.work import LONG_BATCH_SECONDS, Work
+from qpunet.scheduler.work import LONG_BATCH_SECONDS, Work, add_count
 from qpunet.scheduler.work_queue import WorkQueue
 
 PRIORITY_SECONDS = 2.0
@@ -169,7 +169,7 @@ class LeaseTable:
 
     def _count_lease(self, lease: ActiveLease, change: int) -> None:
         if not lease.is_compilation:
-            lease.executor.machine.uncommitted_count += change
+            add_count(lease.executor.machine.uncommitted_counts, lease.sweep.user, change)
         lease.sweep.lease_count += change
         lease.sweep.user.urgent_count += change * lease.assignment.is_urgent
         name, batch_count = lease.sweep.user.name, len(lease.assignment.indices) * len(lease.works)
@@ -191,19 +191,22 @@ class LeaseTable:
         else:
             lease.sweep.run_count += lease_change
             if lease.assignment.kind == "run":
-                machine.uncommitted_count -= lease_change
+                add_count(machine.uncommitted_counts, lease.sweep.user, -lease_change)
 
     def _charge_lease(self, lease: ActiveLease) -> None:
         """Charge what `lease` has used, or while it runs at least what it will soon have used.
 
-        A compilation that began among fewer users is charged in proportion. Otherwise filling an
-        idle cluster with compilations would exclude a user for minutes once others arrive.
+        A compilation that began among fewer users is charged in proportion, until it is long.
+        Otherwise filling an idle cluster with compilations would exclude a user for minutes once
+        others arrive.
         """
         seconds = lease.cpu_seconds
         if lease.running_count:
             max_seconds = LONG_BATCH_SECONDS * len(lease.works)
             seconds = max(seconds, min(lease.expected_seconds, max_seconds))
-        if lease.is_compilation and lease.user_count < len(self._queue.users):
-            seconds *= lease.user_count / len(self._queue.users)
-        self._queue.charge(lease.sweep, seconds - lease.charged_seconds)
+        new_seconds, user_count = seconds - lease.charged_seconds, len(self._queue.users)
+        is_discounted = lease.is_compilation and lease.charged_seconds <= LONG_BATCH_SECONDS
+        if is_discounted and lease.user_count < user_count:
+            new_seconds *= lease.user_count / user_count
+        self._queue.charge(lease.sweep, new_seconds)
         lease.charged_seconds = seconds

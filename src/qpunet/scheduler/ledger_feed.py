@@ -89,7 +89,10 @@ class LedgerFeed:
             return
         if work is None or work.phase != phase:
             work = self._add_work(key, phase)
-        elif phase == "sample" and work.batch_size != self._state.active_statuses[key].batch_size:
+        elif (
+            phase == "sample"
+            and work.discard_count != self._state.active_statuses[key].discard_count
+        ):
             work = self._restart_work(work)
         previous_limit = work.batch_limit
         if phase == "estimate":
@@ -148,6 +151,7 @@ class LedgerFeed:
 
     def _update_sampling(self, work: Work, status: ConfigurationStatus) -> None:
         if not work.batch_size:
+            work.discard_count = status.discard_count
             self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         error_count = totals.tally.errors if totals else 0

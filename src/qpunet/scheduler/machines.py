@@ -112,15 +112,15 @@ class Machine:
 
     Attributes:
         load: its running leases, as a fraction of what keeps its cores busy.
-        uncommitted_count: its leases whose batches have ended, and await their commits.
+        uncommitted_counts: by user, its leases whose batches have ended, and await their commits.
         held: the works whose programs it has open.
         families: those of which it holds or compiles any work, the oldest first.
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
         has_run: whether it has ever had a lease of batches.
-        failure_count: the leases that have failed on it since the last result.
-        suspended_until: it gets no lease before this time.
+        failure_counts: by sweep ID, the works that have failed on it since its last result.
+        suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
 
     name: str
@@ -135,15 +135,15 @@ class Machine:
     runner_count: int = 0
     load: float = 0.0
     used_bytes: int = 0
-    uncommitted_count: int = 0
+    uncommitted_counts: dict[UserQueue, int] = field(default_factory=dict)
     held: dict[Work, Prepared] = field(default_factory=dict)
     families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
     has_run: bool = False
-    failure_count: int = 0
-    suspended_until: float = -math.inf
+    failure_counts: dict[str, int] = field(default_factory=dict)
+    suspended_until: dict[str, float] = field(default_factory=dict)
     next_audit_time: float = -math.inf
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf
@@ -161,13 +161,20 @@ class Machine:
             and sum(x.slot_fraction for x in self.compilations) < _LEASES_PER_SLOT * self.slot_count
         )
 
-    def accepts_leases(self, now: float) -> bool:
-        """Return whether it may get a lease, whatever its load."""
+    def accepts_leases(self, user: UserQueue) -> bool:
+        """Return whether `user` has less than a share of the leases that may await commits."""
         max_count = _UNCOMMITTED_LEASES_PER_CORE * (self.core_count + len(self.executors))
-        return now >= self.suspended_until and self.uncommitted_count < max_count
+        return self.uncommitted_counts.get(user, 0) * len(self.uncommitted_counts) < max_count
+
+    def end_suspensions(self) -> None:
+        """Forget its failures, because it has been shown to work."""
+        self.failure_counts.clear()
+        self.suspended_until.clear()
 
     def can_run(self, work: Work, now: float) -> bool:
         """Return whether nothing is known that keeps `work` from running here."""
+        if now < self.suspended_until.get(work.key.sweep_id, now):
+            return False
         return work.restriction is None or work.restriction.allows(self, now)
 
     def get_batch_load(self, work: Work) -> float:

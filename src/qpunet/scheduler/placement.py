@@ -6,6 +6,7 @@ inspects only the machine's own families and each user's foreground, never the o
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
 from operator import attrgetter
@@ -47,13 +48,28 @@ _SEARCH_PERIOD_S = 15.0
 """For this long after a sweep begins a search, idle machines are kept for its later families."""
 
 _FILLING_LOAD = 0.4
-"""About the load at which every core has work, without any to spare."""
+"""About the load of batches at which every core has work, without any to spare."""
 
 _SHORT_LIFETIME_S = 300.0
 """A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
 
+_LONG_COMPILE_SECONDS = 5.0
+"""A compilation is long after this CPU time, and its user is ahead after this much more."""
+
 _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
+
+
+def _has_idle_cores(machine: Machine) -> bool:
+    """Return whether its batches are too few for the cores that its compilations leave."""
+    if any(lease.is_cached for lease in machine.compilations):  # That member is about to join.
+        return False
+    batch_load = max(machine.load - sum(lease.load for lease in machine.compilations), 0.0)
+    thread_count = sum(
+        x.running_count * x.slot_fraction * (1 + x.assignment.thread_count) / 2
+        for x in machine.compilations
+    )
+    return batch_load < _FILLING_LOAD * (1 - thread_count / machine.core_count)
 
 
 class Placement:
@@ -111,7 +127,7 @@ class Placement:
             task = self._start_due_user(machine, self._queue.get_virtual_time(user))
             if task := task or self._continue_user(machine, user):
                 return task
-        if machine.compile_count < machine.core_count and machine.load < _FILLING_LOAD:
+        if users and _has_idle_cores(machine):
             for user in users:
                 for family in machine.families[user]:
                     if task := self.choose_batches(machine, family.works):
@@ -179,7 +195,7 @@ class Placement:
                     break
                 if allows_long:
                     lead = lead or work
-        if lead is None:
+        if lead is None or not machine.accepts_leases(lead.sweep.user):
             return None
         return build_batch_task(machine, lead, self.core_count, self._is_reusable)
 
@@ -211,7 +227,27 @@ class Placement:
     def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
         """Whether `machine` has a free slot, and `user` holds less than a share of its programs."""
         count = machine.program_counts.get(user, 0) * len(machine.families)
-        return count < _MAX_PROGRAM_COUNT * len(machine.executors) and machine.has_free_slot
+        return count < _MAX_PROGRAM_COUNT * len(machine.executors) and self._has_slot(machine, user)
+
+    def _has_slot(self, machine: Machine, user: UserQueue) -> bool:
+        """Long compilations of users who are ahead do not keep `user` from a share of the slots."""
+        if machine.has_free_slot:
+            return True
+        get_time = self._queue.get_virtual_time
+        min_time = get_time(user) + _LONG_COMPILE_SECONDS
+        leading_users, slot_counts = set(), defaultdict[UserQueue, float](float)
+        for lease in machine.compilations:
+            owner = lease.sweep.user
+            is_long = lease.running_count and lease.cpu_seconds > _LONG_COMPILE_SECONDS
+            if is_long and lease.sweep.work_count and get_time(owner) > min_time:
+                leading_users.add(owner)
+            else:
+                slot_counts[owner] += lease.slot_fraction
+        return (
+            bool(leading_users)
+            and sum(slot_counts.values()) < machine.slot_count
+            and slot_counts[user] * len(leading_users) < machine.slot_count
+        )
 
     def _is_short_lived(self, machine: Machine) -> bool:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
@@ -225,9 +261,10 @@ class Placement:
         return self._starters
 
     def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
-        can_start = machine.has_free_slot and not self._is_short_lived(machine)
-        starters = self._list_starters() if can_start else []
+        starters = [] if self._is_short_lived(machine) else self._list_starters()
         while starters and self._get_start_time(user := starters[-1]) < max_time:
+            if not self._has_slot(machine, user):
+                break
             if self._can_compile(machine, user) and (
                 task := self._start_user(machine, user, _MIN_COPY_RATIO)
             ):
@@ -236,6 +273,8 @@ class Placement:
         return None
 
     def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
+        if not machine.accepts_leases(user):
+            return None
         sweeps = user.list_foreground()
         for sweep in sweeps:
             # Until the first plan, nothing says what further compilations will cost.
@@ -259,6 +298,8 @@ class Placement:
         self, machine: Machine, user: UserQueue, allows_long: bool = True
     ) -> Task | None:
         """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
+        if not machine.accepts_leases(user):
+            return None
         families: Iterable[Family] = machine.families.get(user, ())
         if user.sweep_count > 1:
             families = sorted(families, key=lambda family: user.get_rank(family.sweep))

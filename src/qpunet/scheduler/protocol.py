@@ -75,11 +75,16 @@ class SessionClosed(_Event, frozen=True):
 
 
 class ShotCost(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The CPU time of a shot of `key` if it ran alone, and the part of it on link nodes."""
+    """The CPU time of a shot of `key` if it ran alone, and the part of it on link nodes.
+
+    Attributes:
+        result_bytes: about the size of a batch's result in the ledger.
+    """
 
     key: ConfigurationKey
     seconds: float
     link_seconds: float
+    result_bytes: int = 0
 
 
 class LeaseUsage(_Event, frozen=True):

@@ -16,17 +16,18 @@ from qpunet.scheduler.protocol import Assignment, Event, LeaseUsage, SessionOpen
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
 from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
-from qpunet.scheduler.work import Work, WorkTraits
+from qpunet.scheduler.work import Work, WorkTraits, add_count
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 _RECENT_USAGE_DECAY_S = 60.0
 _STRAGGLER_EXCLUSION_S = 10.0
+_MIN_SHOWN_RETRY_COUNT = 2
 _DECODER_VERSION_TIMEOUT_S = 30.0
 """How long a plan waits for its decoder's version while machines have another one."""
 
 _TOLERATED_FAILURE_COUNT = 3
-"""A worker with more consecutive failures is suspended, for longer after each."""
+"""After more consecutive failures in a sweep, a worker leaves it to others for a growing time."""
 
 _QUEUE_SUM_AGE_S_PER_WORK = 2e-4
 """Summing the queue visits every configuration, so the sum is kept for this long for each."""
@@ -172,6 +173,8 @@ class Scheduler:
         self._wait_reasons = self._granter.audits.describe_waits()
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
+            if restriction.retry_count >= _MIN_SHOWN_RETRY_COUNT:
+                self._wait_reasons[work.key] = f"retrying after failures: {restriction.reason}"
             has_failures = restriction.failures or restriction.unchecked_count
             if hosts and not (has_failures or restriction.decoder_version):
                 continue
@@ -229,6 +232,7 @@ class Scheduler:
             self._queued_seconds,
             self._wait_reasons,
             bool(self._machines.by_name),
+            frozenset(self.queue.list_waiting_sweep_ids()),
         )
 
     def _close_session(self, executor: Executor) -> None:
@@ -274,8 +278,10 @@ class Scheduler:
         if lease.assignment.kind == "prepare" and machine.runner_count:
             return
         if lease.assignment.kind == "run":
-            machine.failure_count = 0
+            machine.end_suspensions()
         for work in lease.works:
+            if work.restriction and lease.assignment.kind != "prepare":
+                work.restriction.retry_count = 0
             if work.restriction and not machine.is_worker:
                 work.restriction.record_host_success()
 
@@ -289,6 +295,8 @@ class Scheduler:
         restriction.update_needs_host(table.by_name.values(), [*table.hosts, *table.standby_hosts])
         if restriction.verdict:
             self.verdicts[work] = restriction.verdict
+            for name in restriction.failures.keys() & table.by_name.keys():
+                table.by_name[name].end_suspensions()
         active_hosts = (host for host in table.hosts if host.runner_count)
         if not restriction.needs_host or work.machines or restriction.has_machine(active_hosts):
             return
@@ -327,9 +335,11 @@ class Scheduler:
             if not holder.can_run(work, now if holder is machine else math.inf):
                 holder.forget_programs(work)
         if machine.is_worker and is_first and failure.cause in ("failed", "transient"):
-            machine.failure_count += 1
-            if (excess_count := machine.failure_count - _TOLERATED_FAILURE_COUNT) > 0:
-                machine.suspended_until = now + get_retry_delay(excess_count)
+            sweep_id = work.key.sweep_id
+            add_count(machine.failure_counts, sweep_id, 1)
+            excess_count = machine.failure_counts[sweep_id] - _TOLERATED_FAILURE_COUNT
+            if excess_count > 0 and len(self._machines.by_name) > 1:
+                machine.suspended_until[sweep_id] = now + get_retry_delay(excess_count)
 
     def _repeat_lease(self, lease: ActiveLease, now: float) -> None:
         """Make the work of `lease` pending again, for an idle machine if there is one."""

@@ -28,6 +28,7 @@ from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.attestations import attest_result
+from qpunet.scheduler.committer import estimate_result_bytes
 from qpunet.scheduler.lease_builder import build_source
 from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
@@ -315,7 +316,7 @@ class SessionLease:
         else:
             entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
             check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
-            self._measure_batch(member, report)
+            self._measure_batch(member, entry)
         if self.session.is_worker or self.assignment.is_audit:
             worker_id = self.session.info.machine if self.session.is_worker else None
             entry = attest_result(entry, plan, worker_id, self.assignment.is_audit)
@@ -327,14 +328,15 @@ class SessionLease:
             self._report_failure(key, f"the ledger rejected a result: {rejection}")
         self._end_pending()
 
-    def _measure_batch(self, member: _Member, report: reports.BatchFinished) -> None:
-        get_cost = report.result.costs.get
-        member.shot_count += report.result.shot_count
+    def _measure_batch(self, member: _Member, entry: CommitBatch) -> None:
+        get_cost = entry.result.costs.get
+        member.shot_count += entry.result.shot_count
         member.link_ns += get_cost("link_cpu_ns", 0) * len(self.assignment.keys)
         member.other_ns += get_cost("qpu_cpu_ns", 0) + get_cost("decoder_cpu_ns", 0)
         if not member.indices:
             scale, total_ns = 1e-9 / member.shot_count, member.link_ns + member.other_ns
-            self._costs.append(ShotCost(report.key, scale * total_ns, scale * member.link_ns))
+            size = estimate_result_bytes(entry)
+            self._costs.append(ShotCost(entry.key, scale * total_ns, scale * member.link_ns, size))
 
     async def _commit_plan(self, source: Source, plan: Plan) -> None:
         if self.session.is_worker:  # Reused shots can make a plan permanent as it commits.

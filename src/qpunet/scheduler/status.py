@@ -13,7 +13,8 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     Attributes:
         uncommitted_shots: decoded in running batches. They show a slow decoder's progress.
         queued_cpu_seconds: the estimated CPU time of all work that is not leased.
-        wait_reasons: of the configurations that no connected machine can run.
+        wait_reasons: of the configurations that no machine can run, or that keep failing.
+        waiting_sweep_ids: the started sweeps that wait for their users' other sweeps.
     """
 
     cpu_seconds: dict[str, float] = {}
@@ -24,6 +25,7 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     queued_cpu_seconds: float = 0.0
     wait_reasons: dict[ConfigurationKey, str] = {}
     has_machines: bool = True
+    waiting_sweep_ids: frozenset[str] = frozenset()
 
     def get_wait_reason(self, key: ConfigurationKey) -> str | None:
         """Return why no machine can run the unfinished configuration `key`, or None if one can."""

@@ -92,6 +92,8 @@ class Work:
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
+        result_bytes: about the size of a batch's result; 0 before the first.
+        discard_count: that of its status when it got its plan.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
         restriction: the machines that cannot run it, or None if all can.
@@ -109,6 +111,8 @@ class Work:
     batch_limit: int = 0
     batch_seconds: float = 0.0
     link_seconds: float = 0.0
+    result_bytes: int = 0
+    discard_count: int = 0
     is_measured: bool = False
     timeline: str | None = None
     machines: dict[Machine, int] = field(default_factory=dict)

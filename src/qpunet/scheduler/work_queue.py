@@ -114,6 +114,7 @@ class WorkQueue:
         previous = work.batch_seconds if work.is_measured else None
         work.batch_seconds = update_cost_estimate(previous, cost.seconds * shot_count)
         work.link_seconds = cost.link_seconds * shot_count
+        work.result_bytes = cost.result_bytes
         work.is_measured = sweep.has_result = True
         if work.phase == "sample":
             if sweep.shot_seconds is None:
@@ -124,3 +125,12 @@ class WorkQueue:
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of all that is not leased. This visits every configuration."""
         return sum(map(Work.estimate_pending_seconds, self.works.values()))
+
+    def list_waiting_sweep_ids(self) -> list[str]:
+        """Return the sweeps that have started, but now leave their user's share to others."""
+        foreground = {sweep for user in self.users.values() for sweep in user.list_foreground()}
+        return [
+            sweep.sweep_id
+            for sweep in self.sweeps.values()
+            if sweep.has_plan and not sweep.lease_count and sweep not in foreground
+        ]
