@@ -174,3 +174,12 @@ def test_estimate_of_an_older_engine_stays_with_its_result():
     old = run_once({"estimated": 1e-13, "engine_version": 3})
     merged = old.merge(run_once((0,), seed=1)).configurations
     assert [bool(result["estimate"]) for result in merged] == [True, False]
+
+
+def test_estimate_of_another_engine_than_its_counts_is_not_their_rate():
+    upgraded = run_once({"estimated": 1e-13, "engine_version": 3})
+    upgraded.configurations[0]["estimate"]["has_other_plan"] = True
+    assert not upgraded.to_dataframe()["rate_is_estimated"].any()
+    assert "not ranked or fitted" in str(upgraded.compare())
+    own = run_once({"estimated": 1e-8, "engine_version": 3}, seed=1)
+    assert upgraded.merge(own).to_dataframe()["rate"].tolist() == [1e-8]

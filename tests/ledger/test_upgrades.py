@@ -1,5 +1,7 @@
 """The test plans have engine version 1."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -68,25 +70,30 @@ def test_a_half_run_configuration_gets_only_the_new_engines_shots(ledger):
     assert ledger.state.get_phase(key) == "estimate"
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_an_unfinished_estimate_runs_on_the_new_engine(ledger, is_cancelled):
+@pytest.mark.parametrize(
+    ("state", "rate"), [("cancelled", None), ("completed", 0.5), ("conflict", 1e-9)]
+)
+def test_an_unfinished_estimate_runs_on_the_new_engine(ledger, state, rate):
     key = ledger.start_configuration(shots=100, decoder=b"model", estimate_precision=1.3)
     ledger.apply(create_batch(key, 0, errors=50))
     ledger.apply(SetEngineVersion(4))
-    ledger.apply(create_batch(hidden_key := plan_replacement(ledger, key), 0, errors=0))
+    hidden_key = plan_replacement(ledger, key)
+    ledger.apply(create_batch(hidden_key, 0, errors=round(100 * (rate or 0))))
     ledger.reload()
     ledger.apply(publication := build_publication(ledger.state, hidden_key))
-    if is_cancelled:
+    if is_cancelled := state == "cancelled":
         ledger.apply(CancelSweep(key.sweep_id))
     else:
         for index in range(12):
-            run = RunResult(1e-9, 0, 0, 1)
+            run = RunResult(rate, 0, 0, 1)
             ledger.apply(CommitEstimateRun(hidden_key, publication.runs_key, index, run))
         ledger.apply(build_publication(ledger.state, hidden_key))
         assert "counts are those of version 1" in ledger.state.get_estimate(key).reason
     estimate = ledger.state.get_estimate(key)
-    expected = ("cancelled", 0) if is_cancelled else ("completed", 12)
-    assert (estimate.state, estimate.run_count) == expected
+    assert (estimate.state, estimate.run_count) == (state, 0 if is_cancelled else 12)
+    document = json.loads(estimate.document_json)
+    assert document.get("has_other_plan", False) != is_cancelled
+    assert document.get("logical_error_rate") == (rate if state == "completed" else None)
     assert ledger.state.get_totals(key).tally.errors == 50
     assert has_other_engine(ledger.state, key, 4)
     assert not (ledger.state.active_estimates or ledger.state.sweeps.active)

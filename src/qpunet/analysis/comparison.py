@@ -21,7 +21,7 @@ from qpunet.analysis.keys import (
 )
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.ranking import rank_group
-from qpunet.analysis.rows import Row, group_by, group_rows, is_function
+from qpunet.analysis.rows import Row, get_own_estimate, group_by, group_rows, is_function
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
 
@@ -189,6 +189,12 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
         notes.append(
             f"Engine versions {' and '.join(map(str, sorted(versions)))} simulate different "
             "physical models, so their results are never ranked, pooled or fitted together."
+        )
+    results = (result for row in rows for result in row.sources if result.get("estimate"))
+    if indices := [f"#{result['index']}" for result in results if not get_own_estimate(result)]:
+        notes.append(
+            f"The estimates of {format_list(indices)} have another engine or plan than their "
+            "counts, so they are not ranked or fitted. `qpunet rerun` computes both again."
         )
     if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
         notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")

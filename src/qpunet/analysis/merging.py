@@ -17,6 +17,7 @@ from qpunet.analysis.rows import (
     build_row,
     count_impossible_shots,
     find_estimate_conflict,
+    get_own_estimate,
     group_by,
     read_rate,
 )
@@ -162,12 +163,12 @@ def _pool_states(runs: Sequence[Result], is_active: bool) -> Document:
 
 def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
     """Return the tightest estimate, unless a conflict, the shots or another estimate refute it."""
-    estimates: list[Document] = [run["estimate"] for run in runs if run.get("estimate")]
+    estimates = [*filter(None, map(get_own_estimate, runs))]
     if conflicts := [estimate for estimate in estimates if estimate["state"] == CONFLICT]:
         return min(conflicts, key=lambda estimate: estimate["reason"] or "")
     by_rate = {rate: estimate for estimate in estimates if (rate := read_rate(estimate))}
     if not by_rate:
-        return merged.get("estimate") or next(iter(estimates), None)
+        return merged.get("estimate") or next(filter(None, (r.get("estimate") for r in runs)), None)
     tightest = min(by_rate, key=lambda rate: (rate.width, rate))
     reason = find_estimate_conflict(merged, tightest)
     for other in sorted(by_rate):

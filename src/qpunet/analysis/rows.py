@@ -15,6 +15,7 @@ from qpunet.analysis.identity import (
     identify_routing,
     read_parameters,
 )
+from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import find_count_conflict
 from qpunet.spec.rates import compute_confidence_interval
 
@@ -120,6 +121,12 @@ def read_rate(figures: Result | None, suffix: str = "") -> Point | None:
     return Point(figures[f"logical_error_rate{suffix}"] or 0.0, low, high, "run_count" in figures)
 
 
+def get_own_estimate(result: Result) -> Document | None:
+    """Return the estimate of `result`, unless another engine or plan than its own computed it."""
+    estimate: Document | None = result.get("estimate")
+    return None if estimate and estimate.get("has_other_plan") else estimate
+
+
 def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
     """Return the reason if the sampled counts of `result` refute the `estimated` rate per shot."""
     kept_shots = result["committed_shots"] - result["discards"]
@@ -127,7 +134,7 @@ def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
 
 
 def _read_points(result: Result) -> dict[str, Point]:
-    sampled, estimated = read_rate(result), read_rate(result.get("estimate"))
+    sampled, estimated = read_rate(result), read_rate(get_own_estimate(result))
     if estimated and find_estimate_conflict(result, estimated):
         estimated = None
     is_estimate_tighter = estimated and (not sampled or estimated.width < sampled.width)

@@ -7,6 +7,7 @@ result meanwhile, and gets the replacement's plan, sums and digests at once when
 
 import itertools
 
+import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger import estimates, reuse, sampling
@@ -20,6 +21,8 @@ from qpunet.ledger.model import (
 )
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import add_blob_references, require_status, store_status, update_status
+from qpunet.spec.batches import Tally
+from qpunet.spec.estimates import CONFLICT, find_count_conflict
 
 _RECOMPUTING = "all shots are running again, and will replace these counts"
 
@@ -137,6 +140,17 @@ def settle_replacements(state: LedgerState) -> None:
             )
 
 
+def _mark_recomputed_estimate(estimate: EstimateStatus, tally: Tally) -> EstimateStatus:
+    """Set `has_other_plan`, and check the figures against the `tally` that they are shown with."""
+    document = msgspec.json.decode(estimate.document_json) | {"has_other_plan": True}
+    rate, interval = map(document.get, ("logical_error_rate", "confidence_interval"))
+    kept_shots = tally.shot_count - tally.discards
+    if interval and (conflict := find_count_conflict(rate, interval, tally.errors, kept_shots)):
+        document |= {"logical_error_rate": None, "confidence_interval": None}
+        estimate = replace(estimate, state=CONFLICT, reason=conflict)
+    return replace(estimate, document_json=msgspec.json.encode(document).decode())
+
+
 def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
     if key in state.active_estimates and replacement.key in state.active_estimates:
         return
@@ -144,6 +158,7 @@ def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Rep
     _cancel_replacement(state, replacement)
     if key in state.active_estimates:
         estimate = state.estimates[format_row_key(replacement.key)]
+        estimate = _mark_recomputed_estimate(estimate, state.get_totals(key).tally)
         reason = "; ".join(filter(None, [estimate.reason, replacement.reason]))
         estimates.store_estimate(state, key, replace(estimate, reason=reason))
 
