@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
+from qpunet.errors import UnavailableError
 from qpunet.gangs import batch_memory
 from qpunet.gangs.batch_program import BatchFailedError
 from qpunet.nodes.messages import TlsFiles
@@ -76,9 +77,12 @@ def test_a_gang_across_machines_gives_the_same_bits_and_survives_remote_faults(p
 
 
 @contextlib.asynccontextmanager
-async def start_small_machines(directory, memory_limits_bytes):
+async def start_small_machines(directory, memory_limits_bytes, **overrides):
     """Yield one pool for each memory limit. Each has enough nodes for a whole gang."""
-    options, pools = create_tls_options(directory / "cluster"), []
+    names, pools = [f"host-{index}" for index in range(len(memory_limits_bytes))], []
+    options = (
+        create_tls_options(directory / "cluster") | {"list_host_names": names.copy} | overrides
+    )
 
     async def list_remote_nodes():
         return [address for pool in pools for address in pool.list_addresses()]
@@ -91,7 +95,6 @@ async def start_small_machines(directory, memory_limits_bytes):
                 counts=(6, 1, 1),
                 memory_limit_bytes=limit_bytes,
                 list_remote_nodes=list_remote_nodes,
-                list_host_names=lambda: [f"host-{i}" for i in range(len(memory_limits_bytes))],
                 **options,
             )
             pools.append(await stack.enter_async_context(pool))
@@ -101,6 +104,15 @@ async def start_small_machines(directory, memory_limits_bytes):
 def count_oversized_shots(program):
     """Return the size of a batch that needs two machines with `MEMORY_LIMIT_BYTES`."""
     return int(1.4 * MEMORY_LIMIT_BYTES / program.estimate_memory_bytes(1000) * 1000)
+
+
+async def retry_batch(pool, program, shot_count):
+    """Run a batch again after each transient failure, as the scheduler does."""
+    async with asyncio.timeout(120):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await pool.run_batch(program, 0, shot_count)
+            await asyncio.sleep(0.05)
 
 
 def count_used_qpu_nodes(pool):
@@ -113,9 +125,9 @@ def test_batches_over_the_memory_limit_span_machines_in_turn(program, tmp_path):
 
     async def run():
         async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as pools:
-            results = [await pools[0].run_batch(program, 0, shot_count)]
+            results = [await retry_batch(pools[0], program, shot_count)]
             assert count_used_qpu_nodes(pools[0]) == 3
-            batches = [asyncio.create_task(p.run_batch(program, 0, shot_count)) for p in pools]
+            batches = [asyncio.create_task(retry_batch(p, program, shot_count)) for p in pools]
             while not any(batch.done() for batch in batches):
                 assert not all(pool._attempts for pool in pools)
                 await asyncio.sleep(0.005)
@@ -130,10 +142,10 @@ def test_a_batch_over_the_memory_limit_survives_a_paused_remote_node(program, tm
 
     async def run():
         async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
-            await local.run_batch(program, 0, shot_count)
+            await retry_batch(local, program, shot_count)
             for pid in list_pids(remote, "qpu")[:4]:  # At least one of them is in the gang.
                 os.kill(pid, signal.SIGSTOP)
-            return await local.run_batch(program, 0, shot_count)
+            return await retry_batch(local, program, shot_count)
 
     result = asyncio.run(run())
     assert "is stalled" in caplog.text
@@ -150,12 +162,14 @@ def test_a_batch_over_the_memory_limit_waits_for_a_machine_that_is_down(
     async def run():
         async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2) as (local, remote):
             if has_answered:
-                await local.run_batch(program, 0, shot_count)
+                await retry_batch(local, program, shot_count)
             fork_server_pid = psutil.Process(list_pids(remote, "qpu")[0]).ppid()
             os.kill(fork_server_pid, signal.SIGSTOP)
             for pid in list_pids(remote, "qpu"):
                 os.kill(pid, signal.SIGKILL)
-            batch = asyncio.create_task(local.run_batch(program, 0, shot_count))
+            with pytest.raises(UnavailableError, match="but 0 are up"):
+                await asyncio.wait_for(local.run_batch(program, 0, shot_count), 60)
+            batch = asyncio.create_task(retry_batch(local, program, shot_count))
             await asyncio.sleep(1)
             assert not batch.done()
             os.kill(fork_server_pid, signal.SIGCONT)
@@ -170,7 +184,7 @@ def test_a_batch_fails_if_the_other_machines_are_too_small(program, tmp_path, mo
     async def run():
         limits_bytes = [MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES // 4]
         async with start_small_machines(tmp_path, limits_bytes) as (local, _):
-            await local.run_batch(program, 0, count_oversized_shots(program))
+            await retry_batch(local, program, count_oversized_shots(program))
 
     with pytest.raises(BatchFailedError, match=r"needs 1 more with \d+ MiB each, but 0 answered"):
         asyncio.run(run())
@@ -199,3 +213,21 @@ def test_a_node_refuses_a_coordinator_with_a_foreign_certificate(program, tmp_pa
     # An accepted coordinator would have lost an attempt: its own nodes have the same certificate.
     assert result.costs["attempt_count"] == 1
     assert remove_costs(result) == compute_expected_result(program, 0, 5000)
+
+
+def test_a_batch_spans_no_drained_host_and_fails_once_that_has_left(program, tmp_path, monkeypatch):
+    monkeypatch.setattr(batch_memory, "_MACHINE_TIMEOUT_S", 0.1)
+    shot_count, members = count_oversized_shots(program), {"host-0": True, "host-1": True}
+    options = {"list_host_names": members.keys, "is_in_service": members.get}
+
+    async def run():
+        async with start_small_machines(tmp_path, [MEMORY_LIMIT_BYTES] * 2, **options) as pools:
+            await retry_batch(pools[0], program, shot_count)
+            members["host-1"] = False
+            with pytest.raises(UnavailableError, match="but 0 are up and not drained"):
+                await pools[0].run_batch(program, 0, shot_count)
+            del members["host-1"]
+            with pytest.raises(BatchFailedError, match="but 0 answered"):
+                await retry_batch(pools[0], program, shot_count)
+
+    asyncio.run(run())

@@ -69,11 +69,14 @@ async def start_pool(
     list_remote_nodes=None,
     list_host_names=tuple,
     get_leader_name=lambda: None,
+    is_in_service=lambda host: True,
     **options,
 ):
     """Yield a ready pool. `counts` are its QPU, link and decoder nodes."""
     node_options = NodeOptions(host, str(socket_directory), NodeCounts(*counts), **options)
-    pool = NodePool(node_options, list_remote_nodes, list_host_names, get_leader_name)
+    pool = NodePool(
+        node_options, list_remote_nodes, list_host_names, get_leader_name, is_in_service
+    )
     await pool.start()
     try:
         await pool.wait_until_ready()

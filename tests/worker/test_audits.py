@@ -40,6 +40,10 @@ def wait_for_results(client, sweep_id):
     return client.get_results(sweep_id)
 
 
+def wait_for_reason(client, sweep_id, text):
+    wait_until(lambda: text in str(client.get_progress(sweep_id)["configurations"][0]["reason"]))
+
+
 @pytest.mark.parametrize("fault", ["wrong-shots", "wrong-tally"])
 def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker, tmp_path, fault):
     sweep = create_faulty_sweep(tmp_path / fault)
@@ -49,6 +53,7 @@ def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker,
         assert "another machine has refuted its batch" in faulty.read_log()
     [result] = client.get_results(sweep_id)["configurations"]
     assert (result["state"], result["committed_shots"]) == ("running", 8192)
+    wait_for_reason(client, sweep_id, "will replace these counts; waiting for a worker")
     with start_worker():
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
         repeated_id = client.submit(sweep)
@@ -70,6 +75,7 @@ def test_wrong_runs_are_never_published(client, start_worker, tmp_path):
     with start_worker() as faulty:
         assert faulty.process.wait(600) == 3
     assert client.get_results(sweep_id)["configurations"][0]["estimate"]["run_count"] == 0
+    wait_for_reason(client, sweep_id, "its estimate is waiting for a worker")
     with start_worker():
         [result] = wait_for_results(client, sweep_id)["configurations"]
     assert result["estimate"]["state"] == "completed"

@@ -88,6 +88,7 @@ class Agent:
             None if settings.is_standalone else self._list_remote_nodes,
             lambda: self.host.state.members,
             lambda: self.host.leader_name,
+            lambda host_name: self.host.state.is_in_service(host_name),
         )
         self.runtime = ComputeRuntime(
             node_options,

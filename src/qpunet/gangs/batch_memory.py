@@ -8,13 +8,14 @@ import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
 
+from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import BatchFailedError, BatchProgram
 from qpunet.gangs.node_directory import NodeDirectory
 from qpunet.gangs.node_handle import NodeHandle
 from qpunet.nodes.messages import RESERVATION_TIMEOUT_S, Reserve
 
 _MACHINE_TIMEOUT_S = 30.0
-"""How long a batch waits for more hosts to join. For a host that is down it has no timeout."""
+"""How long batches are retried for more hosts to join. A host that is down has no timeout."""
 
 _REPLY_TIMEOUT_S = 2.0
 _MAX_RETRY_DELAY_S = 0.2
@@ -68,6 +69,7 @@ async def reserve_memory(
 
     Raises:
         BatchFailedError: the cluster has too few machines with enough memory.
+        UnavailableError: too few of them are in service now.
     """
     while True:
         # The random delay also lets other coordinators in between this one's batches.
@@ -90,23 +92,27 @@ async def reserve_memory(
 
 
 async def _choose_remote_machines(directory: NodeDirectory, demand: MemoryDemand) -> list[str]:
-    deadline_s = time.monotonic() + _MACHINE_TIMEOUT_S
-    while demand.remote_count:
-        nodes = await directory.list_remote_qpu_nodes()
-        limits = directory.remote_memory_limits
-        machines = {machine for machine, limit in limits.items() if limit >= demand.remote_bytes}
-        live_machines = machines.intersection(node.address.machine for node in nodes)
-        if len(live_machines) >= demand.remote_count:
-            return sorted(random.sample(list(live_machines), demand.remote_count))
-        possible_count = len(machines) + directory.count_unknown_hosts()
-        if possible_count < demand.remote_count and time.monotonic() > deadline_s:
-            raise BatchFailedError(
-                f"a batch is over the memory limit of one machine and needs {demand.remote_count} "
-                f"more with {demand.remote_bytes >> 20} MiB each, but {len(machines)} answered "
-                f"within {_MACHINE_TIMEOUT_S:.0f} s; lower batch_size"
-            )
-        await asyncio.sleep(_MAX_RETRY_DELAY_S)
-    return []
+    if not demand.remote_count:
+        return []
+    nodes = await directory.list_remote_qpu_nodes()
+    machines = directory.list_remote_machines(demand.remote_bytes)
+    live_machines = machines.intersection(node.address.machine for node in nodes)
+    reason = (
+        f"a batch is over the memory limit of one machine and needs {demand.remote_count} "
+        f"more with {demand.remote_bytes >> 20} MiB each"
+    )
+    if len(machines) + directory.count_unknown_hosts() >= demand.remote_count:
+        directory.shortage_times.pop(demand, None)
+    elif (now := time.monotonic()) > directory.shortage_times.setdefault(
+        demand, now
+    ) + _MACHINE_TIMEOUT_S:
+        raise BatchFailedError(
+            f"{reason}, but {len(machines)} answered within {_MACHINE_TIMEOUT_S:.0f} s; "
+            "lower batch_size"
+        )
+    if len(live_machines) < demand.remote_count:  # Waiting would keep the lease's cores idle.
+        raise UnavailableError(f"{reason}, but {len(live_machines)} are up and not drained")
+    return sorted(random.sample(list(live_machines), demand.remote_count))
 
 
 def _choose_node(directory: NodeDirectory, machine: str) -> NodeHandle | None:

@@ -7,10 +7,11 @@ import errno
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 from itertools import islice
 from pathlib import Path
 
+import cachetools
 import xxhash
 
 from qpunet.gangs import stragglers
@@ -29,6 +30,7 @@ _RESCAN_WINDOW_S = 2.0
 _PEER_TIMEOUT_NS = 10_000_000_000
 """For how long a node without tasks remains a reference for the speed of the others."""
 
+_MAX_SHORTAGE_COUNT = 1 << 14
 _REMOTE_TIMEOUT_S = 2.0
 _REMOTE_REFRESH_INTERVAL_S = 5.0
 _logger = logging.getLogger(__name__)
@@ -51,7 +53,7 @@ class NodeDirectory:
 
     Attributes:
         machine: the value of `NodeAddress.machine` for this machine's nodes.
-        remote_memory_limits: in bytes, of every other machine that has ever answered.
+        shortage_times: by demand for memory, since when the cluster has been too small for it.
     """
 
     def __init__(
@@ -60,9 +62,12 @@ class NodeDirectory:
         list_remote_nodes: RemoteNodeLister | None,
         list_host_names: HostNameLister,
         get_leader_name: Callable[[], str | None],
+        is_in_service: Callable[[str], bool],
         handle_crash: Callable[[Crash], None],
     ) -> None:
-        self.remote_memory_limits: dict[str, int] = {}
+        self.shortage_times = cachetools.LRUCache[Hashable, float](_MAX_SHORTAGE_COUNT)
+        self._remote_hellos: dict[str, Hello] = {}  # The latest of each host.
+        self._is_in_service = is_in_service
         self._host = options.host
         self._sockets = SocketDirectory(options.socket_directory)
         self.machine = self._sockets.get_machine_id()
@@ -95,6 +100,11 @@ class NodeDirectory:
     def count_unknown_hosts(self) -> int:
         """Return the number of the cluster's hosts of which no node has ever answered."""
         return len(set(self._list_host_names()) - self._known_host_names)
+
+    def list_remote_machines(self, min_memory_bytes: int) -> set[str]:
+        """Return the cluster's other machines that have ever answered with so large a limit."""
+        hellos = filter(None, map(self._remote_hellos.get, self._list_host_names()))
+        return {x.address.machine for x in hellos if x.memory_limit_bytes >= min_memory_bytes}
 
     def list_local_nodes(self) -> list[NodeHandle]:
         return [node for role in ROLES for node in self._local_nodes[role]]
@@ -129,6 +139,7 @@ class NodeDirectory:
         # Another engine version would sample other bits from the same program.
         versions = {node.address.engine_version for node in self._local_nodes["link"]}
         nodes = _select_nodes(self._remote_nodes, "running")
+        nodes = [node for node in nodes if self._is_in_service(node.address.host)]
         return [node for node in nodes if node.address.engine_version in versions]
 
     async def discover_local_nodes(self) -> None:
@@ -209,7 +220,7 @@ class NodeDirectory:
         bisect.insort(nodes, node, key=self._get_sort_key)
         self._known_host_names.add(hello.address.host)
         if not node.is_local:
-            self.remote_memory_limits[hello.address.machine] = hello.memory_limit_bytes
+            self._remote_hellos[hello.address.host] = hello
         if hello.crash is not None:
             self._handle_crash(hello.crash)
 

@@ -65,6 +65,7 @@ class NodePool:
             exceeds its memory limit.
         list_host_names: returns the names of the cluster's hosts, whether or not they answer.
         get_leader_name: returns the host that this one follows.
+        is_in_service: returns whether a host is a member that is not draining.
     """
 
     def __init__(
@@ -73,11 +74,17 @@ class NodePool:
         list_remote_nodes: RemoteNodeLister | None = None,
         list_host_names: HostNameLister = tuple,
         get_leader_name: Callable[[], str | None] = lambda: None,
+        is_in_service: Callable[[str], bool] = lambda host: True,
     ) -> None:
         self._options = options
         self._supervisor = NodeSupervisor(options)
         self._directory = NodeDirectory(
-            options, list_remote_nodes, list_host_names, get_leader_name, self._handle_crash
+            options,
+            list_remote_nodes,
+            list_host_names,
+            get_leader_name,
+            is_in_service,
+            self._handle_crash,
         )
         self._gangs = GangRegistry()
         self._links = LinkDispatcher(lambda: self._directory.list_usable_nodes("link"))

@@ -130,6 +130,10 @@ class LedgerState:
         """The cluster's hosts by name."""
         return self.hosts.rows
 
+    def is_in_service(self, host_name: str) -> bool:
+        """Return whether a host is a member that is not draining."""
+        return host_name in self.members and not self.members[host_name].is_draining
+
     def includes(self, position: Position) -> bool:
         """Return whether `position` is in this state's history, as opposed to later or a
         split-brain host's."""

@@ -210,8 +210,7 @@ class Gateway:
         if state is not self._state:
             self._replace_history()
             self._state = state
-        member = state.members.get(self.host.name)
-        if self.is_in_service != (member is not None and not member.is_draining):
+        if self.is_in_service != state.is_in_service(self.host.name):
             self.is_in_service = not self.is_in_service
             for session in self._sessions.values():
                 session.queue_availability()

@@ -27,11 +27,13 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     has_machines: bool = True
     waiting_sweep_ids: frozenset[str] = frozenset()
 
-    def get_wait_reason(self, key: ConfigurationKey) -> str | None:
-        """Return why no machine can run the unfinished configuration `key`, or None if one can."""
-        if self.has_machines:
-            return self.wait_reasons.get(key)
-        return "waiting for a worker: no connected machine computes"
+    def get_wait_reason(self, key: ConfigurationKey, is_queued: bool) -> str | None:
+        """Return why `key` or its estimate makes no progress, if that is known."""
+        if not self.has_machines:
+            return "waiting for a worker: no connected machine computes"
+        if key.sweep_id in self.waiting_sweep_ids and not is_queued:
+            return self.wait_reasons.get(key, "waiting for other sweeps of the same user")
+        return self.wait_reasons.get(key)
 
 
 GET_SCHEDULER_STATUS = Method("get_scheduler_status", Empty, SchedulerStatus)

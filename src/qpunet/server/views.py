@@ -115,8 +115,11 @@ class SweepViews:
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
             queue.update(explain_queue(sweep, statuses, sweeps, compiling))
-        for status in statuses:
-            if status.is_active and (reason := self._scheduler_status.get_wait_reason(status.key)):
+        for status, _, estimate in rows:
+            reason = self._scheduler_status.get_wait_reason(status.key, status.state == "queued")
+            if reason and (status.is_active or (estimate and estimate.is_active)):
+                reason = reason if status.is_active else f"its estimate is {reason}"
+                reason = f"{status.reason}; {reason}" if status.reason else reason
                 index = status.key.configuration_index
                 queue[index] = queue.get(index, (None,))[0], reason
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
