@@ -12,6 +12,10 @@ def sum_preceding_counts(scanned: ScannedText, counts: Array) -> Array:
     Args:
         counts: one integer per instruction.
     """
+    return _accumulate_counts(scanned, counts)[:-1]
+
+
+def _accumulate_counts(scanned: ScannedText, counts: Array) -> Array:
     folded_sums = np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
     repeated_counts = np.zeros_like(folded_sums)
     repeated_sum = 0
@@ -25,8 +29,13 @@ def sum_preceding_counts(scanned: ScannedText, counts: Array) -> Array:
             added_count = (position - start_position) * (repeat_count - 1)
             repeated_counts[instruction] += added_count
             repeated_sum += added_count
-    result: Array = (folded_sums + np.cumsum(repeated_counts))[:-1]
+    result: Array = folded_sums + np.cumsum(repeated_counts)
     return result
+
+
+def sum_executed_counts(scanned: ScannedText, counts: Array) -> int:
+    """Return the sum of `counts`, one integer per instruction, over all executed instructions."""
+    return int(_accumulate_counts(scanned, counts)[-1])
 
 
 def expand_blocks(scanned: ScannedText, row_instructions: Array) -> Array:

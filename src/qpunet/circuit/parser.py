@@ -15,6 +15,7 @@ from qpunet.circuit.primitives import (
     FoldedCircuit,
     translate_instructions,
 )
+from qpunet.circuit.result_order import read_result_order
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
 from qpunet.errors import InvalidInputError
 
@@ -39,11 +40,16 @@ def _count_observables(scanned: ScannedText) -> int:
     return int(max(indices, default=-1)) + 1
 
 
+def _count_results(scanned: ScannedText, folded: FoldedCircuit) -> Array:
+    """Return the number of measurement results of each instruction."""
+    writers = folded.instructions[model.WRITES_MEASUREMENT[folded.operations["kind"]]]
+    return np.bincount(writers, minlength=len(scanned.instructions))
+
+
 def _check_lookbacks(scanned: ScannedText, folded: FoldedCircuit) -> None:
     """A lookback is valid in every iteration of its block if it is valid in the first."""
     kinds = folded.operations["kind"]
-    writers = folded.instructions[model.WRITES_MEASUREMENT[kinds]]
-    counts = np.bincount(writers, minlength=len(scanned.instructions))
+    counts = _count_results(scanned, folded)
     readers = folded.instructions[_READS_RECORD[kinds]]
     available_counts = blocks.sum_preceding_counts(scanned, counts)[readers]
     lookbacks = folded.operations["argument"][_READS_RECORD[kinds]]
@@ -82,10 +88,14 @@ def _validate_text(text: str | bytes) -> _ValidatedText:
 def validate_circuit_text(text: str | bytes) -> None:
     """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block.
 
-    Text without instructions, such as the empty file that a failed script leaves, is refused too.
+    Text without instructions, such as the empty file that a failed script leaves, is refused too,
+    as is an invalid `result_order`.
     """
-    if not len(_validate_text(text).scanned.instructions):
+    scanned, folded, _, _ = _validate_text(text)
+    if not len(scanned.instructions):
         raise InvalidInputError("the circuit has no instructions")
+    measurement_count = blocks.sum_executed_counts(scanned, _count_results(scanned, folded))
+    read_result_order(scanned.text, measurement_count)
 
 
 def locate_operations(text: str | bytes) -> tuple[ScannedText, Array, Array]:

@@ -31,6 +31,7 @@ def build_readout(
     qpu_count: int,
     postselected_detectors: Sequence[int] | str,
     get_reference_sample: Callable[[], Array],
+    result_order: Array | None = None,
 ) -> dict[str, Array]:
     """Return the arrays of `readout.bin`.
 
@@ -41,6 +42,8 @@ def build_readout(
         postselected_detectors: detector indices, or "all".
         get_reference_sample: returns a noiseless shot's results, as bool of shape
             (measurement_count,). Called only if the circuit has no observable.
+        result_order: the record of each reported measurement, which is also the order of the
+            reference sample. The default is the order of execution.
 
     Raises:
         InvalidInputError: a postselected detector does not exist.
@@ -49,7 +52,7 @@ def build_readout(
         SetTable.from_sizes(np.diff(parities.offsets), parities.records)
         for parities in (circuit.detectors, circuit.observables)
     )
-    measurements = np.arange(circuit.measurement_count)
+    measurements = np.arange(circuit.measurement_count) if result_order is None else result_order
     tables = {
         "detectors": detectors,
         "observables": observables,

@@ -16,6 +16,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
+from qpunet.circuit.result_order import read_result_order
 from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import evaluate_routing
@@ -168,7 +169,11 @@ class CompiledConfiguration:
     def get_reference_sample(self) -> Array:
         """Return one noiseless result of every measurement, which records are flips against."""
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
-        return sample
+        return sample.take(self._result_order)
+
+    @cached_property
+    def _result_order(self) -> Array:
+        return read_result_order(self.circuit_text, self.circuit.measurement_count)
 
     @cached_property
     def _plan_summary(self) -> dict[str, Any]:
@@ -212,6 +217,7 @@ class CompiledConfiguration:
             self.qpu_count,
             self.configuration.postselected_detectors,
             self.get_reference_sample,
+            self._result_order,
         )
         return pack_arrays(readout)
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import stim
 
@@ -14,6 +15,7 @@ from qpunet.circuit.importers.errors import LocatedError, Location, UnsupportedO
 from qpunet.circuit.importers.matrices import Gates, Rotation
 from qpunet.circuit.importers.rotations import RotationMerger
 from qpunet.circuit.model import PAULI_NAMES
+from qpunet.circuit.result_order import format_result_order
 from qpunet.circuit.waits import BARRIER_TAG, format_delay_tag
 
 _ONLY_PAULIS = "only Pauli gates may depend on a measurement"
@@ -33,6 +35,7 @@ class TextBuilder:
         self._parts: list[str] = []
         self._last_header = ""
         self._record_count = 0
+        self._records_by_address: dict[Any, list[int]] = defaultdict(list)
         self._used_qubits: set[int] = set()
         self._merger = RotationMerger(self._write_gate)
         self._waits_by_part: dict[int, tuple[str, Sequence[int]]] = {}
@@ -140,6 +143,25 @@ class TextBuilder:
         self._record_count += 1
         return conditions.build_record_bit(self._record_count - 1)
 
+    def assign_record(self, result: Bit, address: Any) -> None:
+        """Note that the classical bit with the sort key `address` receives a measured `result`."""
+        ((record,),) = result
+        self._records_by_address[address].append(record)
+
+    def _sort_records(self) -> list[int]:
+        """Return the records by classical bit, and then those that no bit receives.
+
+        Adjacent bits that are measured equally often, such as a syndrome's, come round by round.
+        """
+        histories = [records for _, records in sorted(self._records_by_address.items())]
+        order = [
+            record
+            for _, group in itertools.groupby(histories, len)
+            for round_records in zip(*group, strict=True)
+            for record in round_records
+        ]
+        return order + sorted(set(range(self._record_count)).difference(order))
+
     def add_line(self, line: str, qubits: Sequence[int] = ()) -> None:
         """Append Stim text that acts on `qubits`. Call `allocate_record` for each result in it."""
         self._flush_qubits(qubits)
@@ -189,4 +211,6 @@ class TextBuilder:
         for part, (tag, qubits) in self._waits_by_part.items():
             targets = " ".join(str(qubit) for qubit in qubits if qubit in waiting_qubits)
             self._parts[part] = f"\nI{tag} {targets}" if targets else ""
+        if (order := self._sort_records()) != sorted(order):
+            self._write(format_result_order(order))
         return "".join(self._parts).lstrip() + "\n"

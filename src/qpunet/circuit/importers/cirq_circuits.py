@@ -1,6 +1,7 @@
 """Cirq circuits to Stim text. Needs the `cirq` extra."""
 
 import functools
+import re
 from collections.abc import Hashable
 from numbers import Integral
 from typing import Any
@@ -199,6 +200,10 @@ class _CirqConverter:
 
     def _store_result(self, key: str, bits: list[Bit]) -> None:
         self.results.setdefault(key, []).append(bits)
+        key_parts: list[Any] = re.split(r"([0-9]{1,30})", key)
+        key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".
+        for index, bit in enumerate(bits):
+            self.builder.assign_record(bit, (tuple(key_parts), key, index))
         # stimcirq would take one bit for a key of several, so it must not find such a key.
         self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
 

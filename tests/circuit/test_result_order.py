@@ -1,0 +1,77 @@
+"""Imported results are reported by classical bit, in whichever order the measurements run."""
+
+import cirq
+import pytest
+import qiskit
+import stim
+import stimcirq
+
+from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.circuit.noise_model import add_noise
+from qpunet.circuit.parser import validate_circuit_text
+from qpunet.circuit.result_order import read_result_order
+from qpunet.decoding.tally import Tallier
+from qpunet.errors import InvalidInputError
+from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+
+
+def compile_circuit(text):
+    return compile_text(text, IDEAL_NETWORK, {"network": {"qpu_count": 2}})
+
+
+def list_outcomes(text):
+    samples = simulate_batch(compile_circuit(text), 256).get_samples("measurements")
+    return {"".join(map(str, row)) for row in samples.astype(int)}
+
+
+def test_qiskit_and_qasm_results_follow_their_classical_bits():
+    circuit = qiskit.QuantumCircuit(3, 3)
+    circuit.x(0)
+    circuit.h(1)
+    circuit.measure([1, 2, 0], [1, 2, 0])
+    texts = [convert_qasm(module.dumps(circuit)) for module in (qiskit.qasm2, qiskit.qasm3)]
+    for text in (*texts, add_noise(convert_circuit_object(circuit), 0)):
+        assert list_outcomes(text) == {"100", "110"}
+    batch = simulate_batch(compile_circuit(texts[0]), 256)
+    tally = Tallier(batch.readout, batch.compiled.decoder_model).tally(batch.records, 256)
+    assert set(tally.outcome_counts) == {0b001, 0b011}
+    assert tally.impossible_shots == 0
+
+
+def test_cirq_results_follow_their_keys():
+    a, b, c = cirq.LineQubit.range(3)
+    measurements = cirq.Moment(cirq.measure(a, key="m2"), cirq.measure(c, b, key="m10"))
+    circuit = cirq.Circuit(cirq.Z(a), cirq.X(a), cirq.H(b), measurements)
+    for variant in (circuit, cirq.align_left(circuit)):
+        assert list_outcomes(convert_circuit_object(variant)) == {"100", "101"}
+
+
+def test_repeated_measurements_come_round_by_round():
+    text = convert_qasm("""qubit[2] q; bit[2] s; bit unused; bit[2] d;
+        for int i in [0:1] { s[1] = measure q[1]; s[0] = measure q[0]; } d = measure q;""")
+    assert read_result_order(text, 6).tolist() == [1, 0, 3, 2, 4, 5]
+
+
+def test_stimcirq_circuit_keeps_the_order_of_its_source():
+    def list_measured_qubits(circuit):
+        measurements = (item for item in circuit.flattened() if item.num_measurements)
+        return [target.value for item in measurements for target in item.targets_copy()]
+
+    source = stim.Circuit.generated("repetition_code:memory", distance=7, rounds=4)
+    text = convert_circuit_object(stimcirq.stim_circuit_to_cirq_circuit(source))
+    qubits = list_measured_qubits(stim.Circuit(text))
+    assert [qubits[i] for i in read_result_order(text, len(qubits))] == list_measured_qubits(source)
+
+
+def test_results_in_another_order_are_not_reused():
+    """The reuse key covers the programs, not the circuit's text."""
+    texts = ["H 0\nM 0 1\n" + line for line in ("", "MPAD[result_order=1 0]")]
+    assert len({compile_circuit(text).program_digest for text in texts}) == 2
+
+
+@pytest.mark.parametrize("order", ["0 1", "0 1 1", "0 1 3", "0, 1, 2", "", "9" * 30])
+def test_invalid_order_is_refused_with_its_line(order):
+    template = "M 0\nmpad[result_order={}]\nREPEAT 2 {{\nM 0 # MPAD[result_order=0]\n}}"
+    validate_circuit_text(template.format("2 0 1"))
+    with pytest.raises(InvalidInputError, match=r"line 2, .*each index below 3 once"):
+        validate_circuit_text(template.format(order))
