@@ -7,7 +7,7 @@
 | `gate g(theta, phi)`, in a program that needs the parser of version 3 | Arguments bound in alphabetical order |
 | `q[0:-1]`, `q[3:-1:0]`; `q[2:7]` on four qubits | Nothing; `q[2:3]` |
 | `1 << i` and `~1` in a condition; pytket's `b = a << 1` | 0; without the top bit |
-| `int[n](c)`; `-7 / 2` | Unsigned; -4 |
+| `int[n] (c)`; `-7 / 2` | Unsigned; -4 |
 | `ctrl @` of `gpi`, `u2` or `u3` | A wrong phase on the control |
 | `pow(3) @ g`; `pow(0.5) @ p(3 * pi)` | The matrix, without the body's cost and noise; not the principal root |
 | `switch` on more than 64 bits; `c ^= measure q`; `c = measure q[0]` | The low 64 bits; `c = measure q`; repeated measurements |
@@ -19,7 +19,7 @@
 had the fewest bits that held them, and no sign.
 
 **Fix.** A gate's body is read with each call's arguments. Ranges, typed expressions and modifiers are our own. What the
-specification leaves open or contradicts is refused with its line: its examples compare `int[2](c)` with 3, and its `U` has
+specification leaves open or contradicts is refused with its line: its examples compare `int[2] (c)` with 3, and its `U` has
 a phase that Qiskit's and its own `CX` lack. Qiskit's exporter drops a literal's width, so `~3` takes that of the other operand.
 
 A circuit is identified by its converted text, so results of a misread circuit are never reused for the right one. `qpunet rerun`
