@@ -1,4 +1,6 @@
+import datetime
 import doctest
+import pickle
 from pathlib import Path
 
 import cirq
@@ -91,3 +93,121 @@ def test_a_pandas_series_is_a_list():
 def test_a_likely_mistake_gets_its_remedy(settings, message):
     with pytest.raises(InvalidInputError, match=message):
         Sweep(settings, network=NETWORK)
+
+
+def test_a_series_by_qubit_or_qpu_is_read_by_its_index():
+    def create_series(name, labels, values):
+        return pd.Series(values, pd.Index(labels, name=name))
+
+    partition = create_series("qubit", [3, 1, 0], [1, 1, 0])
+    network = NETWORK | {"comm_qubits": create_series("qpu", [1, 0], [2, 7])}
+    link = {"pair_bias": pd.Series({"Z": 9, "X": 1, "Y": 2})}
+    axes = {"plan.partition": [partition], "network.data_qubits": pd.Series([30, 20], [1, 0])}
+    first, second = Sweep(circuit=BELL, network=network, link=link, sweep=axes).configurations
+    assert first.plan.partition == (0, 1, None, 1)
+    assert (first.network.comm_qubits, first.link.pair_bias) == ((7, 2), (1, 2, 9))
+    assert (first.network.data_qubits, second.network.data_qubits) == (30, 20)
+
+
+@pytest.mark.parametrize(
+    ("key", "index"),
+    [
+        ("plan.partition", [1, 0]),
+        ("network.data_qubits", [1, 0]),
+        ("network.data_qubits", pd.Index([1, 2], name="qpu")),
+        ("plan.partition", pd.Index([0, 1, 1], name="qubit")),
+        ("link.pair_bias", ["a", "b", "c"]),
+    ],
+)
+def test_a_series_with_an_ambiguous_index_is_refused(key, index):
+    with pytest.raises(InvalidInputError, match=f"{key} .*index.*tolist"):
+        Sweep({key: pd.Series(1, index)}, circuit=BELL, network=NETWORK)
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        np.array([200_000], "timedelta64[ns]"),
+        np.array([np.timedelta64(200_000, "ns")], object),
+        [np.timedelta64(200, "us")],
+        [datetime.timedelta(microseconds=200)],
+        pd.Series(pd.to_timedelta(["200us"])),
+    ],
+)
+def test_a_timedelta_keeps_its_unit(times):
+    sweep = Sweep(circuit=BELL, network=NETWORK, sweep={"qpu.t2": times})
+    assert sweep.configurations[0].qpu.t2 == 200e-6
+    varied = sweep.vary_key("qpu.t2", [(0, pd.Timedelta(1500, "ns"))])
+    assert varied.configurations[0].qpu.t2 == 1.5e-6
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("qpu.t2", np.timedelta64(1, "Y")),
+        ("qpu.t2", np.timedelta64("NaT", "ns")),
+        ("qpu.t2", np.datetime64(200, "ns")),
+        ("shots", np.timedelta64(200, "ns")),
+    ],
+)
+def test_a_numpy_time_is_no_plain_number(key, value):
+    with pytest.raises(InvalidInputError, match=key):
+        Sweep({key: value}, circuit=BELL, network=NETWORK)
+
+
+def test_an_iterator_applies_to_every_configuration():
+    overrides = ({"qpus": [qpu], "t2": 1} for qpu in range(2))
+    sweep = Sweep(
+        circuit=BELL, network=NETWORK, qpu={"override": overrides}, sweep={"seed": [0, 1]}
+    )
+    assert [len(configuration.qpu.override) for configuration in sweep.configurations] == [2, 2]
+
+
+def test_keywords_replace_only_the_keys_that_they_name():
+    settings = {
+        "Name": "old",
+        "circuit": {"generator": "repetition_code:memory", "distance": 3},
+        "network": NETWORK,
+        "link": {"fidelity": 0.999, "cutoff": 1},
+        "sweep": {"seed": [1, 2]},
+    }
+    sweep = Sweep(settings, name="new", circuit=BELL, link={"cutoff": 2}, sweep={"shots": [5]})
+    values = [(c.link.fidelity, c.link.cutoff, c.seed, c.shots) for c in sweep.configurations]
+    assert values == [(0.999, 2, 1, 5), (0.999, 2, 2, 5)]
+    assert (sweep.name, get_circuits(sweep)) == ("new", [BELL, BELL])
+
+
+def test_vary_key_continues_from_an_earlier_call():
+    first = Sweep(circuit=BELL, network=NETWORK).vary_key("link.fidelity", [(0, 0.8), (0, 0.9)])
+    second = first.vary_key("seed", [(1, 5), (None, 6)])
+    values = [(c.link.fidelity, c.seed) for c in second.configurations]
+    assert values == [(0.9, 5), (0.8, 6), (0.9, 6)]
+    assert second.submission.swept_keys == ("link.fidelity", "seed")
+
+
+@pytest.mark.parametrize("values", [[], [(1, 5)], [(0.5, 5)]])
+def test_vary_key_refuses_a_missing_configuration(values):
+    with pytest.raises(InvalidInputError):
+        Sweep(circuit=BELL, network=NETWORK).vary_key("seed", values)
+
+
+def test_vary_key_uses_the_inputs_as_the_sweep_read_them(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    BELL.to_file("bell.stim")
+    Path("cut.json").write_text("[0, 1]")
+    circuit = BELL.copy()
+    axes = {"circuit": ["bell.stim", circuit]}
+    sweep = Sweep(network=NETWORK, plan={"partition": "cut.json"}, sweep=axes)
+    expected = sweep.vary_key("circuit.noise", [(None, 0.01)]).submission
+    circuit.append("M", [0])
+    circuit.to_file("bell.stim")
+    Path("cut.json").write_text("[1, 0]")
+    assert sweep.vary_key("circuit.noise", [(None, 0.01)]).submission == expected
+    monkeypatch.chdir(tmp_path.parent)
+    restored = pickle.loads(pickle.dumps(sweep))
+    assert restored.vary_key("circuit.noise", [(None, 0.01)]).submission == expected
+
+
+def test_an_index_may_be_a_numpy_integer():
+    sweep = Sweep(circuit=BELL, network=NETWORK)
+    assert sweep.plan(index=np.int64(0)).configurations[0]["index"] == 0

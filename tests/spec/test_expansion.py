@@ -1,3 +1,4 @@
+import itertools
 import math
 import re
 
@@ -225,3 +226,19 @@ def test_any_tables_give_a_sweep_or_an_input_error(values):
             assert (
                 Configuration.model_validate_json(configuration.model_dump_json()) == configuration
             )
+
+
+@pytest.mark.parametrize(
+    "axes",
+    [
+        "[sweep]\nlink.fidelity = [0.9, 1]\nqpu.t2 = [ # = [\n1, 2]\nlink.cutoff=[3, 4]",
+        "Sweep = { link.fidelity = [0.9, 1], 'qpu.t2' = [1, 2], link.cutoff = [3, 4] }",
+        "sweep.link.fidelity = [0.9, 1]\nsweep.case = [{ qpu.t2 = 1 }, { qpu.t2 = 2 }]\n"
+        "sweep.link.cutoff = [3, 4]",
+        "[sweep.link]\nfidelity = [0.9, 1]\n[[sweep.case]]\nqpu.t2 = 1\n"
+        "[[sweep.case]]\nqpu.t2 = 2\n[sweep]\n'link.cutoff' = [3, 4]",
+    ],
+)
+def test_entries_vary_in_the_order_of_the_text(read_sweep, axes):
+    values = list_values(read_sweep(MINIMAL + axes), "link.fidelity", "qpu.t2", "link.cutoff")
+    assert values == list(itertools.product([0.9, 1], [1, 2], [3, 4]))

@@ -14,13 +14,13 @@ from qpunet.planner.plan_files.schema import locate_plan_errors, parse_plan_file
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.expansion import CircuitOptions
 from qpunet.spec.submission import Submission
-from qpunet.spec.text_files import read_file
+from qpunet.spec.text_files import FileReader
 from qpunet.spec.validation import format_value
 
 _QASM_SUFFIXES = (".qasm", ".qasm2", ".qasm3")
 
 
-def _convert_circuit(source: object, dt_s: float | None) -> bytes:
+def _convert_circuit(source: object, dt_s: float | None, read_file: FileReader) -> bytes:
     if not isinstance(source, Path):
         return convert_circuit_object(source, dt_s).encode()
     text = normalize_circuit_text(read_file(source, limits.MAX_TEXT_SIZE))
@@ -28,14 +28,14 @@ def _convert_circuit(source: object, dt_s: float | None) -> bytes:
     return convert_qasm(text, dt_s).encode() if is_qasm else text
 
 
-def load_circuit(source: object, options: CircuitOptions) -> bytes:
+def load_circuit(source: object, options: CircuitOptions, read_file: FileReader) -> bytes:
     """Return the Stim text of a file or a circuit object, with `options` applied."""
     if options.noise is None and options.noise_model != "standard":
         raise InvalidInputError(
             f"circuit.noise_model = {options.noise_model!r} needs circuit.noise"
         )
     try:
-        text = _convert_circuit(source, options.dt)
+        text = _convert_circuit(source, options.dt, read_file)
         if options.noise is not None and options.alternate_rounds:
             text = alternate_with_noise(text, options.noise, options.noise_model).encode()
         elif options.noise is not None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import itertools
+import numbers
 import secrets
 import time
 import uuid
@@ -41,9 +42,19 @@ _MIN_POLL_INTERVAL_S = 0.1
 
 
 def _get_sweep_path(sweep_id: str) -> str:
-    if not sweep_id.strip(". "):
+    if not isinstance(sweep_id, str) or not sweep_id.strip(". "):
         raise InvalidInputError(f"sweep_id = {sweep_id!r}: expected the ID that submit returned")
     return f"/v1/sweeps/{quote(sweep_id.strip(), safe='')}"
+
+
+def _get_configuration_path(sweep_id: str, index: int) -> str:
+    return f"{_get_sweep_path(sweep_id)}/configurations/{_format_integer('index', index)}"
+
+
+def _format_integer(name: str, value: object) -> str:
+    if not isinstance(value, numbers.Integral):
+        raise InvalidInputError(f"{name} = {value!r}: expected an integer")
+    return f"{value:d}"
 
 
 class Client:
@@ -205,7 +216,7 @@ class Client:
         until its estimates have ended, so `wait_for_results` returns them.
         """
         path = f"{_get_sweep_path(sweep_id)}/estimate"
-        return dict(self.request("POST", path, json={"precision": precision}).json())
+        return dict(self.request("POST", path, json={"precision": float(precision)}).json())
 
     def solve(
         self,
@@ -227,12 +238,12 @@ class Client:
         """
         from qpunet.client.solving import Solver
 
-        solver = Solver(sweep, vary[0], vary[1:], target, precision)
+        solver = Solver(sweep, vary[0], vary[1:], float(target), float(precision))
         return solver.solve(self, show_progress=show_progress)
 
     def list_batches(self, sweep_id: str, index: int) -> list[Document]:
         """Return `batch`, `shot_count` and `digest` of a configuration's committed batches."""
-        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches"
+        path = f"{_get_configuration_path(sweep_id, index)}/batches"
         return list(self._get_document(path)["batches"])
 
     def get_samples(
@@ -241,12 +252,13 @@ class Client:
         """Return one committed batch's raw shots, replayed and checked against its digest."""
         from qpunet.client.samples import SampleBatch
 
-        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/batches/{batch:d}/samples"
+        path = _get_configuration_path(sweep_id, index)
+        path += f"/batches/{_format_integer('batch', batch)}/samples"
         return SampleBatch.from_response(self.request("GET", path, params={"kind": kind}))
 
     def export_plan(self, sweep_id: str, index: int = 0) -> str:
         """Return the plan file of a configuration that the cluster has planned."""
-        path = f"{_get_sweep_path(sweep_id)}/configurations/{index:d}/plan-file"
+        path = f"{_get_configuration_path(sweep_id, index)}/plan-file"
         return self.request("GET", path).text
 
     def get_cluster_status(self) -> Document:

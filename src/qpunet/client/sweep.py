@@ -1,52 +1,27 @@
 """A validated sweep, from a file or from Python values."""
 
 import copy
-import functools
 import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
-import numpy as np
-
 from qpunet.analysis.results import Results
-from qpunet.arrays import Array
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.client.circuits import check_circuits, load_circuit
+from qpunet.client.python_values import convert_to_plain_values
 from qpunet.errors import InvalidInputError
 from qpunet.paths import get_plan_cache_directory
 from qpunet.processes.resources import count_cores
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
-from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT, expand_sweep
+from qpunet.spec.expansion import SweepExpansion
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
-from qpunet.spec.validation import format_value
+from qpunet.spec.validation import check_index, format_value
 
 if TYPE_CHECKING:
     from qpunet.pipeline.compilation import CompiledConfiguration
-
-
-def _check_entry_count(values: range | Array) -> None:
-    """`len` of a range overflows above 2**63, so the range is sliced instead."""
-    limit = MAX_LIST_ENTRY_COUNT
-    if values[limit:] if isinstance(values, range) else values.size > limit:
-        raise InvalidInputError(f"{format_value(values)} exceeds the limit of {limit:,} entries")
-
-
-def _convert_to_plain_values(value: Any) -> Any:
-    """Return `value` with the types that TOML has. Circuit objects stay as they are."""
-    if isinstance(value, range | np.ndarray):
-        _check_entry_count(value)
-    if hasattr(value, "tolist"):  # NumPy and pandas
-        return value.tolist()
-    if isinstance(value, Mapping):
-        return {key: _convert_to_plain_values(item) for key, item in value.items()}
-    if isinstance(value, range):
-        return list(value)
-    if isinstance(value, list | tuple):
-        return [_convert_to_plain_values(item) for item in value]
-    return os.fspath(value) if isinstance(value, os.PathLike) else value
 
 
 def _count_qubits(circuit: bytes | GeneratedCircuit) -> int:
@@ -59,7 +34,8 @@ class Sweep:
 
     `settings` and the keyword arguments are the file's top-level keys; a table is a dictionary,
     and keys may be dotted. `circuit` may also be a Stim, Qiskit or Cirq circuit, and
-    `plan.partition` a list or a dictionary of QPU indices by qubit index.
+    `plan.partition` a list or a dictionary of QPU indices by qubit index. A keyword argument
+    replaces only those keys of `settings` that it names, also within a table.
 
     Raises:
         InvalidInputError: a key, a value, or a file that one names is invalid.
@@ -82,29 +58,31 @@ class Sweep:
                 f"settings = {format_value(settings)}: expected a dictionary; "
                 "use Sweep.from_file for a sweep file, or the keyword circuit for a circuit"
             )
-        self._expand_tables(_convert_to_plain_values({**(settings or {}), **keys}), None)
+        self._expand_tables(convert_to_plain_values([settings or {}, keys]), None)
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
         """Read a sweep file and the circuit and partition files that it names."""
         sweep = cls.__new__(cls)
-        sweep._expand_tables(read_sweep_file(Path(path)), Path(path))
+        sweep._expand_tables([read_sweep_file(Path(path))], Path(path))
         return sweep
 
-    def _expand_tables(self, tables: Mapping[str, Any], path: Path | None) -> None:
-        self._expand_variants = functools.partial(
-            expand_sweep, tables, path, load_circuit, _count_qubits, check_circuits
-        )
-        self.submission = self._expand_variants()
+    def _expand_tables(self, layers: list[Mapping[str, Any]], path: Path | None) -> None:
+        expansion = SweepExpansion(path, load_circuit, _count_qubits, check_circuits)
+        self._expansion, self.submission = expansion.expand_tables(layers)
 
     def vary_key(self, key: str, values: Iterable[tuple[int | None, object]]) -> Self:
         """Return the sweep of some configurations with other values of the dotted `key`.
+
+        Files and circuit objects stay as this sweep read them. Uncut references are left out.
 
         Args:
             values: pairs of a configuration's index, or None for all, and a value.
         """
         sweep = copy.copy(self)
-        sweep.submission = self._expand_variants([(index, {key: value}) for index, value in values])
+        sweep._expansion, sweep.submission = self._expansion.vary_key(
+            self.submission, key, convert_to_plain_values(iter(values))
+        )
         return sweep
 
     @property
@@ -146,7 +124,7 @@ class Sweep:
         """
         from qpunet.client.planning import plan_sweep
 
-        indices = range(len(self)) if index is None else [self._check_index(index)]
+        indices = range(len(self)) if index is None else [check_index("index", index, len(self))]
         if write_plan and len(indices) > 1:
             raise InvalidInputError(f"write_plan needs index: there are {len(self)} configurations")
         return plan_sweep(
@@ -178,7 +156,7 @@ class Sweep:
     def _compile_configuration(self, index: int) -> "CompiledConfiguration":
         from qpunet.pipeline.compilation import compile_configuration
 
-        configuration = self.configurations[self._check_index(index)]
+        configuration = self.configurations[check_index("index", index, len(self))]
         text = self.submission.get_circuit_text(configuration)
         plan_file_text = self.submission.get_plan_file_text(configuration)
         return compile_configuration(
@@ -188,8 +166,3 @@ class Sweep:
             plan_file_text=plan_file_text,
             thread_count=count_cores(),
         )
-
-    def _check_index(self, index: int) -> int:
-        if not 0 <= index < len(self):
-            raise InvalidInputError(f"index = {index}: expected a value from 0 to {len(self) - 1}")
-        return index

@@ -1,12 +1,14 @@
 """Expands a sweep's tables to its configurations."""
 
+import contextlib
 import functools
 import itertools
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from pydantic import Field, ValidationError
 
@@ -26,6 +28,7 @@ from qpunet.spec.configuration import (
     StoredPlanFile,
     hash_circuit_text,
 )
+from qpunet.spec.indexed_lists import apply_series_index
 from qpunet.spec.partition_files import (
     PARTITION_SUFFIXES,
     convert_partition_table,
@@ -34,6 +37,7 @@ from qpunet.spec.partition_files import (
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.sweep_keys import (
     CONFIGURATION_KEYS,
+    SWEEP_WIDE_KEYS,
     Settings,
     check_key,
     flatten_settings,
@@ -41,7 +45,7 @@ from qpunet.spec.sweep_keys import (
     nest_settings,
     normalize_key,
 )
-from qpunet.spec.text_files import read_text_file
+from qpunet.spec.text_files import FileReader, read_file, read_text_file
 from qpunet.spec.validation import (
     CONTROL_CHARACTER,
     MAX_LABEL_LENGTH,
@@ -49,6 +53,7 @@ from qpunet.spec.validation import (
     FrozenModel,
     Label,
     Probability,
+    check_index,
     describe_validation_error,
     format_value,
 )
@@ -70,10 +75,8 @@ class CircuitOptions(FrozenModel):
     dt: Duration | None = None
 
 
-CircuitLoader = Callable[[object, CircuitOptions], bytes]
+CircuitLoader = Callable[[object, CircuitOptions, FileReader], bytes]
 """Returns the Stim text of a `Path` or a circuit object."""
-Variants = Sequence[tuple[int | None, Settings]]
-"""Each is the index of a configuration, or None for all, and the settings to change in it."""
 
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
 
@@ -110,8 +113,7 @@ def _check_configuration_count(count: int) -> None:
         )
 
 
-def _read_axes(table: object) -> list[list[Settings]]:
-    axes = merge_uniquely(_iterate_axes(table))
+def _flatten_axes(axes: Settings) -> list[list[Settings]]:
     _check_configuration_count(math.prod(map(len, axes.values())))
     return [[_flatten_axis_value(key, value) for value in axes[key]] for key in axes]
 
@@ -142,8 +144,13 @@ class _ConfigurationBuilder:
     """Validates settings, and reads each file that they name once."""
 
     def __init__(
-        self, base_directory: Path, load_circuit: CircuitLoader, count_qubits: QubitCounter
+        self,
+        base_directory: Path,
+        load_circuit: CircuitLoader,
+        count_qubits: QubitCounter,
+        files: Mapping[Path, bytes],
     ) -> None:
+        self.files = dict(files)
         self.circuit_texts: dict[str, bytes] = {}
         self.plan_file_texts: dict[str, bytes] = {}
         self._plan_files: dict[str, StoredPlanFile] = {}
@@ -155,8 +162,14 @@ class _ConfigurationBuilder:
         self._names: dict[object, str] = {}
         self._list_entry_count = 0
 
+    def _read_file(self, path: Path, max_bytes: int) -> bytes:
+        if path not in self.files:
+            self.files[path] = read_file(path, max_bytes)
+        return self.files[path]
+
     def build_configuration(self, settings: Settings) -> Configuration:
         """Return the configuration that `settings` describe."""
+        settings = {key: apply_series_index(key, value) for key, value in settings.items()}
         tables = nest_settings(settings)
         if "generator" not in tables["circuit"]:
             tables["circuit"] = self._store_circuit(**tables["circuit"])
@@ -164,7 +177,7 @@ class _ConfigurationBuilder:
             raise InvalidInputError("circuit has both a path and a generator")
         partition = tables["plan"].get("partition")
         if isinstance(partition, str) and partition.lower().endswith(PARTITION_SUFFIXES):
-            entries = self._read_partition(self._resolve_path(partition))
+            entries = self._read_partition(self._resolve_path(partition), self._read_file)
             tables["plan"] |= {"partition": entries, "partition_name": partition}
         elif isinstance(partition, Mapping):
             tables["plan"]["partition"] = convert_partition_table(partition)
@@ -194,7 +207,9 @@ class _ConfigurationBuilder:
         if not isinstance(path, str):
             raise InvalidInputError(f"plan.file = {format_value(path)}: expected a file name")
         if path not in self._plan_files:
-            text = read_text_file(self._resolve_path(path), MAX_PLAN_FILE_BYTES).encode()
+            text = read_text_file(
+                self._resolve_path(path), MAX_PLAN_FILE_BYTES, self._read_file
+            ).encode()
             digest = hash_circuit_text(text)
             self.plan_file_texts[digest] = text
             self._check_total_size()
@@ -253,7 +268,7 @@ class _ConfigurationBuilder:
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
         if (identity, table.options) not in self._digests:
-            text = self._load_circuit(source, table.options)
+            text = self._load_circuit(source, table.options, self._read_file)
             self._digests[identity, table.options] = digest = hash_circuit_text(text)
             self.circuit_texts[digest] = text
             self._check_total_size()
@@ -282,63 +297,92 @@ class _FileTable(FrozenModel):
     included_noise: Probability | None = Field(alias="circuit.included_noise")
 
 
-def _expand_tables(
-    tables: Mapping[str, Any], default_name: str, builder: _ConfigurationBuilder, variants: Variants
-) -> Submission:
-    values = merge_uniquely((normalize_key(key), value) for key, value in tables.items())
-    name = values.pop("name", default_name)
-    has_reference = values.pop("uncut_reference", False)
-    if not isinstance(has_reference, bool):
-        raise InvalidInputError(
-            f"uncut_reference = {format_value(has_reference)}: expected true or false"
-        )
-    axes = _read_axes(values.pop("sweep", {}))
-    base = flatten_settings(values)
-    settings = [_override_settings(base, points) for points in itertools.product(*axes)]
-    if variants:
-        axes.append([changes for _, changes in variants])
-        settings = [
-            original | changes
-            for index, changes in variants
-            for original in (settings if index is None else [settings[index]])
-        ]
-        _check_configuration_count(len(settings))
-    configurations = [*map(builder.build_configuration, settings)]
-    if has_reference and not variants:
-        configurations += list(dict.fromkeys(map(_build_uncut_reference, configurations)))
-        _check_configuration_count(len(configurations))
-    return Submission(
-        name=name,
-        configurations=tuple(configurations),
-        circuits=builder.circuit_texts,
-        plan_files=builder.plan_file_texts,
-        swept_keys=_list_swept_keys(axes),
-    )
+def _merge_layers(layers: Iterable[Mapping[str, Any]]) -> tuple[Settings, Settings]:
+    """Return the base values and the swept ones by dotted key. Later layers take precedence."""
+    base: Settings = {}
+    axes: Settings = {}
+    for tables in layers:
+        values = merge_uniquely((normalize_key(key), value) for key, value in tables.items())
+        axes |= merge_uniquely(_iterate_axes(values.pop("sweep", {})))
+        base |= {key: values.pop(key) for key in SWEEP_WIDE_KEYS if key in values}
+        base = _override_settings(base, [flatten_settings(values)])
+    return base, axes
 
 
-def expand_sweep(
-    tables: Mapping[str, Any],
-    path: Path | None,
-    load_circuit: CircuitLoader,
-    count_qubits: QubitCounter,
-    check_circuits: Callable[[Submission], None],
-    variants: Variants = (),
-) -> Submission:
-    """Return the submission that a sweep file's `tables` describe.
+@dataclass(frozen=True)
+class SweepExpansion:
+    """What a sweep's configurations were made from, so that its variants have the same inputs.
 
-    Args:
+    Attributes:
         path: the sweep file. It gives the default name, starts error messages and anchors
             relative paths. With None, paths are relative to the working directory.
         check_circuits: makes the checks that need a parsed circuit.
-        variants: if there are any, they replace the configurations.
+        settings: of each configuration but the uncut references.
+        files: the content of each file that they name.
     """
-    builder = _ConfigurationBuilder(path.parent if path else Path(), load_circuit, count_qubits)
-    prefix = f"{path}: " if path else ""
-    try:
-        submission = _expand_tables(tables, path.stem if path else "sweep", builder, variants)
-        check_circuits(submission)
-        return submission
-    except ValidationError as error:
-        raise InvalidInputError(prefix + describe_validation_error(error)) from None
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{prefix}{error}") from None
+
+    path: Path | None
+    load_circuit: CircuitLoader
+    count_qubits: QubitCounter
+    check_circuits: Callable[[Submission], None]
+    settings: Sequence[Settings] = ()
+    files: Mapping[Path, bytes] = field(default_factory=dict)
+
+    def expand_tables(self, layers: Iterable[Mapping[str, Any]]) -> tuple[Self, Submission]:
+        """Return the sweep that `layers` describe. Each has the tables of a sweep file."""
+        with self._locate_errors():
+            base, swept_values = _merge_layers(layers)
+            name = base.pop("name", self.path.stem if self.path else "sweep")
+            has_reference = base.pop("uncut_reference", False)
+            if not isinstance(has_reference, bool):
+                raise InvalidInputError(
+                    f"uncut_reference = {format_value(has_reference)}: expected true or false"
+                )
+            axes = _flatten_axes(swept_values)
+            settings = [_override_settings(base, points) for points in itertools.product(*axes)]
+            return self._build_submission(name, settings, _list_swept_keys(axes), has_reference)
+
+    def vary_key(
+        self, submission: Submission, key: str, values: Iterable[tuple[int | None, object]]
+    ) -> tuple[Self, Submission]:
+        """Return a variant of this expansion's `submission`. See `Sweep.vary_key`."""
+        settings: list[Settings] = []
+        axis = []
+        count = len(self.settings)
+        with self._locate_errors():
+            for index, value in values:
+                axis.append(changes := flatten_settings({key: value}))
+                indices = range(count) if index is None else [check_index("index", index, count)]
+                settings += [_override_settings(self.settings[i], [changes]) for i in indices]
+                _check_configuration_count(len(settings))
+            swept_keys = tuple(dict.fromkeys(submission.swept_keys + _list_swept_keys([axis])))
+            return self._build_submission(submission.name, settings, swept_keys, False)
+
+    def _build_submission(
+        self, name: str, settings: list[Settings], swept_keys: tuple[str, ...], has_reference: bool
+    ) -> tuple[Self, Submission]:
+        directory = self.path.parent if self.path else Path()
+        builder = _ConfigurationBuilder(directory, self.load_circuit, self.count_qubits, self.files)
+        configurations = [*map(builder.build_configuration, settings)]
+        if has_reference:
+            configurations += list(dict.fromkeys(map(_build_uncut_reference, configurations)))
+            _check_configuration_count(len(configurations))
+        submission = Submission(
+            name=name,
+            configurations=tuple(configurations),
+            circuits=builder.circuit_texts,
+            plan_files=builder.plan_file_texts,
+            swept_keys=swept_keys,
+        )
+        self.check_circuits(submission)
+        return replace(self, settings=settings, files=builder.files), submission
+
+    @contextlib.contextmanager
+    def _locate_errors(self) -> Iterator[None]:
+        prefix = f"{self.path}: " if self.path else ""
+        try:
+            yield
+        except ValidationError as error:
+            raise InvalidInputError(prefix + describe_validation_error(error)) from None
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{prefix}{error}") from None

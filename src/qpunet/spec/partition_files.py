@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from qpunet.errors import InvalidInputError
-from qpunet.spec.text_files import read_text_file
+from qpunet.spec.text_files import FileReader, read_file, read_text_file
 from qpunet.spec.validation import format_value
 
 PARTITION_SUFFIXES = (".json", ".csv")
@@ -119,10 +119,10 @@ def _get_suffix(path: Path) -> str:
     return suffix
 
 
-def read_partition_file(path: Path) -> list[int | None]:
+def read_partition_file(path: Path, read_bytes: FileReader = read_file) -> list[int | None]:
     """Return the QPU of each qubit index, with None for an unused index."""
     parse = _parse_json if _get_suffix(path) == ".json" else _parse_csv
-    text = read_text_file(path, MAX_PARTITION_FILE_BYTES)
+    text = read_text_file(path, MAX_PARTITION_FILE_BYTES, read_bytes)
     try:
         partition = parse(text)
     except (ValueError, csv.Error) as error:

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from qpunet.errors import InvalidInputError
+from qpunet.spec.sweep_keys import merge_uniquely, normalize_key
 from qpunet.spec.text_files import read_text_file
 
 MAX_SWEEP_FILE_BYTES = 1 << 20
@@ -14,6 +15,32 @@ MAX_KEY_PART_COUNT = 16
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
 _KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
 _OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
+_ARRAY_START = re.compile(r"=[ \t]*+\[")
+_CASE_HEADER = re.compile(r"""^[ \t]*+\[\[[ \t"']*+sweep[ \t"'.]++case""", re.I | re.M)
+
+
+def _order_axes(text: str, name: str, table: dict[str, Any]) -> dict[str, Any]:
+    """Return the sweep table `name` by dotted key, in the order of `text`.
+
+    TOML groups `link.a` and `link.b` even if another key lies between them, and tomllib gives no
+    positions. So a copy of the text is parsed in which each array starts with its own offset.
+    """
+    marked_table = tomllib.loads(_ARRAY_START.sub(lambda m: f"{m[0]}{m.start()},", text))[name]
+    case_header = _CASE_HEADER.search(text)
+
+    def get_offset(marked: object) -> int:
+        if isinstance(marked, list) and isinstance(marked[0], int):
+            return marked[0]
+        return case_header.start() if case_header else 0
+
+    axes = []
+    for (key, value), marked in zip(table.items(), marked_table.values(), strict=True):
+        if isinstance(value, dict) and value and normalize_key(key) != "case":
+            for (part, values), marked_values in zip(value.items(), marked.values(), strict=True):
+                axes.append((get_offset(marked_values), f"{key}.{part}", values))
+        else:
+            axes.append((get_offset(marked), key, value))
+    return merge_uniquely(axis[1:] for axis in sorted(axes, key=lambda axis: axis[0]))
 
 
 def _quote_line(text: str, error: ValueError) -> str:
@@ -32,7 +59,13 @@ def read_sweep_file(path: Path) -> dict[str, Any]:
             f"{path}, line {line_number}: a key exceeds the limit of {MAX_KEY_PART_COUNT} parts"
         )
     try:
-        return tomllib.loads(text)
+        tables = tomllib.loads(text)
+        name = next((key for key in tables if normalize_key(key) == "sweep"), None)
+        if name and isinstance(tables[name], dict):
+            tables[name] = _order_axes(text, name, tables[name])
+        return tables
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
     except RecursionError as error:
         raise InvalidInputError(f"{path}: arrays or tables are nested too deeply") from error
     except ValueError as error:

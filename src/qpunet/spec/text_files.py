@@ -1,9 +1,13 @@
 """Reads users' text files."""
 
 import codecs
+from collections.abc import Callable
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError
+
+FileReader = Callable[[Path, int], bytes]
+"""`read_file`, or a cache of it."""
 
 
 def read_file(path: Path, max_bytes: int) -> bytes:
@@ -36,9 +40,9 @@ def decode_lines(content: bytes, first_line_number: int = 1) -> str:
         ) from error
 
 
-def read_text_file(path: Path, max_bytes: int) -> str:
+def read_text_file(path: Path, max_bytes: int, read_bytes: FileReader = read_file) -> str:
     """Return the normalized text at `path`."""
     try:
-        return decode_lines(normalize_text(read_file(path, max_bytes)))
+        return decode_lines(normalize_text(read_bytes(path, max_bytes)))
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None

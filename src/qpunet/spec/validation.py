@@ -2,6 +2,7 @@
 
 import difflib
 import math
+import numbers
 import re
 import reprlib
 from collections.abc import Iterable, Sequence
@@ -49,6 +50,15 @@ def suggest_nearest(word: str, candidates: Iterable[str]) -> str:
 def format_value(value: object) -> str:
     """Format an input value for an error message, with long values abbreviated."""
     return _VALUE_FORMATTER.repr(value)
+
+
+def check_index(name: str, value: object, count: int) -> int:
+    """Return the argument `name`, which may be a NumPy integer, as an `int` below `count`."""
+    if not isinstance(value, numbers.Integral) or not 0 <= int(value) < count:
+        raise InvalidInputError(
+            f"{name} = {format_value(value)}: expected a value from 0 to {count - 1}, as an integer"
+        )
+    return int(value)
 
 
 def match_choice(value: object, choices: Sequence[str]) -> str:
