@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from qpunet.errors import QpunetError
 from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
 from tests.support.workers import RunningWorker
 
@@ -123,3 +124,13 @@ def test_a_wrong_decoder_model_is_replaced(client, worker_file):
         results = wait_for_results(client, client.submit(sweep))
     wait_until(lambda: not client.get_cluster_status()["workers"])
     assert get_outcomes(results) == compute_outcomes(sweep)
+
+
+def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):
+    sweep = create_faulty_sweep(tmp_path / "one-wrong-batch")
+    with start_worker():
+        sweep_id = client.submit(sweep)
+        assert get_outcomes(wait_for_results(client, sweep_id)) != compute_outcomes(sweep)
+        with pytest.raises(QpunetError, match="its shots are running again"):
+            client.get_samples(sweep_id, 0, 0)
+        assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import secrets
 from typing import TYPE_CHECKING
 
 from qpunet.errors import QpunetError, UnavailableError
+from qpunet.ledger.entries import RefuteBatch
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.lease_builder import build_programs
@@ -22,17 +24,29 @@ _VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
 
 
 async def replay_batch(
-    agent: Agent,
-    key: ConfigurationKey,
-    batch_index: int,
-    kind: SampleKind,
-    digest: str | None = None,
+    agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
 ) -> Samples:
-    """Return the shots of a committed batch, checked against `digest` or its committed one."""
+    """Return the shots of a committed batch. If they have another digest, refute it and raise."""
+    digest = agent.host.state.get_batch_digest(key, batch_index)
+    samples = await _compute_samples(agent, key, batch_index, kind)
+    if samples.shot_digest == digest:
+        return samples
+    request_id = secrets.token_hex(16)
+    await agent.host.append(
+        RefuteBatch(key, batch_index, samples.shot_digest, request_id=request_id)
+    )
+    raise QpunetError(
+        f"the replay of batch {batch_index} has digest {samples.shot_digest}, but {digest} was "
+        "committed; unless the configuration has failed, its shots are running again"
+    )
+
+
+async def _compute_samples(
+    agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
+) -> Samples:
     state = agent.host.state
     plan, status = state.get_plan(key), state.get_status(key)
-    digest = digest or state.get_batch_digest(key, batch_index)
-    assert plan and status and digest
+    assert plan and status
     if plan.engine_version != ENGINE_VERSION:
         raise QpunetError(describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION))
     programs = build_programs(state, key)
@@ -54,9 +68,7 @@ async def replay_batch(
         raise UnavailableError(f"host {agent.host.name} cannot replay: {error}") from error
     with directory:
         shot_count = status.get_shot_count(batch_index)
-        task = SampleTask(
-            str(directory.path), plan.stream_key, batch_index, shot_count, digest, kind
-        )
+        task = SampleTask(str(directory.path), plan.stream_key, batch_index, shot_count, kind)
         replay = agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
         return await directory.run_verified(replay)
 
@@ -65,13 +77,13 @@ async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, di
     """Return whether this host reproduces the shot digest `digest` of a batch."""
     for _ in range(_VERIFICATION_ATTEMPT_COUNT):
         try:
-            await replay_batch(agent, key, batch_index, "observables", digest)
+            samples = await _compute_samples(agent, key, batch_index, "observables")
         except (UnavailableError, SubprocessUnavailableError):
             await asyncio.sleep(_VERIFICATION_RETRY_S)
         except QpunetError:
             return False
         else:
-            return True
+            return samples.shot_digest == digest
     return False
 
 

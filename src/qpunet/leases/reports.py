@@ -125,6 +125,7 @@ class MemberFailed(_Report, frozen=True):
         cause: `refused` or `failed` if any machine should give the same outcome, `unsupported` if
             this machine lacks memory or a decoder, and `transient` for any other local fault.
         required_memory_bytes: a lower bound, if memory was the cause.
+        has_programs: the executor had built the plan's programs, so the plan is not the cause.
     """
 
     lease_id: int
@@ -132,6 +133,7 @@ class MemberFailed(_Report, frozen=True):
     cause: Literal["refused", "failed", "unsupported", "transient"]
     reason: str
     required_memory_bytes: _Count = 0
+    has_programs: bool = False
 
 
 class LeaseEnded(_Report, frozen=True):

@@ -17,6 +17,9 @@ _SAMPLE_SIZE = 4
 _SLOTS_PER_AUDIT = 4
 """A full machine still takes one audit for this many compile slots, since results wait for it."""
 
+_MAX_EXTRA_AUDIT_COUNT = 8
+"""For users without a running audit on the machine, and for short audits beside long ones."""
+
 _HOST_AUDIT_INTERVAL_S = 60.0
 """A host takes an audit this often even if workers could, since they may all have one fault."""
 
@@ -26,10 +29,13 @@ def _get_hostname(worker_id: str | None) -> str | None:
 
 
 def _has_capacity(machine: Machine, work: Work) -> bool:
-    count = sum(x.assignment.is_audit and x.running_count > 0 for x in machine.list_leases())
+    leases = [x for x in machine.list_leases() if x.assignment.is_audit and x.running_count]
     slot_count = sum(executor.info.compile_slot_count for executor in machine.executors)
     max_count = slot_count / _SLOTS_PER_AUDIT if machine.is_full else slot_count
-    return machine.accepts_leases(work.sweep.user) and count < max_count
+    own_leases = (lease for lease in leases if lease.sweep.user is work.sweep.user)
+    if all(lease.is_long and not work.is_long for lease in own_leases):
+        max_count += _MAX_EXTRA_AUDIT_COUNT
+    return machine.accepts_leases(work.sweep.user) and len(leases) < max_count
 
 
 class AuditQueue:

@@ -327,8 +327,12 @@ class Scheduler:
                 )
             elif work.has_worker_plan and not (machine.is_worker or work.traits.decoder):
                 failure = replace(failure, cause="failed")
-        if lease.assignment.is_audit:  # The audited worker had enough memory.
-            failure = replace(failure, required_memory_bytes=min(failure.required_memory_bytes, 1))
+        may_blame_plan = work.has_worker_plan and not (
+            failure.has_programs or failure.required_memory_bytes
+        )
+        if lease.assignment.is_audit and failure.cause != "transient" and not may_blame_plan:
+            # The audited worker could run it, so this excludes only the auditor.
+            failure = replace(failure, cause="unsupported", required_memory_bytes=1)
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

@@ -50,6 +50,7 @@ class _Member:
     source: Source
     account: CpuAccount
     batches: BatchSequence | None = None
+    has_programs: bool = False
     task: asyncio.Task[object] = field(init=False)
 
 
@@ -118,7 +119,8 @@ class LeaseRunner:
             member.batches.close()
         self._report_member_progress(member)
         if not member.task.cancelled() and (error := member.task.exception()):
-            self._queue_report(self._describe_failure(member.source.key, error))
+            failure = self._describe_failure(member.source.key, error)
+            self._queue_report(msgspec.structs.replace(failure, has_programs=member.has_programs))
         del self.members[member.source.key]
         if not self.members:
             self._queue_report(reports.LeaseEnded(self.lease.lease_id))
@@ -194,6 +196,7 @@ class LeaseRunner:
             builder = self._resources.builder
             await builder.verify_decoder_model(programs, self._channel.fetch_file, member.account)
         entry = await self._prepare_programs(member, programs, lease.phase)
+        member.has_programs = True
         try:
             for index in lease.indices:
                 if member.batches:

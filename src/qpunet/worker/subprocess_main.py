@@ -46,6 +46,8 @@ def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.
         failure = Failure("error", str(error))
     except OSError as error:
         failure = Failure("host", str(error))
+    except MemoryError as error:
+        failure = Failure("memory", f"MemoryError: {error}")
     except Exception as error:
         traceback.print_exc()
         failure = Failure("error", f"{type(error).__name__}: {error}")

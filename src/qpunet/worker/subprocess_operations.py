@@ -15,7 +15,6 @@ from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
-from qpunet.errors import QpunetError
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
@@ -196,12 +195,7 @@ def _replay_batch(task: SampleTask) -> Samples:
     batch_key = derive_batch_key(task.stream_key, task.batch_index)
     records, qpu_records, _ = run_batch(directory, batch_key, task.shot_count)
     digest = combine_digests(record.digest for record in qpu_records)
-    if digest != task.shot_digest:
-        raise QpunetError(
-            f"the replay of batch {task.batch_index} has digest {digest}, "
-            f"but {task.shot_digest} was committed"
-        )
     readout = map_arrays(directory / "readout.bin")
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
     samples = extract_samples(readout, records, task.shot_count, task.kind, reference)
-    return Samples(memoryview(samples.tobytes()), get_bit_count(readout, task.kind))
+    return Samples(memoryview(samples.tobytes()), get_bit_count(readout, task.kind), digest)

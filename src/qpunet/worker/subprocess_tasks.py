@@ -73,13 +73,12 @@ class Search(msgspec.Struct, frozen=True, tag=True):
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
-    """Replays a batch and returns its shots, if their digest is `shot_digest`."""
+    """Replays a batch and returns its shots."""
 
     program_directory: str
     stream_key: int
     batch_index: int
     shot_count: int
-    shot_digest: str
     kind: SampleKind
 
 
@@ -139,16 +138,18 @@ class Samples(msgspec.Struct, frozen=True, tag=True):
 
     Attributes:
         content: a view, so that decoding a reply copies nothing on the agent's event loop.
+        shot_digest: of the replayed batch.
     """
 
     content: memoryview
     bit_count: int
+    shot_digest: str
 
 
 class Failure(msgspec.Struct, frozen=True, tag=True):
-    """A task's exception: a refusal of the input, a fault of this host, or any other error."""
+    """A task's exception: a refused input, a fault of this host, too little memory or other."""
 
-    kind: Literal["refusal", "host", "error"]
+    kind: Literal["refusal", "host", "memory", "error"]
     message: str
 
 

@@ -168,6 +168,8 @@ class SubprocessPool:
                 raise RefusalError(message)
             case SubprocessReply(Failure("host", message)):
                 raise SubprocessUnavailableError(message)
+            case SubprocessReply(Failure("memory", message)):
+                raise UnsupportedTaskError(message, required_memory_bytes=1)
             case SubprocessReply(Failure(_, message)):
                 raise TaskFailedError(message)
             case reply:

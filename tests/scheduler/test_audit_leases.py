@@ -1,0 +1,180 @@
+"""The leases of audits, on the real state machine with simulated machines."""
+
+import random
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    CommitResults,
+    RequestEstimates,
+    ReuseBatches,
+)
+from qpunet.ledger.reuse import find_batch
+from qpunet.scheduler.attestations import attest_result
+from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.scheduler.ledger_feed import LedgerFeed
+from qpunet.scheduler.protocol import SessionOpened
+from qpunet.scheduler.scheduler import Scheduler
+from qpunet.spec.estimates import RunResult
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+
+RATE = 1e-9
+
+
+class Cluster:
+    """A host without cores, and workers. A faulty worker reports errors, and the others none."""
+
+    def __init__(self, ledger, worker_ids):
+        self.ledger, self.now, self.faulty_ids = ledger, 0.0, set()
+        self.leases = {name: [] for name in ("host", *worker_ids)}
+        self.elect_leader()
+
+    def elect_leader(self):
+        self.ledger.reload()
+        state = self.state = self.ledger.state
+        self.now += 1
+        self.scheduler = Scheduler(lambda *x: bool(find_batch(state, *x)), int(self.now) << 32)
+        self.feed = LedgerFeed(self.scheduler, state)
+        while self.feed.update_next():
+            pass
+        for name in self.leases:
+            self.connect_machine(name)
+
+    def connect_machine(self, name):
+        info = ExecutorInfo(name, name, 1, 1, 1 << 30, is_computing=name != "host")
+        leases = self.leases.setdefault(name, [])
+        self.send_events(
+            name, SessionOpened(info, name != "host"), Availability(True, True), *leases
+        )
+
+    def send_events(self, name, *events):
+        self.feed.handle_change(self.state.changed_keys)
+        self.state.changed_keys.clear()
+        assert not self.feed.failures
+        for event in events:
+            self.scheduler.handle_event(name, 0, event, self.now)
+        self.scheduler.review_restrictions(may_gain_machines=True)
+        self.scheduler.grant_leases(self.now)
+        while self.scheduler.grants:
+            other, grant = self.scheduler.grants.popitem()
+            self.leases[other] += [lease for _, lease in grant.assignments]
+
+    def submit_sweep(self, owner="ada", **options):
+        self.ledger.apply(
+            sweep := replace(create_sweep(str(self.state.position), **options), owner=owner)
+        )
+        self.send_events("host")
+        return get_key(sweep)
+
+    def finish_leases(self, name):
+        while self.leases[name]:
+            self.finish_lease(name)
+
+    def finish_lease(self, name, offset=0):
+        lease, events = self.leases[name].pop(offset), []
+        [key], self.now = lease.keys, self.now + 1
+        if self.state.get_phase(key) != lease.phase:
+            pass
+        elif lease.kind == "plan":
+            self.ledger.apply(create_plan(key, reuse_key=str(int(key.sweep_id, 16) % 5)))
+        elif lease.kind == "prepare":
+            events.append(Prepared(key, lease.phase, 2))
+        elif lease.kind == "reuse":
+            self.ledger.apply(ReuseBatches(key, lease.indices))
+        elif plan := self.state.get_plan(key):
+            worker_id = None if name == "host" else name
+            results = [self._compute_result(name, lease, index) for index in lease.indices]
+            results = [attest_result(x, plan, worker_id, lease.is_audit) for x in results]
+            self.ledger.apply(
+                CommitResults([], results) if worker_id else CommitResults(results, [])
+            )
+        self.send_events(name, *events, LeaseEnded(lease.lease_id))
+
+    def _compute_result(self, name, lease, index):
+        [key], is_faulty = lease.keys, name in self.faulty_ids
+        if lease.phase == "estimate":
+            result = RunResult(RATE * (1 + is_faulty), 0, 0, 1)
+            return CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
+        shot_count = self.state.get_status(key).get_shot_count(index)
+        return replace(
+            create_batch(None, index, shot_count=shot_count, errors=int(is_faulty)), key=key
+        )
+
+
+def test_a_host_that_cannot_run_an_audit_leaves_it_to_a_worker(ledger):
+    cluster = Cluster(ledger, ["worker"])
+    key = cluster.submit_sweep(shots=100)
+    cluster.finish_leases("worker")
+    lease_id = cluster.leases["host"].pop().lease_id
+    cluster.send_events(
+        "host", MemberFailed(lease_id, key, "failed", "no device"), LeaseEnded(lease_id)
+    )
+    assert not cluster.scheduler.verdicts
+    cluster.finish_leases("worker")
+    assert cluster.state.get_status(key).state == "completed"
+
+
+def test_one_users_long_audits_keep_no_other_user_waiting(ledger):
+    cluster = Cluster(ledger, ["worker"])
+    cluster.submit_sweep(shots=100, configuration_count=8)
+    cluster.finish_leases("worker")
+    key = cluster.submit_sweep("bob", shots=100)
+    cluster.finish_leases("worker")
+    assert [lease.keys == (key,) for lease in cluster.leases["host"]] == [False, True]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_all_work_ends_right_despite_faults_cancellations_and_elections(ledger, seed):
+    generator, cluster = random.Random(seed), Cluster(ledger, "abc"[: 1 + seed % 3])
+    choose, shot_counts = generator.choice, {}
+
+    def submit_sweep():
+        options = {"max_errors": choose([None, 2]), "estimate_precision": choose([UNSET, 1.3])}
+        shot_counts[cluster.submit_sweep(shots=choose([100, 401, 900]), **options)] = 0
+
+    def change_sweep():
+        sweep_id = choose(list(shot_counts)).sweep_id
+        request = RequestEstimates(sweep_id, [0], 1.3, cluster.state.position.index)
+        ledger.apply(choose([CancelSweep(sweep_id), request]))
+
+    def break_worker():
+        if not cluster.faulty_ids:
+            cluster.faulty_ids.add(choose(list(cluster.leases)[1:]))
+
+    def run_step():
+        state, name = cluster.state, choose(list(cluster.leases))
+        if name in state.refuted_workers.rows:
+            cluster.faulty_ids.remove(name)
+            del cluster.leases[name]
+            cluster.scheduler.remove_host(name)
+            cluster.connect_machine(f"{name}+")
+        elif leases := cluster.leases[name]:
+            cluster.finish_lease(name, generator.randrange(len(leases)))
+        for key in list(state.active_estimates):
+            if publication := build_publication(state, key):
+                ledger.apply(publication)
+        cluster.send_events("host")
+        for key, shot_count in shot_counts.items():
+            status, estimate = state.get_status(key), state.get_estimate(key)
+            assert status.committed_shots >= shot_count
+            shot_counts[key] = status.committed_shots
+            if status.state == "completed":
+                assert not state.get_totals(key).tally.errors
+                assert status.committed_shots == status.requested_shots
+            for index in range(estimate.run_count if estimate else 0):
+                assert state.get_estimate_runs(estimate.runs_key)[index].rate == RATE
+
+    submit_sweep()
+    actions = [run_step, submit_sweep, change_sweep, break_worker, cluster.elect_leader]
+    for action in generator.choices(actions, [200, 6, 6, 4, 2], k=600):
+        action()
+    for _ in range(5000):
+        if cluster.state.sweeps.active or cluster.state.replacements.rows:
+            run_step()
+    assert not (cluster.state.sweeps.active or cluster.state.replacements.rows)
+    assert not cluster.state.sweeps.state_counts["failed"]
