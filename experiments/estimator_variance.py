@@ -35,7 +35,7 @@ def main(scale):
         estimator = create_estimator(compile_large_case(1, 0.985), Path(name))
     sampler = estimator.sampler
     sampler.restart(1)
-    _, shots, terms = sample_failures(sampler, estimator.settings)
+    _, shots, terms, _ = sample_failures(sampler, estimator.settings)
     noise = sampler.build_noise(scale)
     matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
     shots = shots.select(np.flatnonzero(matcher.find_failures(shots)))

@@ -126,7 +126,6 @@ remain expensive: one run of distance 15 beside 25 was 70 times the rate, and th
 
 ## Not built
 
-- A ladder for each independent component would not help once one fault joins them. It is the only option so far for a hidden code of distance 31 or more.
 - Raising each fault by how far it carries a path would boost all modes alike. One irrelevant long jump would then dominate the start and hide the main mode.
 - The analytic prediction is a weak check. It was 23,000 times the exact rate for a distance-5 code at 7e-15, so only an estimate below a hundredth of its
   square is a conflict.

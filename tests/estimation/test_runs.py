@@ -1,5 +1,7 @@
 """Whole estimates against closed forms and the simulator."""
 
+import itertools
+
 import pytest
 
 from benchmarks.estimation.exact_rates import (
@@ -153,3 +155,10 @@ def test_constant_part_of_a_wait_is_not_rounded_to_ticks(idle_s, tmp_path):
     text, sections, expected_rate = build_late_code(9, 0.005, delay_s=2, idle_s=idle_s)
     estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1)
     assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.1, abs=0)
+
+
+def test_run_beyond_the_limit_on_cpu_time_is_refused(tmp_path, monkeypatch):
+    write_uncut_model(parse_circuit(build_repetition_codes((9, 1e-3))[0]), "matching", tmp_path)
+    monkeypatch.setattr("time.thread_time", itertools.count(0, 200).__next__)
+    with pytest.raises(RefusalError, match="exceeded the limit of 900 s of CPU time"):
+        Estimator(tmp_path).execute_run(1, 0)

@@ -108,6 +108,13 @@ def test_timeline_moves_reach_waits_that_are_never_sampled(tmp_path):
     assert compute_mean_rate(estimator, 10) / expected_rate == pytest.approx(1, abs=0.35)
 
 
+def test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs(tmp_path):
+    """The failures come from waits near 20 times the mean, with hundreds of elementary pairs."""
+    text, sections, expected_rate = build_waiting_code(41, 6, hop_count=2, has_cutoff=True)
+    estimator = create_estimator(compile_text(text, sections), tmp_path)
+    assert compute_mean_rate(estimator, 24) / expected_rate == pytest.approx(1, abs=0.4)
+
+
 def compute_fingerprint():
     circuit = parse_circuit(generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 1e-3))
     with tempfile.TemporaryDirectory() as name:

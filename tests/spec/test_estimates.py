@@ -50,6 +50,16 @@ def test_intervals_cover_despite_stopping_and_skew(deviation):
     assert np.mean((low <= 1e-9) & (high >= 1e-9)) > 0.91
 
 
+@pytest.mark.parametrize("deviation", [0.6, 0.8])
+def test_intervals_of_skewed_runs_have_the_stated_coverage(deviation):
+    """0.94 is two standard errors below 0.95."""
+    runs = (draw_runs(1e-9, deviation, seed, count=128) for seed in range(10_000, 12_000))
+    low, high = np.transpose(
+        [decide_estimate(item, INPUTS)[2]["confidence_interval"] for item in runs]
+    )
+    assert np.mean((low <= 1e-9) & (high >= 1e-9)) > 0.94
+
+
 def test_work_limit_gives_the_wider_interval():
     document = decide_estimate(draw_runs(1e-9, 1, count=999), EstimateInputs(precision=1.01))[2]
     assert (document["state"], document["run_count"]) == ("limited", MAX_RUN_COUNT)

@@ -45,7 +45,7 @@ class ClockSampler:
 
         Args:
             first_draws: shape (request_count, depth, LANE_COUNT): unit exponential samples, each
-                below 23, for the attempts of each request's first `depth` elementary pairs. A
+                below 46, for the attempts of each request's first `depth` elementary pairs. A
                 direct request reads only the first.
         """
         workspace = self._workspace

@@ -46,6 +46,7 @@ from qpunet.kernels.simd import (
     broadcast,
     convert,
     load,
+    max_lanes,
     pack_mask,
     select,
     store,
@@ -179,7 +180,9 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
         sample = to_coarse_exponential(_draw_bits(route))
         if len(route.first_draws) > LANE_COUNT:
             counts = load(route.pair_counts, 0)
-            for row in range(1, len(route.first_draws) // LANE_COUNT):
+            row_count = len(route.first_draws) // LANE_COUNT
+            first_row = row_count - max_lanes(select(mask, row_count - counts, 0))
+            for row in range(first_row, min(max_lanes(select(mask, counts, 0)) + 1, row_count)):
                 sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
             store(route.pair_counts, 0, select(mask, counts + 1, counts))
     attempts = count_attempts(route.hops[hop], sample)

@@ -73,9 +73,9 @@ class ChainPlanter:
         entries = entries.keep_elements(uniforms < chains.planted_fractions[entries.elements])
         groups = table.elements[entries.elements]
         planted = _draw_members(generator, self._groups, self._fault_weights, groups)
-        background = draw_shots(generator, noise, timelines).faults
-        faults = np.insert(background.elements, background.offsets[entries.list_rows()], planted)
-        return FaultShots(SetTable(background.offsets + entries.offsets, faults), timelines)
+        return draw_shots(generator, noise, timelines).add_faults(
+            entries._replace(elements=planted)
+        )
 
     def compute_weights(self, noise: Noise, shots: FaultShots) -> Array:
         """Return each shot's weight, which is infinite without chains."""

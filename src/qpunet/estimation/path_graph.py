@@ -23,11 +23,16 @@ from qpunet.error_model.graphs import (
     list_edge_ends,
 )
 from qpunet.estimation.fault_model import FaultModel
+from qpunet.estimation.random_numbers import compute_log
+from qpunet.estimation.shots import scale_intensities
+from qpunet.kernels.jit import kernel
 from qpunet.kernels.set_table import SetTable
 
 _MAX_SEARCHED_EDGE_COUNT = 1 << 23
 """Without a boundary, each source node of cycles takes a search. This limits all of them."""
 _MIN_ARC_BUDGET = 1 << 17
+_MAX_MEASURED_SOURCE_COUNT = 16
+_MEASURE_RANGE = 1 << 24
 
 
 class PathGraph(NamedTuple):
@@ -56,19 +61,11 @@ class _Edges(NamedTuple):
 
 def build_path_graph(model: FaultModel) -> PathGraph:
     """Return the paths of all observables."""
-    nodes = model.list_bits(0, model.detector_stop)
-    observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
-    bits, rows = np.unique(observables.elements), observables.list_rows()
-    components = label_components(
-        nodes.select(np.flatnonzero(nodes.sizes == 2)), model.detector_stop
-    )
-    arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [rows[:0]], [rows[:0]]
+    empty = np.zeros(0, np.int64)
+    arcs, sizes, faults = [np.zeros((3, 0), np.int64)], [empty], [empty]
     vertex_count, edge_count = 1, 0
-    for bit in bits:
-        flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
-        if not (edges := _list_edges(nodes, components, flips, model.intensities)):
-            continue
-        for part in _list_acyclic_parts(edges, 1 / len(bits)):
+    for edges, budget_share in _iterate_observable_edges(model):
+        for part in _list_acyclic_parts(edges, budget_share):
             inner_count = part[:2].max(initial=0)
             part[:2] += (part[:2] > 0) * (vertex_count - 1)
             part[2] += edge_count
@@ -89,6 +86,74 @@ def build_path_graph(model: FaultModel) -> PathGraph:
         np.argsort(edge_order).astype(np.int32)[inverse],
         *edge_faults.select(used[edge_order]),
     )
+
+
+def measure_fault_paths(model: FaultModel, scale: float) -> Array:
+    """Return shape (2, fault_count), with infinity for a fault that is on no logical path.
+
+    The rows are the fewest edges of a path through the fault, and the least growth up to `scale`
+    (see `code_parts`) of such a path that is the likeliest one through some node.
+    """
+    measures = np.full((2, len(model.intensities)), np.inf)
+    for edges, _ in _iterate_observable_edges(model):
+        faults, rows = edges.faults.elements, edges.faults.list_rows()
+        intensities = model.intensities[faults]
+        lengths, raised_lengths = (
+            _compute_bound_lengths(np.bincount(rows, values))
+            for values in (intensities, scale_intensities(intensities, scale))
+        )
+        # The low digits of a sum of `weights` hold the measure of the path that the high ones pick.
+        weights = lengths * _MEASURE_RANGE + np.maximum(lengths - raised_lengths, 0)
+        for values, row in zip(measures, (np.ones(len(weights)), weights), strict=True):
+            node_values = _measure_node_paths(edges._replace(lengths=row))
+            np.minimum.at(values, faults, node_values[edges.graph.states >> 1].max(axis=0)[rows])
+    return measures
+
+
+@kernel
+def _compute_bound_lengths(intensities: Array) -> Array:
+    """Return about `-32 * ln(4 p (1 - p))` for flip probabilities p, as positive whole numbers."""
+    lengths = np.empty(len(intensities))
+    for edge, intensity in enumerate(intensities):
+        odds = 4 * intensity * (1 + 2 * intensity * (1 + 4 * intensity / 3)) + 1e-300
+        lengths[edge] = np.floor(32 * compute_log(1 + 1 / odds)) + 1
+    return lengths
+
+
+def _measure_node_paths(edges: _Edges) -> Array:
+    """Search the paths from the boundary, and the cycles through the farthest cut nodes."""
+    arcs, cut_nodes, source = _list_arcs(edges), edges.graph.cut_nodes, BOUNDARY
+    # A path that passed through the boundary would join independent codes.
+    cover = _build_cover(edges, arcs[:, arcs[1] >> 1 != BOUNDARY])
+    shortest, measures = np.full((2, edges.graph.node_count), np.inf)
+    for _ in range(_MAX_MEASURED_SOURCE_COUNT):
+        distances, parents = dijkstra(cover, indices=2 * source, return_predecessors=True)
+        lengths = distances.reshape(-1, 2).sum(axis=1)
+        values, is_shorter = np.full(len(lengths), np.inf), lengths < shortest
+        values[is_shorter] = lengths[is_shorter] % _MEASURE_RANGE
+        values, shortest = np.repeat(values, 2), np.minimum(shortest, lengths)
+        while len(states := np.flatnonzero(parents >= 0)):  # Each pass doubles the reach.
+            np.minimum.at(values, parents[states], values[states])
+            parents[states] = parents[parents[states]]
+        np.minimum(measures, values.reshape(-1, 2).min(axis=1), out=measures)
+        if not len(cut_nodes := cut_nodes[cut_nodes != source]):
+            break
+        source = cut_nodes[shortest[cut_nodes].argmax()]
+    measures[BOUNDARY] = 0
+    return np.asarray(measures)
+
+
+def _iterate_observable_edges(model: FaultModel) -> Iterator[tuple[_Edges, float]]:
+    """Yield each observable's graph, and its share of the work limits."""
+    nodes = model.list_bits(0, model.detector_stop)
+    observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
+    bits, rows = np.unique(observables.elements), observables.list_rows()
+    inner_edges = nodes.select(np.flatnonzero(nodes.sizes == 2))
+    components = label_components(inner_edges, model.detector_stop)
+    for bit in bits:
+        flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
+        if edges := _list_edges(nodes, components, flips, model.intensities):
+            yield edges, 1 / len(bits)
 
 
 def _list_edges(
@@ -113,11 +178,9 @@ def _list_edges(
 
 def _list_acyclic_parts(edges: _Edges, budget_share: float) -> Iterator[Array]:
     """Yield results of `_orient_arcs`: for the boundary, then for the shortest other cycles."""
-    _, states, _, sources = edges.graph
-    ends = np.hstack((states, states ^ 1, states[::-1], states[::-1] ^ 1))
-    arcs = np.vstack((ends, np.tile(np.arange(len(edges.lengths)), 4)))  # source, target and edge
+    arcs, sources = _list_arcs(edges), edges.graph.cut_nodes
     yield _orient_arcs(edges, arcs, BOUNDARY, np.inf)
-    arcs = arcs[:, (ends >> 1 != BOUNDARY).all(axis=0)]
+    arcs = arcs[:, (arcs[:2] >> 1 != BOUNDARY).all(axis=0)]
     sources = sources[
         :: int(len(sources) * len(edges.lengths) / (budget_share * _MAX_SEARCHED_EDGE_COUNT)) + 1
     ]
@@ -129,6 +192,13 @@ def _list_acyclic_parts(edges: _Edges, budget_share: float) -> Iterator[Array]:
         if (budget := budget - part.shape[1]) < 0:
             return
         yield part
+
+
+def _list_arcs(edges: _Edges) -> Array:
+    """Return the source state, the target state and the edge of each arc, as three rows."""
+    states = edges.graph.states
+    ends = np.hstack((states, states ^ 1, states[::-1], states[::-1] ^ 1))
+    return np.vstack((ends, np.tile(np.arange(len(edges.lengths)), 4)))
 
 
 def _build_cover(edges: _Edges, arcs: Array) -> Any:

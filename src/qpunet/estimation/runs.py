@@ -8,6 +8,7 @@ import xxhash
 
 from qpunet.arrays import Array, map_arrays
 from qpunet.estimation.chains import ChainList, ChainPlanter
+from qpunet.estimation.hidden_modes import ModeSplitter
 from qpunet.estimation.return_times import (
     CHECK_RATIO,
     ChainRates,
@@ -18,7 +19,6 @@ from qpunet.estimation.return_times import (
 from qpunet.estimation.sampler import PlantedFailures, Sampler
 from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.shots import FaultShots, Noise
-from qpunet.estimation.splitting import sample_failures
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
@@ -38,22 +38,28 @@ class Estimator:
         self.settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
         chains = ChainList._make(arrays[name] for name in ChainList._fields)
         self._chain_planter = ChainPlanter(self.sampler.model, chains)
+        self._splitter = ModeSplitter(self.sampler, arrays)
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
         sampler, settings = self.sampler, self.settings
         name = f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
-        noise, shots, split_rates = sample_failures(sampler, settings)
+        populations = [*self._splitter.sample_populations(settings)]
         chains = ChainRates()
         if settings.chain_count:
             sampler.replace_timelines()
             chains = estimate_chain_rates(sampler, settings, self._chain_planter)
         # The second row of terms belongs to the noisier estimate, with a higher chain limit.
-        split_terms = split_rates * self._compute_unlisted_shares(noise, shots)
+        split_terms = np.hstack(
+            [part.weights * self._compute_unlisted_shares(*part[:2]) for part in populations]
+        )
         path_terms, gains = np.zeros((2, 0)), np.zeros(0)
         if settings.planted_count:
-            weights, limit = sampler.planter.compute_weights(noise, shots), settings.weight_limit
+            weights = np.hstack(
+                [sampler.planter.compute_weights(*part[:2]) for part in populations]
+            )
+            limit = settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_rates = np.minimum(planted.weights, limit) / settings.planted_count

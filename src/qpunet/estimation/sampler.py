@@ -1,11 +1,14 @@
 """Draws a configuration's shots at any noise scale, and tests them with its own decoder."""
 
+import copy
+import time
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.decoders import load_decoder
+from qpunet.errors import RefusalError
 from qpunet.estimation.chains import ChainPlanter
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.path_graph import PathGraph
@@ -19,10 +22,12 @@ from qpunet.estimation.shots import (
     compute_rows,
     draw_shots,
 )
-from qpunet.estimation.timelines import Timelines, TimelineSampler
+from qpunet.estimation.timelines import NO_RESTRICTION, Restriction, Timelines, TimelineSampler
 
 _TIMELINE_WORK = 1 << 23
 _MIN_TIMELINE_COUNT, _MAX_TIMELINE_COUNT = 32, 4096
+_CPU_TIME_LIMIT_S = 900.0
+"""For a run or a pilot. Their sizes come from predicted times, which can be too low."""
 
 Planter = PathPlanter | ChainPlanter
 
@@ -41,6 +46,7 @@ class Sampler:
     Attributes:
         generator: the only source of random numbers.
         timelines: independent timelines, of which each new shot gets a random one.
+        restriction: applies to all noise that `build_noise` returns.
         decode_count: the shots decoded since `restart`.
     """
 
@@ -54,11 +60,32 @@ class Sampler:
         self._node_words = -(-self.model.node_count // 64)
         self.has_postselection = 64 * self._node_words < self.model.observable_start
         self.planter = PathPlanter(self.model, graph, has_postselection=self.has_postselection)
+        self.restriction = NO_RESTRICTION
+
+    def restrict_faults(self, fault_mask: Array) -> "Sampler":
+        """Return a sampler with the same generator, whose shots have only these faults."""
+        restricted = copy.copy(self)
+        restricted.restriction, restricted.has_discards = Restriction(fault_mask), False
+        return restricted
+
+    def restrict_timelines(self, timelines: Timelines, test_index: int) -> "Sampler":
+        """Return a sampler with the same generator, whose `timelines` stay late in one test."""
+        restricted = copy.copy(self)
+        restricted.restriction, restricted.timelines = Restriction(None, test_index), timelines
+        return restricted
 
     def restart(self, key: int) -> None:
-        """Make everything that follows a function of `key`."""
+        """Make everything that follows a function of `key`, and start its limit on CPU time."""
         self.generator, self.decode_count, self.has_discards = create_generator(key), 0, False
+        self._deadline = time.thread_time() + _CPU_TIME_LIMIT_S
         self.replace_timelines()
+
+    def _check_deadline(self) -> None:
+        if time.thread_time() > self._deadline:
+            raise RefusalError(
+                f"a run or its preparation exceeded the limit of {_CPU_TIME_LIMIT_S:g} s of CPU "
+                "time; use a smaller circuit or a faster decoder"
+            )
 
     def replace_timelines(self) -> None:
         """Make later shots independent of the timelines of earlier ones."""
@@ -71,7 +98,9 @@ class Sampler:
         self.timelines = self.timeline_sampler.draw_timelines(self.generator, count)
 
     def build_noise(self, scale: float, timelines: Timelines | None = None) -> Noise:
-        return build_noise(self.model, self._hops, (timelines or self.timelines).intensities, scale)
+        self._check_deadline()
+        intensities = self.restriction.get_intensities(timelines or self.timelines)
+        return build_noise(self.model, self._hops, intensities, scale)
 
     def draw_timeline_indices(self, count: int) -> Array:
         return draw_integers(self.generator, count, len(self.timelines.intensities))
@@ -88,6 +117,7 @@ class Sampler:
 
     def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""
+        self._check_deadline()
         rows = compute_rows(self.model, shots.faults)
         sections = [self._node_words, self.model.observable_start // 64]
         syndromes, postselected, mispredictions = np.hsplit(rows, sections)

@@ -32,6 +32,7 @@ _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
 _MAX_RETRY_FAULT_COUNT = 2e8
 """Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
 _LEVEL_LOG_RATIO = 1.2
+_LIKELY_INTENSITY, _MAX_LIKELY_FAULT_COUNT = 0.4, 384
 _DECODES_PER_LEVEL = 14
 # Relative variances: what a level adds for one particle, and what a run should have.
 _BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 3.0, 0.3
@@ -70,32 +71,62 @@ class RunSettings(NamedTuple):
     level_factor: float
     particle_count: int
     timeline_move_count: float
-    planted_count: int
-    weight_limit: float
-    path_rate: float
+    planted_count: int = 0
+    weight_limit: float = 0.0
+    path_rate: float = 0.0
     chain_count: int = 0
     chain_particle_count: int = 0
     first_chain_limit: float = 0.0
     chain_limit: float = 0.0
     single_fault_rate: float = 0.0
 
+    @property
+    def exponent(self) -> float:
+        """Roughly the power of the scale with which the failure rate grows."""
+        return _LEVEL_LOG_RATIO / (1 - self.level_factor)
+
+
+NO_FAILURE_SETTINGS = RunSettings(1.0, 1, 1, 0.9, _MIN_PARTICLE_COUNT, 0.0)
+"""A small direct sample, for a model whose usual timelines fail at no scale."""
+
 
 def can_move_single_faults(sampler: Sampler) -> bool:
-    """Return whether the decoder is a minimum-weight matching that sees every shot."""
+    """Return whether the decoder is a minimum-weight matching that sees every shot.
+
+    With many likely faults, each move rebuilds most of the matching, so whole shots are faster.
+    """
+    is_likely = sampler.model.intensities > _LIKELY_INTENSITY
+    if (fault_mask := sampler.restriction.fault_mask) is not None:
+        is_likely &= fault_mask
+    if np.count_nonzero(is_likely) > _MAX_LIKELY_FAULT_COUNT:
+        return False
     is_matching = get_decoder_name(sampler.decoder_model) in ("matching", "pymatching")
     return is_matching and sampler.model.node_count > 0 and not sampler.has_postselection
 
 
-def choose_settings(sampler: Sampler) -> RunSettings:
-    """Run the pilot.
+def choose_settings(sampler: Sampler) -> RunSettings | None:
+    """Run the pilot for splitting and planted paths. Returns and raises as `choose_splitting`."""
+    sampler.restart(_PILOT_KEY)
+    if not (settings := choose_splitting(sampler)):
+        return None
+    count = settings.planted_count
+    limit, path_rate = _choose_weight_limit(sampler, count, settings.particle_count)
+    return settings._replace(
+        planted_count=count if limit else 0, weight_limit=limit, path_rate=path_rate
+    )
+
+
+def choose_splitting(sampler: Sampler) -> RunSettings | None:
+    """Return the sizes of a run, or None if no noise scale gives failing shots.
 
     Raises:
-        RefusalError: no noise scale gives failing shots, or the decoder is too slow.
+        RefusalError: nearly every shot is discarded, or the decoder is too slow.
     """
-    sampler.restart(_PILOT_KEY)
     decoder_s = _predict_decoder_seconds(sampler, 1.0)
     _check_run_seconds(sampler, decoder_s * _MIN_PLANTED_COUNT)
-    noise, failures, shot_count = _find_start(sampler, decoder_s)
+    if not (start := _find_start(sampler, decoder_s)):
+        return None
+    noise, failures, shot_count = start
     exponent = _measure_exponent(sampler, noise, failures)
 
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
@@ -118,19 +149,18 @@ def choose_settings(sampler: Sampler) -> RunSettings:
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
-    planted_count = choose_planted_count(max(8 * decode_s, 2 * weight_s))
-    limit, path_rate = _choose_weight_limit(sampler, planted_count, particle_count)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
+    move_count = min(min(timeline_moves_s, 5e-4) / timeline_s, 32.0)
+    if sampler.timeline_sampler.has_retries:  # Few of their moves change the end of a wait.
+        move_count = min(5e-4 / timeline_s, 64.0)
     return RunSettings(
         start_scale=start_scale,
         start_failure_count=3 * particle_count // 2,
         max_start_count=32 * shot_count * particle_count,
         level_factor=level_factor,
         particle_count=particle_count,
-        timeline_move_count=min(min(timeline_moves_s, 5e-4) / timeline_s, 32.0),
-        planted_count=planted_count if limit else 0,
-        weight_limit=limit,
-        path_rate=path_rate,
+        timeline_move_count=move_count,
+        planted_count=choose_planted_count(max(8 * decode_s, 2 * weight_s)),
     )
 
 
@@ -148,7 +178,9 @@ def predict_shot_seconds(sampler: Sampler, scale: float, defect_count: int) -> f
 
 def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int = 0) -> float:
     """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
-    model = dict(sampler.decoder_model)
+    model, intensities = dict(sampler.decoder_model), sampler.model.intensities
+    if (fault_mask := sampler.restriction.fault_mask) is not None:
+        scale *= math.fsum(intensities[fault_mask]) / math.fsum(intensities)
     model["defect_count"] = model.get("defect_count", np.zeros(1)) * scale + defect_count
     cost = estimate_decoder_cost(model)
     if cost.is_upper_bound:
@@ -164,7 +196,7 @@ def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
         )
 
 
-def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, int]:
+def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, int] | None:
     """Return the result of `_raise_noise`, and the `shot_count` that it needed."""
     shot_count = min(int(0.02 / (decoder_s + 1e-9)) + 16, _PILOT_SHOT_COUNT)
     if can_move_single_faults(sampler):
@@ -172,7 +204,7 @@ def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, 
     while (start := _raise_noise(sampler, shot_count)) is None:
         shot_count *= 16
         if not sampler.has_discards:
-            raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
+            return None
         if shot_count > _MAX_PILOT_SHOT_COUNT or shot_count * decoder_s > 1:
             raise RefusalError(
                 "either no shot can fail, or nearly every shot is discarded at the noise that "
@@ -186,6 +218,8 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
     noise = sampler.build_noise(1.0)
     # Faults that are saturated at scale 1 must not count as progress.
     stop_total = noise.total + 0.9 * (sampler.build_noise(1e30).total - noise.total)
+    # Failures may need a few rare faults, which saturate long after the others.
+    stop_scale = 9 / noise.envelope.min(initial=np.inf, where=noise.envelope > 0)
     failures, retry_fault_count = sampler.draw_shots(noise, 0), 0
     while True:
         shots = sampler.draw_shots(noise, shot_count)
@@ -193,14 +227,17 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
         failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
         if failures.shot_count >= _PILOT_FAILURE_COUNT:
             return noise, failures
-        if noise.total >= stop_total or not is_kept.any():
+        is_saturated = noise.total >= stop_total
+        if (is_saturated and noise.scale >= stop_scale) or not is_kept.any():
             return None
         if shot_count > _PILOT_SHOT_COUNT:
             retry_fault_count += len(shots.faults.elements)
             if retry_fault_count > _MAX_RETRY_FAULT_COUNT:
                 return None
         is_sparse = noise.total * shot_count < 1
-        noise = sampler.build_noise(noise.scale * (2.0 if is_sparse else 1.025))
+        noise = sampler.build_noise(
+            noise.scale * (2.0 if is_sparse else 1.3 if is_saturated else 1.025)
+        )
 
 
 def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> float:

@@ -42,6 +42,12 @@ class FaultShots(NamedTuple):
     def select(self, indices: Array) -> "FaultShots":
         return FaultShots(self.faults.select(indices), self.timelines[indices])
 
+    def add_faults(self, added: SetTable) -> "FaultShots":
+        """Return these shots, each with its row of `added` before its own faults."""
+        offsets, elements = self.faults
+        elements = np.insert(elements, offsets[added.list_rows()], added.elements)
+        return FaultShots(SetTable(offsets + added.offsets, elements), self.timelines)
+
     def replace_rows(self, indices: Array, others: "FaultShots") -> "FaultShots":
         """Return these shots, with those of `others` at `indices`."""
         choices = np.arange(self.shot_count)
@@ -115,7 +121,7 @@ def scale_intensity(intensity: Any, scale: float) -> Any:
 
 
 @kernel
-def _scale_intensities(intensities: Array, scale: float) -> Array:
+def scale_intensities(intensities: Array, scale: float) -> Array:
     scaled = np.empty(len(intensities))
     for fault, intensity in enumerate(intensities):
         scaled[fault] = scale_intensity(intensity, scale)
@@ -124,7 +130,7 @@ def _scale_intensities(intensities: Array, scale: float) -> Array:
 
 def build_noise(model: FaultModel, hops: HopTable, intensities: Array, scale: float) -> Noise:
     """Return the noise for `intensities` (float32, shape (timeline_count, fault_count))."""
-    envelope = _scale_intensities(intensities.max(axis=0), scale)
+    envelope = scale_intensities(intensities.max(axis=0), scale)
     aliases, total = build_alias_table(envelope)
     return Noise(model, hops, len(envelope), intensities.ravel(), scale, envelope, aliases, total)
 

@@ -19,32 +19,37 @@ from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.settings import RunSettings, can_move_single_faults
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.single_moves import MatchingRangeError, PerturbedMatcher
+from qpunet.estimation.timelines import Timelines
 
 _RETEST_INTERVAL = 8
 """Of the start's shots that the real decoder corrects, a perturbed one tests one in this many."""
 
 
 class Population(NamedTuple):
-    """Failing shots, the noise that their timeline indices refer to, and their weights."""
+    """Failing shots, their weights, and the noise and timelines that their indices refer to."""
 
     noise: Noise
     shots: FaultShots
     weights: Array
+    timelines: Timelines
 
 
-def sample_failures(sampler: Sampler, settings: RunSettings) -> Population:
-    """Return failing shots at scale 1, whose weights sum to an estimate of the failure rate."""
+def sample_failures(sampler: Sampler, settings: RunSettings, min_rate: float = 0.0) -> Population:
+    """Return failing shots at scale 1, whose weights sum to an estimate of the failure rate.
+
+    They stay at a higher scale if the rate there is already below `min_rate`.
+    """
     noise = sampler.build_noise(settings.start_scale)
     if can_move_single_faults(sampler) and settings.start_scale > 1:
         with contextlib.suppress(MatchingRangeError):
             matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
             start = _sample_start(sampler, settings, noise, matcher)
-            population = _run_levels(sampler, settings, start, matcher.lower_scale)
+            population = _run_levels(sampler, settings, start, matcher.lower_scale, min_rate)
             del matcher
             return _remove_perturbation(sampler, population)
     lower_scale = functools.partial(block_moves.lower_scale, sampler)
     start = _sample_start(sampler, settings, noise, None)
-    return _run_levels(sampler, settings, start, lower_scale)
+    return _run_levels(sampler, settings, start, lower_scale, min_rate)
 
 
 def _run_levels(
@@ -52,13 +57,14 @@ def _run_levels(
     settings: RunSettings,
     start: Population,
     lower_scale: Callable[[Noise, FaultShots, float], tuple[FaultShots, Array]],
+    min_rate: float,
 ) -> Population:
-    noise, shots, weights = start
-    timelines, scale, count = sampler.timelines, noise.scale, settings.particle_count
-    while scale > 1 and shots.shot_count:
+    noise, shots, weights, timelines = start
+    scale, count, move_count = noise.scale, settings.particle_count, settings.timeline_move_count
+    while scale > 1 and shots.shot_count and math.fsum(weights) >= min_rate:
         shots = shots.select(resample_indices(sampler.generator, weights, count))
         timelines, shots = sampler.timeline_sampler.move_timelines(
-            sampler.generator, timelines, shots, scale, settings.timeline_move_count
+            sampler.generator, timelines, shots, scale, move_count, sampler.restriction
         )
         noise, scale = (
             sampler.build_noise(scale, timelines),
@@ -66,7 +72,7 @@ def _run_levels(
         )
         shots, ratios = lower_scale(noise, shots, scale)
         weights = ratios * (math.fsum(weights) / count)
-    return Population(noise, shots, weights)
+    return Population(noise, shots, weights, timelines)
 
 
 def _sample_start(
@@ -89,7 +95,8 @@ def _sample_start(
         parts.append(shots.select(kept))
         weights.append(factors[kept])
         shot_count, missing_count = shot_count + count, missing_count - len(failures)
-    return Population(noise, FaultShots.from_parts(parts), np.concatenate(weights) / shot_count)
+    shots = FaultShots.from_parts(parts)
+    return Population(noise, shots, np.concatenate(weights) / shot_count, sampler.timelines)
 
 
 def _remove_perturbation(sampler: Sampler, population: Population) -> Population:
@@ -97,10 +104,10 @@ def _remove_perturbation(sampler: Sampler, population: Population) -> Population
 
     The number of new perturbations until one fails the shot is an unbiased estimate of that.
     """
-    noise, shots, weights = population
+    noise, shots, weights, _ = population
     counts, pending = np.zeros(len(weights)), np.flatnonzero(sampler.find_failures(shots))
     while len(pending):
         counts[pending] += 1
         matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
         pending = pending[~matcher.find_failures(shots.select(pending))]
-    return Population(noise, shots, weights * counts)
+    return population._replace(weights=weights * counts)

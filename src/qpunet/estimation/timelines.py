@@ -5,6 +5,7 @@ keeps the random draws behind its timeline, and Metropolis moves change them. It
 such a move needs no decoding: it is accepted by how likely those faults are in the new timeline.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,8 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import measure_wait
 from qpunet.engine.fault_format import LinkFaults
-from qpunet.engine.timeline_format import LANE_COUNT, Timeline
+from qpunet.engine.streams import derive_key, fill_exponentials
+from qpunet.engine.timeline_format import EBITS, EXPIRED, LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
 from qpunet.estimation.random_numbers import (
     Generator,
@@ -25,6 +27,7 @@ from qpunet.estimation.random_numbers import (
     draw_uniforms,
 )
 from qpunet.estimation.shots import FaultShots, scale_intensity
+from qpunet.estimation.stretched_waits import LatenessTest, add_stretched_waits
 from qpunet.kernels.jit import kernel, leaf_kernel
 from qpunet.kernels.simd import broadcast, load, store
 
@@ -34,33 +37,56 @@ WAIT_TERM = np.dtype(
 """A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
 TIMELINE_PREFIX = "timeline_"
 
-_MAX_DRAW = 21.487
-"""The largest exponential sample of the link kernel."""
+_MAX_DRAW = 42.0
+"""Larger exponential samples have a probability of 6e-19, and could overflow the clocks."""
 _MAX_STEP = 4.0
 _MAX_WAIT_INTENSITY = np.float32(20)
 """A fault with this intensity acts with probability 1/2 to double precision. Longer waits would
 only add occurrences that cancel, without a bound on their memory."""
-_REPEATED_DRAW_COUNT = 8
+_MIN_DEPTH, _MAX_DEPTH = 8, 4096
 """The samples that a shot keeps for a swapped or purified pair. Each move redraws any others."""
+_MAX_RETRY_DRAW_COUNT = 1 << 14
+"""Limits a depth above `_MIN_DEPTH`, for all requests together."""
+_DEPTH_PER_EBIT, _DEPTH_PER_EXPIRY = 3, 32
 
 
 class Timelines(NamedTuple):
-    """Both arrays are float32, with a row for each timeline.
+    """Each array has a row for each timeline.
 
     Attributes:
-        draws: the exponential samples that set the attempts of elementary pairs.
-        intensities: by fault, at scale 1.
+        draws: float32: the exponential samples that set the attempts of elementary pairs.
+        intensities: float32, by fault, at scale 1.
+        level_counts: by `LatenessTest`, the result of its `count_levels`.
     """
 
     draws: Array
     intensities: Array
+    level_counts: Array
 
     @classmethod
     def from_parts(cls, parts: "list[Timelines]") -> "Timelines":
         return cls._make(map(np.concatenate, zip(*parts, strict=True)))
 
     def select(self, indices: Array) -> "Timelines":
-        return Timelines(self.draws[indices], self.intensities[indices])
+        return Timelines._make(array[indices] for array in self)
+
+    def copy_rows(self, mask: Array, source: "Timelines") -> None:
+        for array, values in zip(self, source, strict=True):
+            array[mask] = values[mask]
+
+
+class Restriction(NamedTuple):
+    """Limits shots to the faults of `fault_mask` (bool), and to the late timelines of one test."""
+
+    fault_mask: Array | None = None
+    test_index: int | None = None
+
+    def get_intensities(self, timelines: Timelines) -> Array:
+        intensities = timelines.intensities
+        return intensities if self.fault_mask is None else intensities * self.fault_mask
+
+
+NO_RESTRICTION = Restriction()
 
 
 class LinkNoise(NamedTuple):
@@ -76,26 +102,57 @@ class TimelineSampler:
 
     Attributes:
         size: roughly the arithmetic operations for one timeline, or 0 if no fault depends on it.
+        has_retries: whether a long wait can consist of many elementary pairs whose draws are kept.
+        tests: those that each new timeline takes.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
         self._noise = noise = LinkNoise._make(arrays[name] for name in LinkNoise._fields)
-        term_count = len(noise.wait_terms) + 30 * noise.pair_faults.size
-        self._depth = _REPEATED_DRAW_COUNT if len(noise.pair_faults) else 1
-        self._draw_count = term_count and self._depth * len(arrays[TIMELINE_PREFIX + "requests"])
-        self.size = (
-            term_count and term_count + 4 * len(noise.constant_intensities) + 20 * self._draw_count
-        )
-        if self.size:
+        self.wait_terms, self.tests = noise.wait_terms, list[LatenessTest]()
+        self.size, self._depth, self._draw_count = 0, 1, 0
+        if term_count := len(noise.wait_terms) + 30 * noise.pair_faults.size:
             program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
             faults = LinkFaults._make(arrays[TIMELINE_PREFIX + name] for name in LinkFaults._fields)
-            self._clock_sampler = ClockSampler(program, faults)
+            self.program, self._clock_sampler = (program, faults), ClockSampler(program, faults)
+            if len(noise.pair_faults):
+                self._depth = self._choose_depth(len(program.requests))
+            self._draw_count = self._depth * len(program.requests)
+            draw_cost = 6 if self._depth > _MIN_DEPTH else 20
+            self.size = (
+                term_count + 4 * len(noise.constant_intensities) + draw_cost * self._draw_count
+            )
+        self.has_retries = self._depth > _MIN_DEPTH
+
+    def build_test(self, thresholds: Array, levels: Sequence[int]) -> LatenessTest:
+        return LatenessTest(self.program, self.wait_terms, thresholds, levels)
+
+    def sample_draws(self, generator: Generator, count: int) -> Array:
+        """Return the `draws` of `count` independent timelines."""
+        size = count * self._draw_count
+        values = np.empty(size + LANE_COUNT - size % LANE_COUNT, np.float32)
+        _fill_draws(values, int(draw_integers(generator, 1, 1 << 52)[0]))
+        return values[:size].reshape(count, self._draw_count)
+
+    def arrange_lanes(self, draws: Array) -> Array:
+        """Return up to `LANE_COUNT` rows of `draws` as `first_draws` of `ClockSampler.run`."""
+        lane_draws = np.ones((self._draw_count, LANE_COUNT), np.float32)
+        lane_draws[:, : len(draws)] = draws.T
+        return lane_draws.reshape(-1, self._depth, LANE_COUNT)
 
     def draw_timelines(self, generator: Generator, count: int) -> Timelines:
         """Return `count` independent timelines."""
-        draws = _draw_exponentials(generator, count * self._draw_count).reshape(
-            count, self._draw_count
-        )
+        return self._simulate_timelines(generator, self.sample_draws(generator, count))
+
+    def propose_timelines(self, generator: Generator, timelines: Timelines) -> Timelines:
+        """Return a changed copy of each timeline, reversibly for their distribution."""
+        draws, count = timelines.draws.copy(), len(timelines.draws)
+        if self.has_retries and draw_uniforms(generator, 1)[0] < 0.75:
+            # A changed draw alters all later retries, so only their last ones can be replaced.
+            starts = self._depth * draw_uniforms(generator, count) * draw_uniforms(generator, count)
+            is_redrawn = np.arange(self._draw_count) % self._depth + 1 > starts[:, None]
+            np.copyto(draws, self.sample_draws(generator, count), where=is_redrawn)
+        else:
+            _move_draws(generator, draws)
         return self._simulate_timelines(generator, draws)
 
     def move_timelines(
@@ -105,6 +162,7 @@ class TimelineSampler:
         shots: FaultShots,
         scale: float,
         move_count: float,
+        restriction: Restriction = NO_RESTRICTION,
     ) -> tuple[Timelines, FaultShots]:
         """Give each of `shots` a timeline of its own, which keeps their distribution at `scale`."""
         if not self.size:
@@ -113,40 +171,49 @@ class TimelineSampler:
         shots = shots._replace(timelines=np.arange(shots.shot_count))
         if not (count := int(move_count + draw_uniforms(generator, 1)[0])):
             return timelines, shots
-        likelihoods = _compute_log_likelihoods(timelines.intensities, shots, scale)
+        likelihoods = _compute_log_likelihoods(restriction.get_intensities(timelines), shots, scale)
         for _ in range(count):
-            draws = timelines.draws.copy()
-            _move_draws(generator, draws)
-            moved = self._simulate_timelines(generator, draws)
-            proposed = _compute_log_likelihoods(moved.intensities, shots, scale)
-            is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(draws))
-            for array, values in zip((likelihoods, *timelines), (proposed, *moved), strict=True):
-                array[is_accepted] = values[is_accepted]
+            moved = self.propose_timelines(generator, timelines)
+            proposed = _compute_log_likelihoods(restriction.get_intensities(moved), shots, scale)
+            is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(proposed))
+            if (index := restriction.test_index) is not None:
+                is_accepted &= moved.level_counts[:, index] == len(self.tests[index].levels)
+            likelihoods[is_accepted] = proposed[is_accepted]
+            timelines.copy_rows(is_accepted, moved)
         return timelines, shots
+
+    def _choose_depth(self, request_count: int) -> int:
+        """Expired pairs give a request a geometric number of retries, which has a long tail."""
+        self._clock_sampler.run(0)
+        links = self._clock_sampler.totals.links
+        total = (_DEPTH_PER_EBIT * links[:, EBITS] + _DEPTH_PER_EXPIRY * links[:, EXPIRED]).sum()
+        depth = int(total) // (LANE_COUNT * len(self._noise.pair_faults))
+        return max(min(depth, _MAX_DEPTH, _MAX_RETRY_DRAW_COUNT // request_count), _MIN_DEPTH)
 
     def _simulate_timelines(self, generator: Generator, draws: Array) -> Timelines:
         intensities = np.empty((len(draws), len(self._noise.constant_intensities)), np.float32)
         intensities[:] = self._noise.constant_intensities.astype(np.float32)
-        lane_draws = np.ones((self._draw_count, LANE_COUNT), np.float32)
+        level_counts = np.zeros((len(draws) + LANE_COUNT, len(self.tests)), np.int64)
         for start in range(0, len(draws) if self.size else 0, LANE_COUNT):
-            sampler, rows = self._clock_sampler, draws[start : start + LANE_COUNT]
-            lane_draws[:, : len(rows)] = rows.T
+            sampler, rows = self._clock_sampler, slice(start, start + LANE_COUNT)
             key = int(draw_integers(generator, 1, 1 << 52)[0])
-            sampler.run(key, lane_draws.reshape(-1, self._depth, LANE_COUNT))
-            _add_link_noise(
-                self._noise,
-                sampler.clocks,
-                sampler.pair_errors,
-                intensities[start : start + LANE_COUNT],
-            )
-        return Timelines(draws, intensities)
+            sampler.run(key, first_draws := self.arrange_lanes(draws[rows]))
+            _add_link_noise(self._noise, sampler.clocks, sampler.pair_errors, intensities[rows])
+            for index, test in enumerate(self.tests):
+                level_counts[rows, index] = test.count_levels(key, first_draws)
+        return Timelines(draws, intensities, level_counts[: len(draws)])
+
+
+@kernel
+def _fill_draws(values: Array, key: int) -> None:
+    fill_exponentials(values, derive_key(key, 0), 0)
 
 
 @kernel
 def _draw_exponentials(generator: Generator, count: int) -> Array:
     values = np.empty(count, np.float32)
     for index in range(count):
-        values[index] = min(draw_exponential(generator), _MAX_DRAW)
+        values[index] = draw_exponential(generator)
     return values
 
 
@@ -216,3 +283,4 @@ def load_kernels() -> None:
     _add_link_noise(noise, rows.view(np.int32), rows[None], rows)
     _compute_log_likelihoods(rows, FaultShots.from_timelines(np.zeros(0, np.int64)), 1.0)
     _move_draws(create_generator(0), rows)
+    add_stretched_waits(noise.wait_terms, rows.view(np.int32), 1.0, rows)

@@ -249,8 +249,9 @@ def _compute_interval(mean: float, variance: float, run_count: int) -> _Interval
         return _Interval(0.0, math.inf)
     relative_error = math.sqrt(variance / run_count) / mean
     half_width = _compute_student_quantile(max(run_count - 1, 1)) * relative_error
-    # Widely spread runs are skewed, and understate their spread.
-    half_width *= 1 + 1.25 * relative_error * math.sqrt(variance) / mean
+    # Widely spread runs are skewed, and understate their spread. The second term is for the
+    # stopping rule, which favours short prefixes without a large run.
+    half_width *= 1 + variance / mean / mean * (2 / math.sqrt(run_count) + 10 / run_count)
     return _Interval(min(mean, 1.0), round(math.exp(min(half_width, 100.0)), 6))
 
 

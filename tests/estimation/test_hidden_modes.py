@@ -1,0 +1,90 @@
+"""Failure modes that neither planted paths nor the splitting of the whole model reach."""
+
+import functools
+import math
+
+import numpy as np
+import pytest
+from scipy.stats import binom
+
+from benchmarks.estimation.exact_rates import build_late_code, build_repetition_codes
+from qpunet.circuit.parser import parse_circuit
+from qpunet.errors import RefusalError
+from qpunet.estimation.model_file import write_uncut_model
+from qpunet.estimation.runs import Estimator
+from tests.support.estimates import create_estimator, finish_estimate
+from tests.support.simulation import compile_text
+
+
+def build_uneven_codes(*codes):
+    """Return Stim text and its rate. Each repetition code lists (bit count, flip probability)."""
+    lines, stop, rate = [], 0, 0.0
+    for groups in codes:
+        start, probabilities, margins = stop, [], []
+        for bit_count, p in groups:
+            lines.append(f"X_ERROR({p}) " + " ".join(map(str, range(stop, stop + bit_count))))
+            stop, counts = stop + bit_count, np.arange(bit_count + 1)
+            probabilities.append(binom.pmf(counts, bit_count, p))
+            margins.append((2 * counts - bit_count) * math.log(1 / p - 1))
+        lines.append("M " + " ".join(map(str, range(start, stop))))
+        lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, stop - start)]
+        lines.append("OBSERVABLE_INCLUDE(0) rec[-1]")
+        is_failing = functools.reduce(np.add.outer, margins) > 0
+        rate += functools.reduce(np.multiply.outer, probabilities)[is_failing].sum()
+    return "\n".join(lines), rate
+
+
+def check_estimate(estimator, expected_rate, precision=1.5):
+    estimate, _ = finish_estimate(estimator, 1, precision)
+    assert estimate["state"] == "completed"
+    assert 1 / precision < estimate["logical_error_rate"] / expected_rate < precision
+
+
+@pytest.mark.parametrize(
+    ("visible_code", "joining_fault"),
+    [((101, 0.155), ""), ((67, 0.1), ""), ((101, 0.155), "E(1e-9) X66 X167\n")],
+    ids=["shorter", "equally long", "joined"],
+)
+def test_code_beyond_the_length_of_planted_paths_is_found(visible_code, joining_fault, tmp_path):
+    text, expected_rate = build_uneven_codes([(7, 6e-4), (60, 0.4)], [visible_code])
+    write_uncut_model(parse_circuit(joining_fault + text), "matching", tmp_path)
+    check_estimate(Estimator(tmp_path), expected_rate, 2)
+
+
+@pytest.mark.parametrize(
+    ("codes", "is_ring"),
+    [
+        ([(31, 0.04), (13, 0.006)], True),
+        # Each code has about a third of the rate, which no other mode may count again.
+        ([(31, 0.141), (21, 0.093), (13, 0.0435)], False),
+    ],
+)
+def test_splitting_counts_each_code_once(codes, is_ring, tmp_path):
+    text, expected_rate = build_repetition_codes(*codes, has_one_observable=True, is_ring=is_ring)
+    write_uncut_model(parse_circuit(text), "matching", tmp_path)
+    estimator = Estimator(tmp_path)
+    estimator.settings = estimator.settings._replace(planted_count=0, chain_count=0)
+    check_estimate(estimator, expected_rate, 1.2)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"delay_s": 0.3},
+        {"delay_s": 0.12},
+        {"delay_s": 0.52, "idle_s": 0},
+        {"delay_s": 0.7, "pair_count": 10},
+        {"delay_s": 1.6, "hop_count": 2, "has_cutoff": True},
+    ],
+    ids=["rare", "sampled", "no other noise", "sum of pairs", "retries"],
+)
+def test_rarely_late_pair_is_found(options, tmp_path):
+    text, sections, expected_rate = build_late_code(9, 0.02, **{"idle_s": 5e-5} | options)
+    check_estimate(create_estimator(compile_text(text, sections), tmp_path), expected_rate)
+
+
+def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.estimation.timelines._MAX_RETRY_DRAW_COUNT", 0)
+    text, sections, _ = build_late_code(9, 0.02, 2.8, 5e-5, hop_count=2, has_cutoff=True)
+    with pytest.raises(RefusalError, match="rarely late pair"):
+        create_estimator(compile_text(text, sections), tmp_path)
