@@ -14,3 +14,6 @@ and its duration are unchanged.
 
 **Test.** `test_checker_finds_planted_defect` requires the rule in the whole history, as before, and also in that client's
 calls alone. `test_the_same_run_without_a_defect_has_no_violation` is the control.
+
+The load generator's test of the same defect had the same weakness, and failed one full run under load. The generator now ends by
+reading an endless sweep before and after its cancellation.

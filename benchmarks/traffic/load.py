@@ -23,7 +23,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.support.cluster_runs import add_user
-from benchmarks.traffic.load_check import check_calls, read_final_state
+from benchmarks.traffic.load_check import check_calls, read_around_cancellation, read_final_state
 from benchmarks.traffic.load_monitor import ClusterMonitor, Usage
 from benchmarks.traffic.load_users import Account, Observations, Traffic, run_users, sleep_until
 from faults.history import Call
@@ -145,7 +145,8 @@ def run_load(
             is_finished.set()
         groups = [future.result() for future in futures]
     print_report(groups, usages, options)
-    read_final_state(reader := RecordingClient("administrator", client))
+    read_around_cancellation(reader := RecordingClient("administrator", client), traffic)
+    read_final_state(reader)
     return [call for group in (*groups, reader) for call in group.calls], traffic
 
 

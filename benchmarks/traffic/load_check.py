@@ -30,6 +30,15 @@ def _recompute(task: _Task) -> tuple[str, ExpectedResults]:
     return name, compute_expected_results(configuration, None, task.batch_count)
 
 
+def read_around_cancellation(client: RecordingClient, traffic: Traffic) -> None:
+    """Read a sweep before and after a certain change, which random arrivals may never do."""
+    client.submit(traffic.create_sweep(key := "probe endless"))
+    client.get_results(key)
+    client.cancel(key)
+    list(client.watch_progress(key))
+    client.get_results(key)
+
+
 def read_final_state(client: RecordingClient) -> None:
     """Read the results of every sweep, and the batches of every configuration that has some."""
     for key, _ in client.list_sweeps().reply:

@@ -25,6 +25,7 @@ from qpunet.deployment.client_file import ClientSettings
 
 _MAX_OPEN_REQUEST_COUNT = 256
 _SMALL_DISTANCE, _SMALL_SHOTS = 5, 10_000
+_ENDLESS_SHOTS = 10**10
 _MEAN_SECONDS_BEFORE_CANCELLATION = 1.0
 
 
@@ -42,10 +43,12 @@ class Traffic:
 
     def get_shots(self, name: str) -> int:
         """Return the shots of each configuration of the sweep `name`."""
+        if name.endswith("endless"):
+            return _ENDLESS_SHOTS
         return _SMALL_SHOTS if name.endswith("small") else self.shots
 
     def create_sweep(self, name: str) -> Sweep:
-        """Return the sweep `name`. Its last word is its kind: sweep, reference, planned or small.
+        """Return the sweep `name`. It ends in sweep, reference, planned, small or endless.
 
         All planned jobs are one reference configuration with different seeds.
         """
@@ -54,8 +57,8 @@ class Traffic:
             return create_reference_sweep(
                 self.distance, self.shots, self.sweep_size, name, overrides
             )
-        if name.endswith("small"):
-            return create_sweep(_SMALL_DISTANCE, _SMALL_SHOTS, name=name, seed=name)
+        if name.endswith(("small", "endless")):
+            return create_sweep(_SMALL_DISTANCE, self.get_shots(name), name=name, seed=name)
         overrides["seed"] = zlib.crc32(name.encode())
         noise_seed = self.seed if name.endswith("planned") else name
         return create_sweep(self.distance, self.shots, 1, name, noise_seed, overrides)
