@@ -61,7 +61,9 @@ def test_revocation_stops_a_busy_worker(cluster, client, tmp_path):
         assert worker.process.wait(60) == 3
     assert "refused: the worker file is revoked" in worker.read_log()
     # A delayed copy of the first request does not restore the file.
-    client.request("POST", "/v1/worker-files", json={"token": read_worker_file(path).worker_token})
+    body = {"token": read_worker_file(path).worker_token}
+    with pytest.raises(QpunetError, match="is revoked"):
+        client.request("POST", "/v1/worker-files", json=body)
     assert client.list_worker_files()[0] == created | {"state": "revoked"}
     assert created["id"] in run_qpunet("cluster", "list-worker-files", config=config).stdout
 
