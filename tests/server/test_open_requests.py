@@ -169,6 +169,17 @@ def test_a_rerun_has_the_estimates_that_were_requested_later(shared_cluster):
     assert result["estimate"]["state"] == "completed"
 
 
+def test_a_repeated_rerun_adds_no_later_estimate(shared_cluster):
+    client, session = shared_cluster.client, shared_cluster.open_session()
+    sweep_id = client.run(create_sweep(shots=100, seed=831)).sweep_id
+    path, headers = f"/v1/sweeps/{sweep_id}/rerun", {"Idempotency-Key": "repeated rerun"}
+    rerun_id = session.post(path, headers=headers).json()["sweep_id"]
+    client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json={"precision": 1.5})
+    assert session.post(path, headers=headers).json()["sweep_id"] == rerun_id
+    assert client.wait_for_results(rerun_id).configurations[0]["estimate"] is None
+    client.wait_for_results(sweep_id)
+
+
 def test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow(shared_cluster):
     client = shared_cluster.client
     circuit = {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": 0.006}

@@ -62,6 +62,7 @@ class SubmitSweep(CallerEntry, frozen=True):
     Attributes:
         shared_values: by digest, the texts that `configurations` refer to. See `shared_values`.
         max_queued_count: the sweep is rejected if its owner would have more queued configurations.
+        requested_precisions: by configuration index, estimates as after a `RequestEstimates`.
     """
 
     owner: str
@@ -72,6 +73,7 @@ class SubmitSweep(CallerEntry, frozen=True):
     submitted_at: float = 0.0
     shared_values: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     max_queued_count: int | msgspec.UnsetType = msgspec.UNSET
+    requested_precisions: dict[int, float] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def sweep_id(self) -> str:

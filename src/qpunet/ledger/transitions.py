@@ -211,8 +211,9 @@ def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
         key = ConfigurationKey(sweep_id, index)
         state.specs[format_row_key(key)] = spec
         store_status(state, ConfigurationStatus(key, spec.shots, spec.max_errors, revision))
-        if spec.estimate_precision is not msgspec.UNSET:
-            estimates.store_estimate(state, key, EstimateStatus(spec.estimate_precision))
+        if precision := (entry.requested_precisions or {}).get(index) or spec.estimate_precision:
+            estimate = EstimateStatus(precision, is_conditional=not spec.estimate_precision)
+            estimates.store_estimate(state, key, estimate)
     for digest in entry.blob_digests:
         add_blob_references(state, digest, 1)
     return APPLIED

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import secrets
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -156,20 +155,15 @@ async def submit_sweep(
         return await _append_sweep(agent, user, response, parsed.entry, header_key, parsed.blobs)
 
 
-async def _copy_estimate_requests(
-    state: LedgerState, changes: RequestChanges, original: StoredSweep, copy: StoredSweep
-) -> None:
-    """Request for `copy` the estimates that were requested after the submission of `original`."""
-    indices_by_precision = defaultdict(list)
-    async for index in iterate_cooperatively(range(original.configuration_count)):
-        key = ConfigurationKey(original.sweep_id, index)
+async def _read_requested_precisions(state: LedgerState, sweep: StoredSweep) -> dict[int, float]:
+    """Return, by index, the precisions of the estimates requested after the submission."""
+    precisions = {}
+    async for index in iterate_cooperatively(range(sweep.configuration_count)):
+        key = ConfigurationKey(sweep.sweep_id, index)
         estimate, spec = state.get_estimate(key), state.specs[format_row_key(key)]
         if estimate and estimate.precision != spec.estimate_precision:
-            indices_by_precision[estimate.precision].append(index)
-    for precision, indices in indices_by_precision.items():
-        await _append_estimate_requests(
-            changes, copy.sweep_id, indices, precision, copy.submission_index
-        )
+            precisions[index] = estimate.precision
+    return precisions
 
 
 async def _append_estimate_requests(
@@ -191,7 +185,6 @@ async def rerun_sweep(
     agent: AgentDependency,
     user: CurrentUser,
     sweep: SweepDependency,
-    changes: ChangesDependency,
     header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
     """Submit the stored configurations, files and estimates as a new sweep of the caller."""
@@ -199,10 +192,9 @@ async def rerun_sweep(
     key = options.idempotency_key or ""
     async with _get_submission_lock(request, user):
         entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
-        reply = await _append_sweep(agent, user, response, entry, header_key)
-    state = agent.host.state
-    await _copy_estimate_requests(state, changes, sweep, state.sweeps[reply.sweep_id])
-    return reply
+        precisions = await _read_requested_precisions(agent.host.state, sweep)
+        entry = replace(entry, requested_precisions=precisions)
+        return await _append_sweep(agent, user, response, entry, header_key)
 
 
 @router.get("", response_model=models.SweepList)
