@@ -26,14 +26,19 @@ QpusPerNodeOption = Annotated[
     int | None,
     typer.Option(min=1, help="Simulated QPUs in one process. Default: one, if there are enough."),
 ]
+_LIMITS = "that the affinity mask, cgroup and Slurm allow"
 CoresOption = Annotated[
     int | None,
-    typer.Option(min=1, max=1024, help="The cores to size the processes for. Default: all."),
+    typer.Option(
+        min=1, max=1024, help=f"The cores to size the processes for. Default: all {_LIMITS}."
+    ),
 ]
 HostCoresOption = Annotated[
     int | None,
     typer.Option(
-        min=0, max=1024, help="The cores to compute on. 0 leaves that to workers. Default: all."
+        min=0,
+        max=1024,
+        help=f"The cores to compute on. 0 leaves that to workers. Default: all {_LIMITS}.",
     ),
 ]
 MemoryLimitOption = Annotated[
@@ -42,7 +47,7 @@ MemoryLimitOption = Annotated[
         "--memory-limit-mib",
         min=1,
         help="For one compilation, and for one batch's part on this machine. Default: half of "
-        "the machine's memory.",
+        "the machine's memory, or of a lower cgroup or Slurm limit.",
     ),
 ]
 DataDirectoryOption = Annotated[
