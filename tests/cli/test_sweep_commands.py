@@ -5,6 +5,9 @@ import pytest
 import sinter
 import stim
 
+from qpunet import Client, Results
+from qpunet.cli.estimate_command import estimate_sweep
+from tests.support.cluster import create_sweep
 from tests.support.commands import read_json_output, run_qpunet
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
@@ -95,3 +98,30 @@ def test_run_on_a_configured_cluster_reports_refusals(config, tmp_path):
 
 def test_unknown_sweep_fails(config):
     assert "'nothing'" in run_qpunet("results", "nothing", config=config, expected_code=1).stderr
+
+
+def test_watch_fails_if_an_estimate_is_cancelled(config, shared_cluster):
+    circuit = {"generator": "surface_code:rotated_memory_z", "distance": 7, "noise": 0.0002}
+    sweep = create_sweep(
+        circuit=circuit, shots=100, network={"qpu_count": 3}, estimate={"precision": 1.01}
+    )
+    sweep_id = shared_cluster.client.submit(sweep)
+    shared_cluster.wait_for_shots(sweep_id, 100)
+    shared_cluster.client.cancel(sweep_id)
+    results = read_json_output("watch", sweep_id, config=config, expected_code=1)
+    (result,) = results["configurations"]
+    assert (result["state"], result["estimate"]["state"]) == ("completed", "cancelled")
+
+
+def test_estimate_leaves_the_results_of_a_later_run(config, results, tmp_path, monkeypatch):
+    later = Results(results | {"sweep_id": "0" * 16})
+
+    def finish_later_run(client, sweep_id, *, precision):
+        later.write_files(tmp_path)
+        return {"estimate_indices": [], "configuration_count": 1}
+
+    Results(results).write_files(tmp_path)
+    monkeypatch.setenv("QPUNET_CONFIG", str(config))
+    monkeypatch.setattr(Client, "estimate", finish_later_run)
+    estimate_sweep(str(tmp_path))
+    assert Results.from_file(tmp_path) == later

@@ -5,8 +5,8 @@ from hypothesis import strategies as st
 from qpunet.errors import InvalidInputError
 from qpunet.spec.partition_files import (
     MAX_PARTITION_FILE_BYTES,
+    format_partition_file,
     read_partition_file,
-    write_partition_file,
 )
 
 EXPECTED = [1, None, 0, 2]
@@ -73,7 +73,7 @@ def test_oversized_file_is_refused(tmp_path):
 
 @pytest.mark.parametrize("name", ["p.json", "p.csv"])
 def test_written_file_reads_back(tmp_path, name):
-    write_partition_file(tmp_path / name, EXPECTED)
+    (tmp_path / name).write_text(format_partition_file(tmp_path / name, EXPECTED))
     assert read_partition_file(tmp_path / name) == EXPECTED
 
 

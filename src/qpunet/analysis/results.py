@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
-from qpunet.analysis.output_files import write_output_file
+from qpunet.analysis.output_files import write_output_files
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -141,8 +141,9 @@ class Results(Mapping[str, Any]):
 
     def write_files(self, output_directory: str | os.PathLike[str]) -> None:
         """Write `results.json`, `results.csv` and `report.html`."""
-        write_output_file(Path(output_directory, "results.json"), self.to_json())
-        write_output_file(Path(output_directory, "results.csv"), self.to_csv())
-        write_output_file(
-            Path(output_directory, "report.html"), self.to_html(source=output_directory)
-        )
+        texts = {
+            "results.json": self.to_json(),
+            "results.csv": self.to_csv(),
+            "report.html": self.to_html(source=output_directory),
+        }
+        write_output_files(output_directory, texts)

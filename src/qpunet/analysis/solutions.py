@@ -2,14 +2,13 @@
 
 import json
 import os
-from pathlib import Path
 from typing import Any
 
 from rich.console import Group
 from rich.text import Text
 
 from qpunet.analysis.formatting import describe_parameters, format_parameter, make_printable
-from qpunet.analysis.output_files import write_output_file
+from qpunet.analysis.output_files import write_output_files
 from qpunet.analysis.report import build_page
 from qpunet.analysis.tables import build_table, render_html, render_text
 
@@ -67,5 +66,5 @@ class Solutions(dict[str, Any]):
 
     def write_files(self, output_directory: str | os.PathLike[str]) -> None:
         """Write `solutions.json` and `report.html`."""
-        write_output_file(Path(output_directory, "solutions.json"), json.dumps(self) + "\n")
-        write_output_file(Path(output_directory, "report.html"), self.to_html())
+        texts = {"solutions.json": json.dumps(self) + "\n", "report.html": self.to_html()}
+        write_output_files(output_directory, texts)

@@ -89,7 +89,8 @@ def apply_global_options(
 ) -> None:
     """Simulate Clifford circuits cut across QPUs with slow, noisy entanglement links.
 
-    Exit codes: 0 success, 1 failure, 2 invalid input, 3 at least one configuration refused.
+    Exit codes: 0 success, 1 failure or cancellation of an awaited sweep, 2 invalid input, 3 a
+    configuration was refused and none failed (for `worker`: the worker was refused), 130 interrupt.
     """
     if config is not None:
         os.environ["QPUNET_CONFIG"] = str(config)

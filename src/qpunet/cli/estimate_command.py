@@ -18,6 +18,7 @@ from qpunet.cli.output import (
 )
 from qpunet.cli.result_commands import is_sweep_id
 from qpunet.cli.run_command import connect_or_start
+from qpunet.cli.run_records import lock_output
 from qpunet.errors import InvalidInputError
 
 
@@ -31,6 +32,15 @@ def _find_sweep(source: str) -> tuple[str, contextlib.AbstractContextManager[qpu
         )
     directory = Path(source if Path(source).is_dir() else Path(source).parent, "cluster")
     return sweep_id, connect_or_start(directory, {}) if directory.is_dir() else qpunet.Client()
+
+
+def _update_directory(directory: Path, results: qpunet.Results) -> None:
+    with lock_output(directory):
+        if qpunet.Results.from_file(directory).sweep_id == results.sweep_id:
+            results.write_files(directory)
+            print_message(f"Updated results.json, results.csv and report.html in {directory}")
+        else:
+            print_message(f"{directory} is not updated: it now holds another sweep's results")
 
 
 def estimate_sweep(
@@ -54,8 +64,7 @@ def estimate_sweep(
         else:
             results = client.get_results(sweep_id)
     if Path(source).is_dir():
-        results.write_files(source)
-        print_message(f"Updated results.json, results.csv and report.html in {source}")
+        _update_directory(Path(source), results)
     elif source != sweep_id:
         print_message(f"{source} is unchanged: estimate updates only a directory")
     print_results(results, output_format)

@@ -46,7 +46,7 @@ def plan_sweep(
     """Show each plan, its cost and its budget verdict. Needs no cluster and takes no shots."""
     sweep = qpunet.Sweep.from_file(sweep_file)
     from qpunet.analysis.explanation import explain_plans
-    from qpunet.spec.partition_files import write_partition_file
+    from qpunet.spec.partition_files import format_partition_file, get_partition_suffix
 
     is_single = index is not None or len(sweep) == 1
     if (write_partition or write_plan) and not is_single:
@@ -54,6 +54,10 @@ def plan_sweep(
         raise InvalidInputError(
             f"{option} needs --index: {sweep_file} has {len(sweep)} configurations"
         )
+    if write_partition:
+        get_partition_suffix(write_partition)
+        if write_plan and write_plan.resolve() == write_partition.resolve():
+            raise InvalidInputError(f"--write-plan and --write-partition both name {write_plan}")
     plans = sweep.plan(
         index=index,
         with_distance=distance,
@@ -71,7 +75,8 @@ def plan_sweep(
             raise InvalidInputError(
                 "the circuit's qubit indices are too large for a partition file"
             )
-        write_partition_file(write_partition, plan["partition"])
+        text = format_partition_file(write_partition, plan["partition"])
+        write_output_file(write_partition, text)
     exit_with_verdict(plans.configurations)
 
 

@@ -93,9 +93,11 @@ def print_results(
 def exit_with_verdict(
     configurations: Iterable[Mapping[str, Any]], failure_states: Iterable[str] = ("failed",)
 ) -> None:
-    """Exit with an error code if a configuration is refused or in one of `failure_states`."""
+    """Exit with an error code for a refusal, or a result or estimate in `failure_states`."""
+    configurations = list(configurations)
     states = {configuration["state"] for configuration in configurations}
-    if states.intersection(failure_states):
+    estimates = filter(None, (configuration.get("estimate") for configuration in configurations))
+    if states.union(estimate["state"] for estimate in estimates).intersection(failure_states):
         raise typer.Exit(ExitCode.FAILURE)
     if "refused" in states:
         raise typer.Exit(ExitCode.REFUSED)

@@ -28,7 +28,7 @@ from qpunet.cli.output import (
     print_message,
     print_results,
 )
-from qpunet.cli.run_records import RunRecords
+from qpunet.cli.run_records import RunRecords, lock_output
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 from qpunet.spec.states import FINAL_STATES
@@ -141,7 +141,7 @@ def run_sweep(
     }
     given_options = {name: value for name, value in options.items() if value is not None}
     content = sweep.submission.encode_json()
-    with records.lock_output():
+    with lock_output(output):
         is_finished = _has_stopped_cluster(output) and records.is_finished(content)
         results = qpunet.Results.from_file(output) if is_finished else None
     if results is None:
@@ -149,7 +149,7 @@ def run_sweep(
             results = _wait_for_sweep(client, sweep, records)
     else:
         print_message(f"Sweep {results.sweep_id} has already finished")
-    with records.lock_output():
+    with lock_output(output):
         results.write_files(output)
         if _has_stopped_cluster(output) and _is_final(results):
             records.mark_finished(content)

@@ -12,28 +12,31 @@ from pathlib import Path
 
 from qpunet.analysis.output_files import write_output_file
 
+_DIRECTORY_NAME = ".runs"
 _SUFFIX = ".sweep"
+
+
+@contextlib.contextmanager
+def lock_output(output_directory: Path) -> Iterator[None]:
+    """Exclude the other commands, so that files that belong together are written together."""
+    (output_directory / _DIRECTORY_NAME).mkdir(parents=True, exist_ok=True)
+    with (output_directory / _DIRECTORY_NAME / "lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 class RunRecords:
     """The records in `output_directory`, as the command that runs `sweep_file` uses them."""
 
     def __init__(self, output_directory: Path, sweep_file: Path) -> None:
-        self._directory = output_directory / ".runs"
+        self._directory = output_directory / _DIRECTORY_NAME
         self._directory.mkdir(parents=True, exist_ok=True)
         self._source = bytes(sweep_file.resolve())
-
-    @contextlib.contextmanager
-    def lock_output(self) -> Iterator[None]:
-        """Exclude the other commands, so that files that belong together are written together."""
-        with (self._directory / "lock").open("w") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            yield
 
     def read_or_create_scope(self) -> str:
         """Return the directory's `scope` for `submit_or_resume`, which it keeps when it moves."""
         path = self._directory / "scope"
-        with self.lock_output():
+        with lock_output(self._directory.parent):
             if not path.exists():
                 write_output_file(path, hashlib.sha256(bytes(path.resolve())).hexdigest())
             return path.read_text(errors="replace")

@@ -112,7 +112,8 @@ def convert_partition_table(table: Mapping[Any, Any]) -> list[Any]:
     return _list_by_qubit(qpus)
 
 
-def _get_suffix(path: Path) -> str:
+def get_partition_suffix(path: Path) -> str:
+    """Return the suffix of `path` in lower case, which must be one of `PARTITION_SUFFIXES`."""
     suffix = path.suffix.lower()
     if suffix not in PARTITION_SUFFIXES:
         raise InvalidInputError(f"{path}: expected a partition file that ends in .json or .csv")
@@ -121,7 +122,7 @@ def _get_suffix(path: Path) -> str:
 
 def read_partition_file(path: Path, read_bytes: FileReader = read_file) -> list[int | None]:
     """Return the QPU of each qubit index, with None for an unused index."""
-    parse = _parse_json if _get_suffix(path) == ".json" else _parse_csv
+    parse = _parse_json if get_partition_suffix(path) == ".json" else _parse_csv
     text = read_text_file(path, MAX_PARTITION_FILE_BYTES, read_bytes)
     try:
         partition = parse(text)
@@ -132,11 +133,11 @@ def read_partition_file(path: Path, read_bytes: FileReader = read_file) -> list[
     return partition
 
 
-def write_partition_file(path: Path, partition: Sequence[int | None]) -> None:
-    """Write `partition` in the format that the suffix of `path` names."""
-    if _get_suffix(path) == ".json":
+def format_partition_file(path: Path, partition: Sequence[int | None]) -> str:
+    """Return `partition` in the format that the suffix of `path` names."""
+    if get_partition_suffix(path) == ".json":
         lines = [json.dumps(partition)]
     else:
         rows = (f"{qubit},{qpu}" for qubit, qpu in enumerate(partition) if qpu is not None)
         lines = [",".join(_COLUMNS), *rows]
-    path.write_text("\n".join(lines) + "\n", encoding="utf-8")
+    return "\n".join(lines) + "\n"
