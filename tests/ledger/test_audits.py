@@ -7,6 +7,7 @@ from qpunet.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     CommitResults,
+    RecomputeConfiguration,
     RefuteBatch,
     ReuseBatches,
 )
@@ -234,3 +235,22 @@ def test_a_failed_audit_reaches_a_configuration_whose_own_audit_passed(ledger):
     commit_batch(ledger, key, 1, None, is_audit=True)
     commit_batch(ledger, reusing, 0, None, is_audit=True)
     assert run_replacement(ledger, key)[-1] == ("completed", 200, 2)
+
+
+def test_a_batch_that_follows_a_challenge_gets_its_own_audit(ledger):
+    key = ledger.start_configuration(shots=200)
+    commit_batch(ledger, key, 0, "first")
+    commit_batch(ledger, key, 0, "second", errors=0)
+    commit_batch(ledger, key, 1, "first", errors=0)
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    assert get_counts(ledger, key) == ("running", 200, 1)
+    commit_batch(ledger, key, 1, None, is_audit=True)
+    assert run_replacement(ledger, key)[-1] == ("completed", 200, 2)
+
+
+def test_a_cancellation_keeps_no_counts_of_a_wrong_plan(ledger):
+    key = ledger.start_configuration()
+    commit_batch(ledger, key, 0, "faulty", errors=0)
+    ledger.apply(RecomputeConfiguration(key, "another decoder model", needs_host_plan=True))
+    ledger.apply(CancelSweep(key.sweep_id))
+    assert run_replacement(ledger, key) == [("cancelled", 100, 1)]

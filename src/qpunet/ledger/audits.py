@@ -34,30 +34,36 @@ def _store_audit(state: LedgerState, audits_key: str, audit: Audit) -> None:
     state.audits[audits_key] = state.get_audits(audits_key) | {audit.recorded.worker_id: audit}
 
 
+def _merge_batch_audits(status: ConfigurationStatus, previous: Audit | None, audit: Audit) -> Audit:
+    if previous is None:
+        return audit
+    is_short = any(status.get_shot_count(x.index) < status.batch_size for x in (previous, audit))
+    if is_short or previous.challenges:
+        return replace(previous, next_audit=_merge_batch_audits(status, previous.next_audit, audit))
+    if audit.revision < previous.revision:
+        return previous
+    return replace(audit, next_audit=previous.next_audit)
+
+
 def open_batch_audit(state: LedgerState, status: ConfigurationStatus, audit: Audit) -> None:
     """Let the latest full batch of a worker stand for all of its unaudited ones.
 
-    A short last batch may have too few shots to show a fault, so it is audited in addition.
+    A challenged batch keeps its own audit. So does a short last one, which may have too few shots
+    to show a fault.
     """
     row_key = format_row_key(status.key)
-    if previous := state.get_audits(row_key).get(audit.recorded.worker_id or ""):
-        if status.get_shot_count(audit.index) < status.batch_size:
-            audit = replace(previous, next_audit=audit)
-        elif status.get_shot_count(previous.index) < status.batch_size:
-            audit = replace(audit, next_audit=previous)
-        elif previous.challenges or audit.revision < previous.revision:
-            return
-        else:
-            audit = replace(audit, next_audit=previous.next_audit)
-    _store_audit(state, row_key, audit)
+    previous = state.get_audits(row_key).get(audit.recorded.worker_id or "")
+    _store_audit(state, row_key, _merge_batch_audits(status, previous, audit))
 
 
 def open_run_audit(state: LedgerState, runs_key: str, index: int, attestation: Attestation) -> None:
     """Make the new run `index` the one that stands for all unaudited runs of its worker."""
-    audit = state.get_audits(runs_key).get(attestation.worker_id or "") or Audit(index, attestation)
-    if not audit.challenges:
-        audit = replace(audit, index=index, recorded=attestation)
-    _store_audit(state, runs_key, replace(audit, run_indices=(*audit.run_indices, index)))
+    previous = state.get_audits(runs_key).get(attestation.worker_id or "")
+    run_indices = (*previous.run_indices, index) if previous else (index,)
+    audit = Audit(index, attestation, run_indices=run_indices)
+    if previous and previous.challenges:
+        audit = replace(previous, run_indices=run_indices, next_audit=audit)
+    _store_audit(state, runs_key, audit)
 
 
 def close_audit(state: LedgerState, audits_key: str, worker_id: str) -> None:

@@ -244,7 +244,7 @@ class Audit(msgspec.Struct, frozen=True, array_like=True):
         challenges: other workers' repetitions, which differ from `recorded` and from each other.
         run_indices: all runs of the worker that await this audit.
         revision: the ledger index at which the batch was first committed.
-        next_audit: that of the worker's short last batch, which is due when this one has passed.
+        next_audit: another audit of the same worker, which is due when this one has passed.
     """
 
     index: int

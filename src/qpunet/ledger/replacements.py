@@ -33,7 +33,10 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
     if phase is None or state.get_plan(key) is None:
         return DUPLICATE
     if phase == "sample":
-        recompute_configuration(state, key, entry.reason, needs_host_plan=entry.needs_host_plan)
+        is_wrong = entry.needs_host_plan
+        recompute_configuration(
+            state, key, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
+        )
     else:
         reason = f"{entry.reason}, so this estimate has another plan than the sampled counts"
         recompute_estimate(state, state.get_original_key(key), reason)
