@@ -27,7 +27,7 @@ def test_command_line_python_and_http_merge_and_fit_alike(shared_cluster, tmp_pa
         client.request("GET", "/v1/fit", params=query | {"vary": "t1"})
     overview = client.request("GET", f"/v1/sweeps/{first.sweep_id}/comparison").json()
     assert overview["fits"] == first.fit()["fits"]
-    assert fit["fits"][0]["suppression_factors"][0]["confidence_interval"][0] > 1
+    assert fit["fits"][0]["suppression_factors"][0]["sampling_interval"][0] > 3.1
 
 
 def test_the_printed_estimate_command_settles_a_tie(shared_cluster):

@@ -19,7 +19,8 @@ function nameSolution(solution, omittedKey) {
 function buildKeyAxis(key, values) {
   const isLogarithmic = Math.min(...values) > 0 && Math.max(...values) >= 10 * Math.min(...values);
   const unit = /(_time|t1|t2|cutoff|max_duration)$/.test(key) ? " (s)" : "";
-  return buildAxis(key + unit, { type: isLogarithmic ? "log" : "linear", minorloglabels: "complete" });
+  const dtick = Math.max(...values) > 1000 * Math.min(...values) ? 1 : "D2";
+  return buildAxis(key + unit, isLogarithmic ? { type: "log", dtick, tickformat: "~g" } : { type: "linear" });
 }
 
 /** Each of `points` is [x, y, [low, high]]. */
