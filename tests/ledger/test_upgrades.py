@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, SetEngineVersion
+from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, EndConfiguration, SetEngineVersion
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import has_other_engine
 from qpunet.scheduler.estimate_publisher import build_publication
@@ -98,3 +98,19 @@ def test_an_unfinished_estimate_runs_on_the_new_engine(ledger, state, rate):
     assert has_other_engine(ledger.state, key, 4)
     assert not (ledger.state.active_estimates or ledger.state.sweeps.active)
     assert not ledger.state.blob_references.rows
+
+
+@pytest.mark.parametrize("state", ["refused", "failed"])
+def test_an_estimate_keeps_its_figures_if_the_new_engine_cannot_run_it(ledger, state):
+    key = ledger.start_configuration(shots=100, decoder=b"model", estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=0))
+    ledger.apply(publication := build_publication(ledger.state, key))
+    ledger.apply(CommitEstimateRun(key, publication.runs_key, 0, RunResult(1e-9, 0, 0, 1)))
+    ledger.apply(build_publication(ledger.state, key))
+    ledger.apply(SetEngineVersion(4))
+    (hidden_key,) = ledger.state.active_statuses
+    ledger.apply(EndConfiguration(hidden_key, state, "over budget"))
+    estimate = ledger.state.get_estimate(key)
+    assert (estimate.state, estimate.run_count) == (state, 1)
+    assert json.loads(estimate.document_json)["logical_error_rate"] == 1e-9
+    assert not (ledger.state.active_estimates or ledger.state.sweeps.active)

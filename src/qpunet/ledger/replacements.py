@@ -161,6 +161,10 @@ def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Rep
     _cancel_replacement(state, replacement)
     if key in state.active_estimates:
         estimate = state.estimates[format_row_key(replacement.key)]
+        if estimate.state in ("refused", "failed", "cancelled"):
+            reason = f"{estimate.reason or estimate.state}; any figures are from earlier runs"
+            estimates.stop_estimate(state, key, estimate.state, reason)
+            return
         estimate = _mark_recomputed_estimate(estimate, state.get_totals(key).tally)
         reason = "; ".join(filter(None, [estimate.reason, replacement.reason]))
         estimates.store_estimate(state, key, replace(estimate, reason=reason))
