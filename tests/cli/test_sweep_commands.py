@@ -125,3 +125,10 @@ def test_estimate_leaves_the_results_of_a_later_run(config, results, tmp_path, m
     monkeypatch.setattr(Client, "estimate", finish_later_run)
     estimate_sweep(str(tmp_path))
     assert Results.from_file(tmp_path) == later
+
+
+@pytest.mark.parametrize("command", [("user", "add", "streamed"), ("cluster", "worker-file")])
+def test_a_credential_reaches_a_stream(config, tmp_path, command):
+    (link := tmp_path / "stdout").symlink_to("/proc/self/fd/1")
+    assert "token" in run_qpunet(*command, "--output", link, config=config).stdout
+    assert link.is_symlink()

@@ -9,6 +9,8 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO
 
+from qpunet.durable_files import write_durably
+
 _DESCRIPTOR_PATH = re.compile(r"/proc/(\d+)(?:/task/\d+)?/fd/(\d+)")
 
 
@@ -62,6 +64,15 @@ def write_output_file(path: str | os.PathLike[str], text: str) -> None:
     """Replace `path` with `text` in UTF-8."""
     with open_output_file(path) as file:
         file.write(text.encode())
+
+
+def write_secret_file(path: Path, text: str) -> None:
+    """Replace `path` durably with `text`, with mode 0600. A stream is written as is."""
+    if stream := _open_stream(path):
+        with stream:
+            stream.write(text.encode())
+    else:
+        write_durably(path, text.encode())
 
 
 def write_output_files(directory: str | os.PathLike[str], texts: Mapping[str, str]) -> None:

@@ -23,7 +23,7 @@ def emit_client_file(
     client: "Client", token: str, output: Path | None, output_format: Format, **fields: str
 ) -> None:
     """Write or print a client file with `token` and every host's endpoint."""
-    from qpunet.durable_files import write_durably
+    from qpunet.analysis.output_files import write_secret_file
 
     endpoints = [host["endpoint"] for host in client.get_cluster_status()["hosts"]]
     if None in endpoints:
@@ -33,7 +33,7 @@ def emit_client_file(
     )
     if output:
         output.parent.mkdir(parents=True, exist_ok=True)
-        write_durably(output, settings.format_toml().encode())
+        write_secret_file(output, settings.format_toml())
         print_message(f"wrote {output}")
     if output_format == Format.JSON:
         print_json(fields | dataclasses.asdict(settings))

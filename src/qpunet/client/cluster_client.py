@@ -17,6 +17,7 @@ from urllib.parse import quote
 
 import httpx
 
+from qpunet.analysis.output_files import write_secret_file
 from qpunet.analysis.results import Results
 from qpunet.client.connection import (
     CLIENT_FILE_VARIABLE,
@@ -25,7 +26,6 @@ from qpunet.client.connection import (
     find_client_file,
 )
 from qpunet.deployment.client_file import OUTDATED_HEADER, ClientSettings, read_client_file
-from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -277,7 +277,7 @@ class Client:
         options: Document = {} if expires is None else {"expires": expires}
         options["token"] = secrets.token_urlsafe(32)
         summary = dict(self.request("POST", "/v1/worker-files", json=options).json())
-        write_durably(Path(path), summary.pop("content").encode())
+        write_secret_file(Path(path), summary.pop("content"))
         return summary
 
     def list_worker_files(self) -> list[Document]:
