@@ -14,3 +14,6 @@ Test: `test_a_user_gets_a_share_beside_compilations_of_an_hour`.
 
 Cost: a machine may run more compilations than it has cores, twice as many with two users. It still accepts none once
 less than a quarter of its memory is free.
+
+This may also be the untraced run of `load.md`, in which two users on two cores got 2 and 54 CPU seconds. On simulated
+machines, compilations of 60 s gave 2 and 58 in the first 30 s before the fix, and 17 and 43 after it.

@@ -61,6 +61,11 @@ def corrupt_report(report, directory):
             content = zstandard.decompress(plan.serialized_plan[1:])
             halved = plan.serialized_plan[:1] + zstandard.compress(content[: len(content) // 2])
             return replace(report, plan=replace(plan, serialized_plan=halved))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-stream-key":
+            return replace(report, plan=replace(plan, stream_key=plan.stream_key ^ 1))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-time-unit":
+            summary = json.loads(plan.summary_json) | {"sum_unit_s": 0.5}
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
         case reports.RunFinished(result=result) if is_faulty and fault == "wrong-runs":
             return replace(report, result=replace(result, rate=result.rate / 1000))
         case reports.BatchFinished(result=result) if is_faulty and fault == "wrong-tally":

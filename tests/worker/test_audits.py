@@ -62,11 +62,13 @@ def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker,
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
 
 
-def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path):
-    sweep = create_faulty_sweep(tmp_path / "halved-plan")
+@pytest.mark.parametrize("fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit"])
+def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path, fault):
+    sweep = create_faulty_sweep(tmp_path / fault)
     with start_worker():
         sweep_id = client.submit(sweep)
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+    assert client.get_results(sweep_id)["configurations"][0]["plan"]["sum_unit_s"] != 0.5
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
 
 

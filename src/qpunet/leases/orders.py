@@ -37,6 +37,19 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
     has_decoder_file: bool
 
 
+class AuditedSummary(msgspec.Struct, frozen=True):
+    """The keys of a plan's summary on which its measured results depend."""
+
+    tick_s: float
+    sum_unit_s: float
+    decoder: str | None = None
+
+    @property
+    def has_portable_model(self) -> bool:
+        """Whether every processor builds the same decoder model."""
+        return self.decoder in ("matching", "pymatching", "pymatching-correlated")
+
+
 class _Lease(_Order, frozen=True):
     """`lease_id` is unique within a session. Nodes share their time equally by `user`."""
 
@@ -77,14 +90,14 @@ class RunLease(_Lease, frozen=True):
 
     Attributes:
         shot_count: of each batch, for every member; 0 for an estimate.
-        verifies_model: first build each decoder model again, and compare it with its plan's.
+        audited_summary: if set, the only member's plan is first built again and compared.
     """
 
     members: tuple[Programs, ...]
     phase: Phase
     indices: tuple[int, ...]
     shot_count: int
-    verifies_model: bool = False
+    audited_summary: AuditedSummary | None = None
 
 
 class CancelLease(_Order, frozen=True):

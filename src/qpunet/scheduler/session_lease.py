@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
 from qpunet.leases import reports
-from qpunet.leases.orders import CancelLease, PlanLease, PrepareLease, Programs, RunLease, Source
+from qpunet.leases.orders import (
+    AuditedSummary,
+    CancelLease,
+    PlanLease,
+    PrepareLease,
+    Programs,
+    RunLease,
+    Source,
+)
 from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
@@ -34,7 +42,7 @@ from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, Sho
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
-from qpunet.scheduler.traits import find_plan_source, get_decoder_name, has_portable_model
+from qpunet.scheduler.traits import find_plan_source, get_decoder_name
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
@@ -243,21 +251,21 @@ class SessionLease:
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            verifies_model = self._should_verify_model(key)
-            self._send_order(
-                RunLease(*header, tuple(members), phase, indices, shot_count, verifies_model)
-            )
+            summary = self._get_audited_summary(key)
+            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count, summary))
         else:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
-    def _should_verify_model(self, key: ConfigurationKey) -> bool:
-        """The oldest open audit of a batch of `key` also covers a worker's decoder model."""
+    def _get_audited_summary(self, key: ConfigurationKey) -> AuditedSummary | None:
+        """The oldest open audit of a batch of `key` also covers a worker's plan."""
         if not self.assignment.is_audit or self.assignment.phase != "sample":
-            return False
+            return None
         state = self._gateway.host.state
         audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
         plan = state.get_plan(key) if audit and audit.index in self.assignment.indices else None
-        return plan is not None and plan.is_from_worker and has_portable_model(plan)
+        if plan is None or not plan.is_from_worker:
+            return None
+        return msgspec.json.decode(plan.summary_json, type=AuditedSummary)
 
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, the estimate fails."""

@@ -27,10 +27,6 @@ class _PlanCosts(msgspec.Struct):
     cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
 
 
-class _PlanDecoder(msgspec.Struct):
-    decoder: str | None = None
-
-
 class _DecoderChoice(msgspec.Struct):
     decoder: str = ""
 
@@ -44,12 +40,6 @@ def predict_shot_seconds(plan: Plan) -> float:
 def get_decoder_name(configuration_json: str) -> str:
     """Return the value of the key `decoder`."""
     return msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
-
-
-def has_portable_model(plan: Plan) -> bool:
-    """Return whether every processor builds the same decoder model."""
-    summary = msgspec.json.decode(plan.summary_json, type=_PlanDecoder)
-    return summary.decoder in ("matching", "pymatching", "pymatching-correlated")
 
 
 def find_plan_source(

@@ -191,10 +191,10 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
-        if lease.verifies_model:
+        if summary := lease.audited_summary:
             self._require_decoder(programs.source)
             builder = self._resources.builder
-            await builder.verify_decoder_model(programs, self._channel.fetch_file, member.account)
+            await builder.verify_plan(programs, summary, self._channel.fetch_file, member.account)
         entry = await self._prepare_programs(member, programs, lease.phase)
         member.has_programs = True
         try:

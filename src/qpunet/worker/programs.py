@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import ProgramUnavailableError
-from qpunet.leases.orders import PlanLease, Programs, Source
+from qpunet.leases.orders import AuditedSummary, PlanLease, Programs, Source
 from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 from qpunet.spec.plans import Phase, Plan
 from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
@@ -31,7 +31,7 @@ FileFetcher = Callable[[str], Awaitable[bytes]]
 
 _logger = logging.getLogger(__name__)
 
-_MAX_VERIFIED_NAME_COUNT = 256
+_MAX_VERIFIED_PLAN_COUNT = 256
 
 
 def read_compressed_model(directory: Path, digest: str) -> bytes:
@@ -51,6 +51,13 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     return content
 
 
+def _require_value(name: str, value: float, expected: float) -> None:
+    if value != expected:
+        raise UnsupportedTaskError(
+            f"this machine rebuilds {name} = {value}, but the committed plan has {expected}"
+        )
+
+
 class ProgramBuilder:
     """Compiles into `cache`. The caller closes the directory that a method returns.
 
@@ -60,7 +67,7 @@ class ProgramBuilder:
     def __init__(self, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
         self._subprocesses = subprocesses
         self._cache = cache
-        self._verified_names: deque[str] = deque(maxlen=_MAX_VERIFIED_NAME_COUNT)
+        self._verified_plans = deque[tuple[Plan, AuditedSummary]](maxlen=_MAX_VERIFIED_PLAN_COUNT)
 
     async def find_plan(
         self,
@@ -116,15 +123,22 @@ class ProgramBuilder:
             programs, name, files, fetch_file, account, model_digest
         )
 
-    async def verify_decoder_model(
-        self, programs: Programs, fetch_file: FileFetcher, account: CpuAccount
+    async def verify_plan(
+        self,
+        programs: Programs,
+        summary: AuditedSummary,
+        fetch_file: FileFetcher,
+        account: CpuAccount,
     ) -> None:
-        """Raise UnsupportedTaskError unless this machine builds the committed decoder model."""
-        name = list_directory_names(programs.plan).with_decoder
-        if name not in self._verified_names:
-            files: list[ExtraFile] = ["decoder_model"]
-            with await self._rebuild_programs(programs, name, files, fetch_file, account, None):
-                self._verified_names.append(name)
+        """Raise UnsupportedTaskError unless this machine builds the committed plan's values."""
+        if (programs.plan, summary) not in self._verified_plans:
+            name = list_directory_names(programs.plan).with_decoder
+            files: list[ExtraFile] = ["decoder_model"] if summary.has_portable_model else []
+            model_digest = None if files else programs.plan.decoder_digest
+            with await self._rebuild_programs(
+                programs, name, files, fetch_file, account, model_digest, summary
+            ):
+                self._verified_plans.append((programs.plan, summary))
 
     async def open_replay_programs(
         self, programs: Programs, fetch_file: FileFetcher, *, with_reference_sample: bool
@@ -165,6 +179,7 @@ class ProgramBuilder:
         fetch_file: FileFetcher,
         account: CpuAccount,
         model_digest: str | None,
+        summary: AuditedSummary | None = None,
     ) -> ProgramDirectory:
         plan = programs.plan
         task, serialized_plan, model = await asyncio.gather(
@@ -195,6 +210,10 @@ class ProgramBuilder:
                         f"this machine rebuilds the {part} with digest {digest}, "
                         f"but the committed plan has {expected}"
                     )
+            _require_value("stream_key", rebuilt.stream_key, plan.stream_key)
+            if summary:
+                _require_value("tick_s", rebuilt.tick_s, summary.tick_s)
+                _require_value("sum_unit_s", rebuilt.sum_unit_s, summary.sum_unit_s)
             await directory.verify()
             self._cache.publish_directory(directory, directory_name)
             cleanup.pop_all()

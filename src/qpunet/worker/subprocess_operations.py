@@ -141,10 +141,12 @@ def _compile_programs(task: CompileTask) -> Compilation:
         checksums.verify_files(directory)  # Damage is no fault of the configuration.
         raise
     checksums.write(directory)
-    if task.is_committed:
-        return Compilation(compiled.program_digest, decoder_digest)
-    plan = build_ledger_plan(compiled, decoder_digest)
-    return Compilation(compiled.program_digest, decoder_digest, plan)
+    plan = None if task.is_committed else build_ledger_plan(compiled, decoder_digest)
+    pilot = compiled.plan.evaluation.pilot
+    time_units = float(pilot.tick_s), float(pilot.sum_unit_s)
+    return Compilation(
+        compiled.program_digest, decoder_digest, compiled.stream_key, *time_units, plan
+    )
 
 
 def _write_files(

@@ -130,6 +130,9 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
 
     program_digest: str
     decoder_digest: str | None
+    stream_key: int
+    tick_s: float
+    sum_unit_s: float
     plan: Plan | None = None
 
 
