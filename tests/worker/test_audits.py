@@ -111,7 +111,7 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 
     def build_wrong_model(name, circuit, *arguments, **options):
         model = build_model(name, circuit, *arguments, **options)
-        if len(circuit.detectors) == 8 * 11:  # The circuit of the admission has another size.
+        if len(circuit.detectors) == 8 * 30:  # The circuit of the admission has another size.
             model["edge_observables"] = 0 * model["edge_observables"]
         return model
 
@@ -120,7 +120,7 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 
 
 def test_a_wrong_decoder_model_is_replaced(client, worker_file):
-    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 11}
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 30}
     sweep = create_sweep(seed=next(SEEDS), circuit=circuit | {"noise": 0.002})
     with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE):
         results = wait_for_results(client, client.submit(sweep))
