@@ -12,12 +12,13 @@ All but the last ended with wrong counts.
 | Two workers with one fault confirmed each other. | No host audited while workers could. | Each host takes an audit every minute. An audit between two refuted workers is void. |
 | A worker's results after a disputed one passed with it. | A challenge froze the audit. | They get an audit of their own. |
 | A wrong decoder model, `stream_key` or time unit passed. | The auditor took them from the worker's plan. | The first audit builds them again, even if it has the programs. |
+| Any `discards` of an optional decoder passed. | They were not compared. | They have the tolerance of `errors`. |
 | Two faulty workers made each correct one exit. | A third result that differed from both refuted its own worker. | Only a host or two agreeing workers refute. |
 
 The model is compared only for matching decoders. With vector extensions and FMA turned off, their digests stayed the same in
 4 of 4 cases, and those of `bp-ensemble` and `bposd` changed in 3 of 3. A false alarm would only make a host plan again.
 
-Tests: the last eight of `tests/ledger/test_audits.py`, `test_a_wrong_decoder_model_is_replaced` and
+Tests: `tests/ledger/test_audits.py`, `test_a_wrong_decoder_model_is_replaced` and
 `test_a_plan_that_only_its_worker_can_use_is_replaced`.
 
 Cost: a second, short audit for most configurations, one more build of the decoder model, and an audit a minute on hosts

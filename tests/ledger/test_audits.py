@@ -9,6 +9,7 @@ from qpunet.ledger.entries import (
     CommitResults,
     RecomputeConfiguration,
     RefuteBatch,
+    RequestEstimates,
     ReuseBatches,
 )
 from qpunet.ledger.model import Plan
@@ -254,3 +255,22 @@ def test_a_cancellation_keeps_no_counts_of_a_wrong_plan(ledger):
     ledger.apply(RecomputeConfiguration(key, "another decoder model", needs_host_plan=True))
     ledger.apply(CancelSweep(key.sweep_id))
     assert run_replacement(ledger, key) == [("cancelled", 100, 1)]
+
+
+@pytest.mark.parametrize(("discards", "is_refuted"), [(45, False), (0, True)])
+def test_the_discards_of_an_optional_decoder_have_a_tolerance(ledger, discards, is_refuted):
+    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
+    entry = create_batch(key, 0)
+    for worker_id, count in [("worker", discards), (None, 60)]:
+        result = replace(entry.result, tally=replace(entry.result.tally, discards=count))
+        commit(ledger, replace(entry, result=result), worker_id, plan=plan)
+    assert ledger.state.is_being_replaced(key) == is_refuted
+
+
+def test_a_tighter_request_reaches_the_replacement_of_an_estimate(ledger):
+    key = ledger.start_configuration(shots=100, estimate_precision=2)
+    ledger.apply(create_batch(key, 0))
+    ledger.apply(RecomputeConfiguration(key, "another decoder version"))
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.1, ledger.state.position.index))
+    hidden_key = ledger.state.replacements[format_row_key(key)].key
+    assert ledger.state.get_estimate(hidden_key).precision == 1.1

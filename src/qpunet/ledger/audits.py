@@ -21,12 +21,13 @@ from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.spec.estimates import RunResult
 
 _MAX_SQUARED_DEVIATION = 25
-"""Two error counts with a tolerance may differ by 5 standard deviations of independent samples."""
+"""Two counts with a tolerance may differ by 5 standard deviations of independent samples."""
 
 
 def _is_equivalent(first: Attestation, second: Attestation) -> bool:
-    difference, total = first.errors - second.errors, first.errors + second.errors
-    return first.digest == second.digest and difference**2 <= _MAX_SQUARED_DEVIATION * total
+    counts = (first.errors, second.errors), (first.discards, second.discards)
+    is_close = all((x - y) ** 2 <= _MAX_SQUARED_DEVIATION * (x + y) for x, y in counts)
+    return first.digest == second.digest and is_close
 
 
 def _store_audit(state: LedgerState, audits_key: str, audit: Audit) -> None:

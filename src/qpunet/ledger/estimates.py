@@ -83,6 +83,9 @@ def request_estimates(state: LedgerState, entry: RequestEstimates) -> Outcome:
     for key, estimate in estimates.items():
         if estimate:
             store_estimate(state, key, estimate)
+            replacement = state.replacements.get(format_row_key(key))
+            if replacement and (hidden := state.active_estimates.get(replacement.key)):
+                store_estimate(state, replacement.key, replace(hidden, precision=entry.precision))
     return APPLIED
 
 

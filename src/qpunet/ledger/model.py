@@ -227,7 +227,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     Attributes:
         worker_id: None for a host.
         digest: of all values that every machine must reproduce exactly. Empty if there are none.
-        errors: the error count, if it is compared with a tolerance and so is not in `digest`.
+        errors, discards: the counts, if they are compared with a tolerance and not in `digest`.
         is_audit: whether the result was leased as an audit.
     """
 
@@ -235,6 +235,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: str
     errors: int = 0
     is_audit: bool = False
+    discards: int = 0
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):

@@ -18,17 +18,18 @@ def attest_result(
 ) -> CommitBatch | CommitEstimateRun:
     """Return `entry` with its attestation.
 
-    An optional decoder may be random, or differ between builds. So its error count is compared
+    An optional decoder may be random, or differ between builds. So its counts are compared
     with a tolerance, and its estimates' runs are not compared.
     """
-    is_exact, errors = plan.decoder_version is None, 0
+    is_exact, errors, discards = plan.decoder_version is None, 0, 0
     if isinstance(entry, CommitEstimateRun):
         digest = _hash_values(entry.result) if is_exact else ""
     else:
         result = entry.unpack_result()
         tally, outcome_counts = result.tally, sorted(result.tally.outcome_counts.items())
         if not is_exact:
-            errors, tally = tally.errors, replace(tally, errors=0, discards=0, observable_errors=[])
+            errors, discards = tally.errors, tally.discards
+            tally = replace(tally, errors=0, discards=0, observable_errors=[])
         tally = replace(tally, outcome_counts={})
         digest = _hash_values(result.qpu_records, result.link_statistics, tally, outcome_counts)
-    return replace(entry, attestation=Attestation(worker_id, digest, errors, is_audit))
+    return replace(entry, attestation=Attestation(worker_id, digest, errors, is_audit, discards))
