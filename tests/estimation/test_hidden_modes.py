@@ -7,7 +7,11 @@ import numpy as np
 import pytest
 from scipy.stats import binom
 
-from benchmarks.estimation.exact_rates import build_late_code, build_repetition_codes
+from benchmarks.estimation.exact_rates import (
+    build_late_code,
+    build_repetition_codes,
+    build_waiting_code,
+)
 from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import RefusalError
 from qpunet.estimation.model_file import write_uncut_model
@@ -81,6 +85,14 @@ def test_splitting_counts_each_code_once(codes, is_ring, tmp_path):
 def test_rarely_late_pair_is_found(options, tmp_path):
     text, sections, expected_rate = build_late_code(9, 0.02, **{"idle_s": 5e-5} | options)
     check_estimate(create_estimator(compile_text(text, sections), tmp_path), expected_rate)
+
+
+def test_listed_chains_take_no_share_of_shots_with_a_late_pair(tmp_path):
+    """The large code hides the small one, whose pairs of faults are therefore listed."""
+    large_text, sections, _ = build_waiting_code(15, 40)
+    small_text, _, expected_rate = build_late_code(3, 40, 0.3, 5e-8)
+    compiled = compile_text(f"{small_text}\n{large_text}", sections)
+    check_estimate(create_estimator(compiled, tmp_path), expected_rate)
 
 
 def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):

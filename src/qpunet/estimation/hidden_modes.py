@@ -152,7 +152,7 @@ class ModeSplitter:
         _, (faults, indices), weights, timelines = population
         for index, (mode, values) in enumerate(self._modes[:mode_count]):
             if mode.levels:
-                is_member = timelines.level_counts[indices, index] == len(mode.levels)
+                is_member = self._sampler.timeline_sampler.find_late(timelines)[indices, index]
             else:
                 shots = FaultShots(faults.keep_elements(values[faults.elements] > 0), indices)
                 is_member = self._sampler.find_failures(shots)

@@ -54,12 +54,16 @@ class Estimator:
         split_terms = np.hstack(
             [part.weights * self._compute_unlisted_shares(*part[:2]) for part in populations]
         )
+        is_late = np.hstack(
+            [sampler.find_late_shots(part.timelines, part.shots) for part in populations]
+        )
+        split_terms[:, is_late] = np.hstack([part.weights for part in populations])[is_late]
         path_terms, gains = np.zeros((2, 0)), np.zeros(0)
         if settings.planted_count:
             weights = np.hstack(
                 [sampler.planter.compute_weights(*part[:2]) for part in populations]
             )
-            limit = settings.weight_limit
+            weights[is_late], limit = np.inf, settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_rates = np.minimum(planted.weights, limit) / settings.planted_count

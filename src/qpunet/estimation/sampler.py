@@ -109,11 +109,16 @@ class Sampler:
         return draw_shots(self.generator, noise, self.draw_timeline_indices(count))
 
     def sample_planted_failures(self, planter: Planter, count: int) -> PlantedFailures:
-        """Return the failing ones of `count` shots from `planter`."""
+        """Return the failing ones of `count` shots from `planter`, except for late ones."""
         noise = self.build_noise(1.0)
         shots = planter.draw_shots(self.generator, noise, self.draw_timeline_indices(count))
-        failures = shots.select(np.flatnonzero(self.find_failures(shots)))
+        is_late = self.find_late_shots(self.timelines, shots)
+        failures = shots.select(np.flatnonzero(self.find_failures(shots) & ~is_late))
         return PlantedFailures(self.timelines, failures, planter.compute_weights(noise, failures))
+
+    def find_late_shots(self, timelines: Timelines, shots: FaultShots) -> Array:
+        """Return whether each shot has a late pair. Only splitting counts such shots."""
+        return np.asarray(self.timeline_sampler.find_late(timelines)[shots.timelines].any(axis=1))
 
     def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""

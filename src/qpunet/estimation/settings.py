@@ -14,7 +14,7 @@ from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
 from qpunet.estimation.random_numbers import compute_log
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.shots import FaultShots, Noise, change_shots
+from qpunet.estimation.shots import FaultShots, Noise, change_shots, scale_intensities
 
 MAX_RUN_S = 60.0
 """A model whose decoder would take longer for the smallest run is refused."""
@@ -180,7 +180,9 @@ def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int =
     """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
     model, intensities = dict(sampler.decoder_model), sampler.model.intensities
     if (fault_mask := sampler.restriction.fault_mask) is not None:
-        scale *= math.fsum(intensities[fault_mask]) / math.fsum(intensities)
+        scale = math.fsum(scale_intensities(intensities[fault_mask], scale)) / math.fsum(
+            intensities
+        )
     model["defect_count"] = model.get("defect_count", np.zeros(1)) * scale + defect_count
     cost = estimate_decoder_cost(model)
     if cost.is_upper_bound:

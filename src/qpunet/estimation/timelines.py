@@ -126,6 +126,11 @@ class TimelineSampler:
     def build_test(self, thresholds: Array, levels: Sequence[int]) -> LatenessTest:
         return LatenessTest(self.program, self.wait_terms, thresholds, levels)
 
+    def find_late(self, timelines: Timelines) -> Array:
+        """Return whether each timeline is late in each test: shape (timeline_count, len(tests))."""
+        is_late: Array = timelines.level_counts == [len(test.levels) for test in self.tests]
+        return is_late
+
     def sample_draws(self, generator: Generator, count: int) -> Array:
         """Return the `draws` of `count` independent timelines."""
         size = count * self._draw_count
@@ -177,7 +182,9 @@ class TimelineSampler:
             proposed = _compute_log_likelihoods(restriction.get_intensities(moved), shots, scale)
             is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(proposed))
             if (index := restriction.test_index) is not None:
-                is_accepted &= moved.level_counts[:, index] == len(self.tests[index].levels)
+                is_accepted &= self.find_late(moved)[:, index]
+            elif self.tests:
+                is_accepted &= self.find_late(moved).any(1) == self.find_late(timelines).any(1)
             likelihoods[is_accepted] = proposed[is_accepted]
             timelines.copy_rows(is_accepted, moved)
         return timelines, shots
