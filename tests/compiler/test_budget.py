@@ -46,3 +46,17 @@ def test_budget_below_the_true_mean_is_refused_with_one_that_suffices(
 
 def test_budget_equal_to_a_constant_cost_is_met():
     compile_with_planner({"success_probability": 1}, {"max_duration": 1e-3, "max_ebits": 1})
+
+
+@pytest.mark.parametrize("compile_plan", [compile_with_planner, compile_with_plan_file])
+@pytest.mark.parametrize("probability", [1e-5, 1e-7])
+def test_budget_that_only_a_rare_retry_exceeds_is_refused(compile_plan, probability):
+    with pytest.raises(RefusalError, match="max_ebits"):
+        compile_plan({"fidelity": 1 - probability, "purification_rounds": 1}, {"max_ebits": 2})
+    with pytest.raises(RefusalError, match="max_duration"):
+        compile_plan({"success_probability": 1 - probability}, {"max_duration": 1e-3})
+
+
+def test_budget_equal_to_the_hop_count_is_met_if_no_pair_can_expire():
+    sections = {"network": {"qpu_count": 3, "topology": "line"}, "budget": {"max_ebits": 2}}
+    assert compile_plan_file(TEXT, {"placement": [0, 2]}, sections).summary["ebits_per_shot"] == 2

@@ -4,6 +4,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.pilot import Pilot
+from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT
@@ -11,6 +12,8 @@ from qpunet.spec.configuration import Budget
 
 _ROUNDING_TOLERANCE = 1e-9
 _STANDARD_ERROR_COUNT = 5
+_UNSEEN_EVENT_COUNT = 15
+"""An event with this mean count is absent from a sample as rarely as five standard errors occur."""
 _MIN_GROUP_COUNT, _MAX_GROUP_COUNT, _GROUP_COUNT_FACTOR = 64, 16_384, 4
 """Groups of `LANE_COUNT` shots. Their means are nearly normal."""
 _MAX_STEP_COUNT = 1 << 25
@@ -28,6 +31,21 @@ def _sample_group(sampler: ClockSampler, key: int, pilot: Pilot) -> Array:
     return np.array([ebits, totals.scalars[columns.DURATION] / LANE_COUNT * pilot.tick_s])
 
 
+def _compute_retry_costs(pilot: Pilot) -> Array:
+    """Return the ebits and seconds that the costliest retry adds, or 0 if none can occur."""
+    hardware, routes = pilot.problem.hardware, pilot.problem.routes
+    links = hardware.link_table[routes.hop_classes]
+    protocol_s = get_protocol_time(hardware) / PICOSECONDS
+    is_random = links["success_probability"] < 1
+    if routes.is_direct.all():
+        return np.array([0, (links["attempt_time"] * is_random).max()])
+    is_purified = routes.hop_rounds.any()  # Only purification discards pairs that count as ebits.
+    can_retry = is_random.any() or (is_purified and pilot.pair_errors.any())
+    ebit_count = np.bincount(routes.hop_requests, 2**routes.hop_rounds).max()
+    retry_s = routes.pair_times.max() + ebit_count * protocol_s
+    return np.array([ebit_count * is_purified, retry_s]) if can_retry else np.zeros(2)
+
+
 def bound_means(pilot: Pilot, budget: Budget) -> tuple[float, float]:
     """Return upper confidence bounds on the mean ebits and seconds of a shot.
 
@@ -41,11 +59,13 @@ def bound_means(pilot: Pilot, budget: Budget) -> tuple[float, float]:
     bounds, group_count = np.where(is_open, np.inf, pilot_means), _MIN_GROUP_COUNT
     if is_open.any():
         sampler, groups = ClockSampler(pilot.timeline, pilot.faults), list[Array]()
+        unseen_costs = _UNSEEN_EVENT_COUNT * _compute_retry_costs(pilot)
     while is_open.any():
         keys = range(_FIRST_KEY + len(groups), _FIRST_KEY + group_count)
         groups += [_sample_group(sampler, key, pilot) for key in keys]
         means = np.mean(groups, axis=0)
         margins = _STANDARD_ERROR_COUNT * np.std(groups, axis=0, ddof=1) / np.sqrt(group_count)
+        margins += unseen_costs / (group_count * LANE_COUNT)
         bounds[is_open] = np.minimum(bounds, np.maximum(means + margins, pilot_means))[is_open]
         is_open &= (bounds > limits) & (np.maximum(means - margins, pilot_means) <= limits)
         group_count *= _GROUP_COUNT_FACTOR
