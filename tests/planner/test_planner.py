@@ -160,6 +160,12 @@ def test_qpus_without_a_route_stay_empty_if_the_circuit_needs_none_of_them(parti
         compile_text(text, {"network": network | too_few, "plan": plan})
 
 
+def test_qpu_without_a_link_stays_empty_even_if_it_is_the_largest():
+    network = {"qpu_count": 3, "topology": [[1, 2]], "data_qubits": [50, 3, 3]}
+    compiled = compile_text("CX 0 1 2 3 4 5 1 2 3 4", {"network": network})
+    assert np.bincount(compiled.plan.routing.placement).tolist() == [0, 3, 3]
+
+
 @pytest.mark.parametrize("partition", ["graph", "hypergraph", "contiguous", "tiles", "random"])
 @pytest.mark.parametrize(
     ("data_qubits", "max_imbalance", "expected"),

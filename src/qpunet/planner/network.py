@@ -106,10 +106,11 @@ def build_network(hardware: Hardware, objective: str, qubit_count: int) -> Plann
 def find_connected_qpus(hardware: Hardware) -> Array:
     """Return a mask of QPUs between any two of which there is a route.
 
-    The QPU that lacks routes to the most data qubits is left out first.
+    QPUs without any route are left out first, then the one that lacks routes to most data qubits.
     """
-    lacks_route, is_kept = hardware.hop_count < 0, np.ones(hardware.qpu_count, bool)
-    data_qubits = hardware.data_qubits.astype(np.int64)
+    lacks_route = hardware.hop_count < 0
+    is_kept: Array = hardware.hop_count.max(axis=1) > 0
+    data_qubits = hardware.data_qubits.astype(np.int64) * is_kept
     missing_counts = lacks_route @ data_qubits
     while (missing_counts * is_kept).any():
         qpu = np.argmax(missing_counts * is_kept)
