@@ -111,10 +111,13 @@ def test_redundant_detectors_change_neither_decoder_nor_errors(family, term_coun
     assert 20 < errors == pytest.approx(expected, rel=0.1)
 
 
-@pytest.mark.parametrize("generator", ["unrotated_memory_z", "rotated_memory_x"])
+@pytest.mark.parametrize(
+    "generator",
+    ["surface_code:unrotated_memory_z", "surface_code:rotated_memory_x", "repetition_code:memory"],
+)
 @pytest.mark.parametrize("distance", [2, 3, 5])
 def test_the_sum_of_all_detectors_does_not_change_the_graph(generator, distance):
-    text = generate_memory(f"surface_code:{generator}", distance)
+    text = generate_memory(generator, distance)
     detector_count = stim.Circuit(text).num_detectors
     expected, model = (
         create_model(circuit, "matching")

@@ -73,7 +73,7 @@ def remove_redundant_detectors(
 
     A detector that is a sum of others has no information, but turns their edges into hyperedges.
     One that sums whole components takes the place of their boundary. It stays, as in a toric code,
-    unless it keeps a fault from splitting into its parts in two of them.
+    unless it keeps a fault from splitting into two edges to a boundary.
 
     Args:
         keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
@@ -86,9 +86,17 @@ def remove_redundant_detectors(
         if is_redundant.any():
             reduced_circuit = clear_detectors(circuit, is_redundant)
             reduced_parts = build_error_model(reduced_circuit, should_decompose=True)
-            if has_hyperedges or reduced_parts.faults.set_count < parts.faults.set_count:
+            if has_hyperedges or _splits_more_faults(reduced_parts, parts):
                 return reduced_circuit, reduced_parts
     return circuit, parts
+
+
+def _splits_more_faults(reduced_parts: ErrorModel, parts: ErrorModel) -> bool:
+    """A fault that splits adds its probability to two parts instead of one."""
+    if reduced_parts.faults.set_count != parts.faults.set_count:
+        return reduced_parts.faults.set_count < parts.faults.set_count
+    probabilities = np.sort([reduced_parts.probabilities, parts.probabilities])
+    return not np.allclose(probabilities[0], probabilities[1], rtol=1e-9, atol=0)
 
 
 def _has_closed_component(parts: ErrorModel) -> bool:
