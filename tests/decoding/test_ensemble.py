@@ -60,3 +60,16 @@ def test_a_repetition_code_beside_a_color_code_is_decoded_by_majority(distance):
     majority_count = np.count_nonzero(2 * shots.measurements[:, :distance].sum(axis=1) > distance)
     text = f"{code.replace('0.35', '0.01')}\n{COLOR}"
     assert tally_shots(text, "auto", shots).observable_errors[1] == majority_count
+
+
+@pytest.mark.parametrize(("distance", "erasure"), [(61, 0.2), (99, 0.2), (201, 0.4)])
+def test_a_repetition_code_with_erasures_is_decoded_by_majority(distance, erasure):
+    qubits = " ".join(map(str, range(distance)))
+    lines = [f"HERALDED_ERASE({erasure}) {qubits}"]
+    lines += [f"DETECTOR rec[-{index + 1}]" for index in range(distance)]
+    lines += [f"X_ERROR(0.33) {qubits}", f"M {qubits}", "OBSERVABLE_INCLUDE(0) rec[-1]"]
+    lines += [f"DETECTOR rec[-{index}] rec[-{index + 1}]" for index in range(1, distance)]
+    shots = sample_shots(text := "\n".join(lines), 2000)
+    is_kept, flips = ~shots.measurements[:, :distance], shots.measurements[:, distance:]
+    excesses = 2 * (flips & is_kept).sum(axis=1) - is_kept.sum(axis=1)
+    assert (excesses > 0).sum() <= tally_shots(text, "auto", shots).errors <= (excesses >= 0).sum()

@@ -12,6 +12,7 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.ensemble.completion import Cluster, allocate_cluster, complete_solution
+from qpunet.decoding.ensemble.logical_cycles import toggle_lighter_cycles
 from qpunet.decoding.ensemble.merging import merge_lane, toggle_faults
 from qpunet.decoding.ensemble.propagation import load_shots, run_iteration
 from qpunet.decoding.ensemble.rematching import EdgeMatcher, EdgeSums, sum_edges
@@ -80,6 +81,7 @@ def _decode_shots(
                     toggle_faults(sector, lanes, lane, solution)
                     if not solved_lanes >> lane & 1:
                         _remove_violations(sector, lanes, lane, cluster, solution)
+                    toggle_lighter_cycles(sector, lanes, lane, solution)
                     sum_edges(sector, lanes, lane, solution, sums, start + lane)
             unsolved_lanes ^= ready_lanes
             if not unsolved_lanes:
@@ -91,6 +93,7 @@ def _decode_shots(
                 for row, record in enumerate(lanes.forest):
                     lanes.violations[row * LANES] = -record["is_violated"]
                 _remove_violations(sector, lanes, 0, cluster, solutions[shot])
+                toggle_lighter_cycles(sector, lanes, 0, solutions[shot])
                 sum_edges(sector, lanes, 0, solutions[shot], sums, shot)
 
 

@@ -14,7 +14,7 @@ from qpunet.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
 from qpunet.error_model.detector_model import ErrorModel
 from qpunet.kernels.set_table import SetTable
 
-_MIN_WEIGHT = WEIGHT_SCALE // 4
+MIN_WEIGHT = WEIGHT_SCALE // 4
 """Min-sum passes no message through two columns of weight 0."""
 
 _MAX_SEARCH_ENTRY_COUNT = 1 << 22
@@ -55,7 +55,7 @@ def project_faults(
 def _compute_weights(probabilities: Array) -> Array:
     with np.errstate(divide="ignore"):
         weights = WEIGHT_SCALE * np.log(1 / np.minimum(probabilities, 0.5) - 1)
-    rounded: Array = np.rint(np.clip(weights, _MIN_WEIGHT, MAX_WEIGHT)).astype(np.int16)
+    rounded: Array = np.rint(np.clip(weights, MIN_WEIGHT, MAX_WEIGHT)).astype(np.int16)
     return rounded
 
 

@@ -31,6 +31,8 @@ class Sector(NamedTuple):
 
     Attributes:
         nodes: by row, its bit in a syndrome.
+        edges: the columns with at most two rows, or none if none of those flips an observable.
+        node_edges: the edges at each row, and then those to the boundary.
         first_column: the bit of column 0 in a solution.
         column_hashes: int16, odd: the source of each column's memory strengths.
     """
@@ -38,6 +40,8 @@ class Sector(NamedTuple):
     nodes: Array
     columns: SetTable
     rows: SetTable
+    edges: Array
+    node_edges: SetTable
     weights: Array
     observables: Array
     implications: SetTable
@@ -89,10 +93,15 @@ def load_sector(model: ArrayBundle, index: int, options: dict[str, Any]) -> Sect
     low, high = options["gamma_dist_interval"]
     if (solution_count := options["stop_nconv"]) == "auto":
         solution_count = np.clip(_SOLUTION_WORK // len(columns.elements), *_SOLUTION_COUNT_RANGE)
+    rows, is_edge = columns.transpose(len(arrays["detectors"])), columns.sizes <= 2
+    is_edge &= arrays["observables"][is_edge].any()
+    boundary_edges = np.flatnonzero(is_edge & (columns.sizes == 1)).tolist()
     return Sector(
         nodes=np.searchsorted(model["node_detectors"], arrays["detectors"]),
         columns=columns,
-        rows=columns.transpose(len(arrays["detectors"])),
+        rows=rows,
+        edges=np.flatnonzero(is_edge),
+        node_edges=rows.keep_elements(is_edge[rows.elements]).append([boundary_edges]),
         weights=arrays["weights"],
         observables=arrays["observables"],
         implications=SetTable(arrays["implication_offsets"], arrays["implied_columns"]),
