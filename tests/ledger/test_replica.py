@@ -2,15 +2,17 @@ import asyncio
 import random
 import shutil
 import sqlite3
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import QpunetError, StorageFullError, UnavailableError
+from qpunet.ledger import database as database_module
 from qpunet.ledger.database import FORMAT_VERSION
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
+from qpunet.ledger.quarantine import Quarantine
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from tests.support.file_limits import limit_file_size
@@ -257,3 +259,49 @@ async def test_an_unreadable_first_sector_gives_an_empty_replica(directory):
     async with open_replica(directory) as replica:
         assert not replica.is_intact
         await replica.promise_epoch(1)
+
+
+def fail_verifications(monkeypatch, count):
+    """Make the next `count` verifications fail, as SQLite does after a read error."""
+    verify_contents, failures = database_module._verify_contents, iter(range(count))
+
+    def verify_unless_failing(connection):
+        if next(failures, None) is not None:
+            raise sqlite3.DatabaseError("database disk image is malformed")
+        return verify_contents(connection)
+
+    monkeypatch.setattr(database_module, "_verify_contents", verify_unless_failing)
+
+
+@pytest.mark.parametrize("failure_count", range(1, 8))
+@run_async
+async def test_passing_read_errors_lose_no_record(directory, monkeypatch, failure_count):
+    async with open_replica(directory) as replica, asyncio.timeout(60):
+        await append_sweeps(replica, "abc")
+        fail_verifications(monkeypatch, failure_count)
+        replica.is_damaged, promised_epoch = True, 1
+        while replica.is_damaged or not replica.is_intact:
+            with suppress(CorruptReplicaError):
+                if await replica.needs_reopening():
+                    await replica.open()
+                if not replica.is_intact:
+                    await replica.promise_epoch(promised_epoch := promised_epoch + 1)
+        replica.apply_through(4)
+        assert (list_sweep_names(replica), replica.promised_epoch) == ([*"abc"], promised_epoch)
+
+
+@run_async
+async def test_a_file_that_was_replaced_is_kept_and_never_taken_back(directory, monkeypatch):
+    async with open_replica(directory) as replica:
+        await replica.copy_database(directory / "snapshot")
+        await append_sweeps(replica, "a")
+    fail_verifications(monkeypatch, 1)
+    with monkeypatch.context() as patches:
+        patches.setattr(Quarantine, "verify_candidate", lambda _: None)
+        async with open_replica(directory) as replica:
+            await replica.install_snapshot(directory / "snapshot", 1)
+    content = (directory / f"corrupt-{DATABASE_NAME}").read_bytes()
+    (directory / DATABASE_NAME).write_bytes(b"damaged" * 1000)
+    async with open_replica(directory) as replica:
+        assert not replica.is_intact
+    assert (directory / f"corrupt-{DATABASE_NAME}").read_bytes() == content

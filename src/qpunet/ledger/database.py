@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.durable_files import sync_path
+from qpunet.durable_files import replace_durably, sync_path
 from qpunet.errors import QpunetError, StorageFullError, UnavailableError
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
@@ -91,6 +91,13 @@ class _RowChange(NamedTuple):
 def list_database_files(path: Path) -> list[Path]:
     """Return the files that make up the database at `path`."""
     return [path, *(path.with_name(path.name + suffix) for suffix in ("-wal", "-shm"))]
+
+
+def replace_database(source: Path, target: Path) -> None:
+    """Replace the closed database `target` with `source`, whose write-ahead log is empty."""
+    for path in list_database_files(target)[1:]:
+        path.unlink(missing_ok=True)
+    replace_durably(source, target)
 
 
 def _connect_database(path: Path) -> sqlite3.Connection:

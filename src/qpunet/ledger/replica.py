@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
@@ -10,9 +11,9 @@ from typing import ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from qpunet.durable_files import create_private_directory, replace_durably
+from qpunet.durable_files import create_private_directory
 from qpunet.errors import UnavailableError
-from qpunet.ledger.database import Database, Metadata, list_database_files
+from qpunet.ledger.database import Database, Metadata, replace_database
 from qpunet.ledger.entries import (
     AddUser,
     AddWorkerCredential,
@@ -26,6 +27,7 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
+from qpunet.ledger.quarantine import Quarantine
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.state import LedgerState
 from qpunet.ledger.tables import Checkpoint
@@ -87,6 +89,8 @@ class Replica:
         self.is_damaged = False
         self.save_fork: Callable[[], Awaitable[None]] = _save_nothing
         self._path = directory / DATABASE_NAME
+        self._quarantine = Quarantine(self._path)
+        self._candidate_check_time = 0.0
         self._lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
         self._trim_index = 0
@@ -121,16 +125,23 @@ class Replica:
     def _mark_damaged(self) -> None:
         self.is_damaged = True
 
-    def _load(self) -> tuple[Database, LedgerState, list[Record]]:
-        create_private_directory(self.directory)
+    def _open_database(self) -> Database:
         try:
-            database = Database(self._path, self._mark_damaged)
+            return Database(self._path, self._mark_damaged)
         except CorruptReplicaError as error:
             _logger.error("starting with an empty replica: %s", error)
-            for path in list_database_files(self._path):
-                if path.exists():
-                    path.replace(path.with_name(f"corrupt-{path.name}"))
-            database = Database(self._path, self._mark_damaged)
+            self._quarantine.add_replica()
+            return Database(self._path, self._mark_damaged)
+
+    def _load(self) -> tuple[Database, LedgerState, list[Record]]:
+        create_private_directory(self.directory)
+        database = self._open_database()
+        if database.metadata.position.index or database.read_record(1):
+            self._quarantine.forget_candidate()
+        elif candidate := self._quarantine.verify_candidate():
+            database.close()
+            self._quarantine.restore_candidate(candidate, database.metadata.promised_epoch)
+            database = self._open_database()
         position = database.metadata.position
         state = LedgerState(database, position)
         return database, state, list(database.iterate_records(position.index))
@@ -153,9 +164,17 @@ class Replica:
         await self._run_exclusively(self._reload)
 
     async def needs_reopening(self) -> bool:
-        """Return whether the replica is damaged, as opposed to being in the middle of a reload."""
+        """Return whether `open` can repair the replica. That is not so during a reload."""
         async with self._lock:
-            return self.is_damaged or self._database.is_unlinked
+            return self.is_damaged or self._database.is_unlinked or await self._check_candidate()
+
+    async def _check_candidate(self) -> bool:
+        """Return whether a quarantined file verifies. At most 10% of the time goes to this."""
+        if self._last_record or (start_time := time.monotonic()) < self._candidate_check_time:
+            return False
+        candidate = await self._run_in_thread(self._quarantine.verify_candidate)
+        self._candidate_check_time = start_time + 10 * (time.monotonic() - start_time)
+        return candidate is not None
 
     async def close(self) -> None:
         """Wait for the running write, and close the file."""
@@ -354,9 +373,7 @@ class Replica:
                 await self.save_fork()
             self._mark_damaged()
             self._close_database()
-            for path in list_database_files(self._path)[1:]:
-                path.unlink(missing_ok=True)
-            await self._run_in_thread(replace_durably, snapshot, self._path)
+            await self._run_in_thread(replace_database, snapshot, self._path)
             await self._reload()
 
         await self._write(write)
