@@ -146,7 +146,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         outcome_digest: set once the configuration has ended.
         reused_shots: the part of `committed_shots` that other configurations ran.
         min_shots: `max_errors` ends no shorter prefix. A replacement covers what was shown before.
-        discard_count: how many of its plans have been discarded.
+        discard_count: how many of its plans have been discarded or replaced.
     """
 
     key: ConfigurationKey

@@ -202,7 +202,7 @@ def _adopt_results(
         page = state.digest_pages.get(format_row_key(source.key, page_index))
         state.digest_pages[format_row_key(key, page_index)] = page
     state.digest_pages.release_hash(row_key)
-    new_status = replace(source, key=key)
+    new_status = replace(source, key=key, discard_count=status.discard_count + 1)
     if status.state == "cancelled":
         new_status = replace(new_status, state="cancelled", reason=status.reason)
         new_status = replace(new_status, requested_shots=status.requested_shots)

@@ -30,6 +30,12 @@ def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
     return ConfigurationRow(status, error_count, estimate if is_shown else None)
 
 
+def has_plan_changed(state: LedgerState, status: ConfigurationStatus) -> bool:
+    """Return whether the plan and the batches that `status` describes have since been replaced."""
+    current = state.get_status(status.key)
+    return current is not None and current.discard_count != status.discard_count
+
+
 class SnapshotReader:
     """Caches the rows of ended configurations, which the replica keeps only on disk."""
 

@@ -34,6 +34,7 @@ from qpunet.server.changes import (
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.outdated_sweeps import is_outdated
+from qpunet.server.snapshots import has_plan_changed, read_row
 from qpunet.server.submissions import is_stored, parse_submission, rebuild_submission
 from qpunet.server.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.spec.aliases import SampleKind
@@ -339,6 +340,8 @@ async def list_batches(agent: AgentDependency, configuration: _Configuration) ->
             or (not is_prefix and configuration.has_batch(batch))
         ]
         pages += [msgspec.json.encode(rows)[1:-1]] if rows else []
+    if has_plan_changed(state, configuration):
+        return await list_batches(agent, read_row(state, key).status)
     batches = msgspec.Raw(b"[%s]" % b",".join(pages))
     return JsonResponse({"batch_size": configuration.batch_size, "batches": batches})
 

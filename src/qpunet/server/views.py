@@ -17,7 +17,7 @@ from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
-from qpunet.server.snapshots import ConfigurationRow, SnapshotReader
+from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, has_plan_changed
 from qpunet.server.sweep_forecasts import SweepForecasts
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
@@ -157,21 +157,32 @@ class SweepViews:
 
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
-        sweep, rows, explanations = await self._read_sweep(sweep_id)
+        sweep, results = await self._read_results(sweep_id, slice(None), is_detailed)
         document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])
-        results = await self._encode_results(rows, explanations, is_detailed)
         return document | {"state": sweep.state, "configurations": results}
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
         """Return one configuration's detailed result."""
-        _, rows, explanations = await self._read_sweep(key.sweep_id)
         index = key.configuration_index
-        return (await self._encode_results([rows[index]], [explanations[index]], True))[0]
+        _, [result] = await self._read_results(key.sweep_id, slice(index, index + 1), True)
+        return result
+
+    async def _read_results(
+        self, sweep_id: str, indices: slice, is_detailed: bool
+    ) -> tuple[StoredSweep, list[msgspec.Raw]]:
+        while True:
+            sweep, rows, explanations = await self._read_sweep(sweep_id)
+            results = await self._encode_results(rows[indices], explanations[indices], is_detailed)
+            if results is not None:
+                return sweep, results
 
     async def _encode_results(
         self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool
-    ) -> list[msgspec.Raw]:
-        """Only a running configuration's totals can change, so only they are read up front."""
+    ) -> list[msgspec.Raw] | None:
+        """Return None if the plan of a row changes before that row is encoded.
+
+        Otherwise only a running configuration's totals can change, so only they are read up front.
+        """
         state, cache = self._host.state, self._results
         running_totals = {
             status.key: read_totals(state, status)
@@ -182,6 +193,8 @@ class SweepViews:
         async for index, row in iterate_cooperatively(enumerate(rows)):
             status = row.status
             if (encoded := cache.get_result(status, is_detailed)) is None:
+                if has_plan_changed(self._host.state, status):
+                    return None
                 totals = running_totals.get(status.key) or read_totals(state, status)
                 encoded = cache.encode_result(row, totals, is_detailed)
             explanation = msgspec.json.encode(explanations[index])
