@@ -150,3 +150,49 @@ def test_long_preparation_does_not_wait_through_a_queue_of_requests():
     (reset_s,), (end_s,) = (get_end_times(evaluation, k) for k in (model.RESET, model.MEASURE))
     assert end_s > 0.4
     assert end_s - reset_s < 0.005 + 2 * 0.0107
+
+
+@pytest.mark.parametrize("partition", [[0, 1, 0, 0], [0, 0, 0, 0]])
+@pytest.mark.parametrize("gates", ["SWAP 2 3", "CX 3 2", "CX 3 2\nH 3\nS 3", "CX 3 2\nR 3"])
+def test_preparation_with_a_discarded_qubit_runs_just_in_time(gates, partition):
+    link = {"success_probability": 1, "attempt_time": 0.002}
+    evaluation = evaluate_text(f"{BUSY_CHAIN}R 2 3\nH 3\n{gates}\nCZ 0 2\nM 2", partition, link)
+    (end_s,) = get_end_times(evaluation, model.MEASURE)
+    assert end_s > 0.02
+    assert end_s - get_end_times(evaluation, model.RESET)[2:4].min() < 0.005
+
+
+@pytest.mark.parametrize("partition", [[0, 1, 0, 0], [0, 0, 0, 0]])
+def test_last_gate_of_a_discarded_qubit_does_not_wait_for_the_end_of_the_shot(partition):
+    link = {"success_probability": 1, "attempt_time": 0.002}
+    evaluation = evaluate_text(f"R 2 3\nCX 3 2\nH 3\nS 3\nM 2\n{BUSY_CHAIN}M 0 1", partition, link)
+    assert get_end_times(evaluation, model.GATE1).max() < 0.001
+
+
+@pytest.mark.parametrize("is_written_first", [False, True])
+@pytest.mark.parametrize("partition", [[0, 1, 0, 1], [0, 1, 2, 3], [0, 0, 0, 1]])
+def test_preparation_with_a_remote_gate_runs_just_in_time(partition, is_written_first):
+    parts = ["M 0 1\nREPEAT 200 {\nCX 0 1\nCX 1 0\n}\n", "R 2 3\nH 2\nCX 2 3\n"]
+    text = "".join(parts[::-1] if is_written_first else parts) + "CZ 0 2\nCX 2 3\nM 2 3"
+    evaluation = evaluate_text(text, partition, {"success_probability": 1, "attempt_time": 0.002})
+    end_s = get_end_times(evaluation, model.MEASURE).max()
+    assert end_s - get_end_times(evaluation, model.RESET).min() < 5 * (0.002 + PROTOCOL_S)
+    assert_longest_path(text, partition, 0.002)
+
+
+@pytest.mark.parametrize("comm_qubits", [1, 4])
+@pytest.mark.parametrize("partner_gate", ["R", "R {0}\nM"])
+def test_qubit_is_not_reset_before_the_queue_of_its_own_request(partner_gate, comm_qubits):
+    text = "".join(
+        f"RX {i}\n{partner_gate.format(50 + i)} {50 + i}\nCZ {i} {50 + i}\nMX {i}\n"
+        for i in range(50)
+    )
+    sections = {
+        "network": {"qpu_count": 2, "comm_qubits": comm_qubits},
+        "link": {"success_probability": 1, "attempt_time": 0.01},
+        "plan": {"partition": [0] * 50 + [1] * 50, "remote_gate": "gate"},
+    }
+    evaluation = compile_text(text, sections).plan.evaluation
+    resets_s, ends_s = (get_end_times(evaluation, kind) for kind in (model.RESET, model.MEASURE))
+    assert (ends_s.reshape(50, -1)[:, -1] - resets_s[::2]).max() < 0.025
+    assert ends_s.max() < -(-50 // comm_qubits) * 0.011

@@ -7,7 +7,7 @@ Every task has a deadline, from the rough times of a schedule without blocks. A 
 after the delays of all earlier blocks, it would miss one by more than the tolerance. Delays
 therefore do not add up.
 
-A preparation is a task that is neither urgent nor exact, on qubits that have had nothing but
+A preparation is a task without `is_exact` and `has_deadline`, on qubits that have had nothing but
 preparations since their reset or the start. It stays pending until its qubits are used. If it is
 too long to start then, it starts from an earlier clock.
 """
@@ -17,6 +17,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.schedule import clocks
 from qpunet.compiler.schedule.clocks import PENDING, ClockBuilder, Schedule, collect_block, get_rows
+from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks
 from qpunet.compiler.schedule.order import RequestOrder
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
 from qpunet.kernels.hints import keep_code_compact
@@ -38,8 +39,9 @@ def _is_pending(builder: ClockBuilder, task: int) -> bool:
 
 @int64_kernel
 def _find_use(builder: ClockBuilder, task: int) -> tuple[int, int]:
-    """Return the clock and the offset at which the latest placed predecessor of `task` ends."""
-    latest, latest_end = 0, 0
+    """Return the clock and the offset from which only pending predecessors delay `task`."""
+    own = builder.progress[task]
+    latest, latest_end = int(own.ready_clock), int(own.ready_offset)
     for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
         before = builder.schedule.task_times[row.before]
         if before.clock != PENDING and row.offset != ORDER_ONLY:
@@ -192,12 +194,12 @@ def _place_with_preparations(builder: ClockBuilder, task: int, start: int) -> No
 
 @int64_kernel
 def _place_task(builder: ClockBuilder, task: int) -> None:
-    """Give a time to the pending `task`, which is no preparation, and to its pending ancestors."""
+    """Give a time to the pending `task` and to its pending ancestors."""
     keep_code_compact()
     block = builder.block[collect_block(builder, task, 0)]
     if not _try_placing(builder, block, 0.0):
         for member in block:
-            if not builder.progress[member].is_preparation:
+            if member == task or not builder.progress[member].is_preparation:
                 _place_with_preparations(builder, member, len(block))
 
 
@@ -205,7 +207,9 @@ def _place_task(builder: ClockBuilder, task: int) -> None:
 def _place_predecessors(builder: ClockBuilder, task: int) -> None:
     keep_code_compact()
     for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
-        if _is_pending(builder, row.before) and not builder.progress[row.before].is_preparation:
+        is_state_end = builder.graph.tasks[row.before].is_urgent and not row.has_state
+        is_preparation = builder.progress[row.before].is_preparation and not is_state_end
+        if _is_pending(builder, row.before) and not is_preparation:
             _place_task(builder, row.before)
     _place_preparations(builder, task, 0)
 
@@ -229,8 +233,48 @@ def _schedule_local_task(builder: ClockBuilder, task: int) -> None:
     own.depth += row.durations[0]
     # A qubit whose reset is still pending does not decohere yet.
     is_exposed = row.reset_task < 0 or not _is_pending(builder, row.reset_task)
-    if row.is_exact or (row.is_urgent and is_exposed):
+    if row.is_exact or (row.is_urgent and is_exposed and not own.is_preparation):
         _place_task(builder, task)
+
+
+@int64_kernel
+def _choose_ready_time(
+    builder: ClockBuilder, task: int, ready_time: float, is_postponed: bool
+) -> None:
+    """Set `ready_clock` and `ready_offset` of a remote `task` to about `ready_time`, or earlier.
+
+    The clock is that of a request at its own QPUs, unless one elsewhere ends much later. A task
+    that is not postponed and has no preparation is ready as soon as its predecessors end.
+    """
+    keep_code_compact()
+    schedule, tasks, times = builder.schedule, builder.graph.tasks, builder.clock_times
+    own, protocol_time, duration = tasks[task], builder.state[0].protocol_time, 0
+    for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+        if _is_pending(builder, row.before) and builder.progress[row.before].is_preparation:
+            duration = max(duration, builder.progress[row.before].preparation_time)
+            is_postponed = True
+    if not is_postponed:
+        return
+    limit = ready_time - duration - protocol_time
+    clock, latest_clock, timer_limit = 0, 0, limit
+    for other in range(builder.state[0].clock_count - 1, 0, -1):
+        if schedule.clocks[other].request < 0:
+            continue
+        row = tasks[schedule.request_tasks[schedule.clocks[other].request]]
+        if times[other] > limit:  # A constant offset must not stand for a random pair time.
+            timer_limit = min(timer_limit, times[other] - builder.pair_deviations[row.pair])
+            continue
+        latest_clock = other if times[other] > times[latest_clock] else latest_clock
+        if row.qpus[0] in (own.qpus[0], own.qpus[1]) or row.qpus[1] in (own.qpus[0], own.qpus[1]):
+            clock = other
+            break
+    if min(times[latest_clock], timer_limit) - times[clock] > 2 * builder.pair_times[own.pair]:
+        clock = latest_clock
+    wait = timer_limit - times[clock]
+    if protocol_time and wait > builder.pair_deviations[own.pair]:
+        duration += int(wait // protocol_time) * protocol_time
+    builder.progress[task].ready_clock = clock
+    builder.progress[task].ready_offset = clocks.get_min_offset(builder, clock) + duration
 
 
 @inline_int64_kernel
@@ -238,9 +282,10 @@ def _schedule_remote_task(builder: ClockBuilder, task: int, request: int) -> Non
     _place_predecessors(builder, task)
     block = builder.block[collect_block(builder, task, 0)]
     clocks.add_block_inputs(builder, block)
-    state, schedule = builder.state[0], builder.schedule
-    if state.input_count == schedule.clocks[state.clock_count - 1].input_stop:
-        clocks.add_input(builder, 0, 0, False)
+    state, schedule, own = builder.state[0], builder.schedule, builder.progress[task]
+    has_inputs = state.input_count > schedule.clocks[state.clock_count - 1].input_stop
+    if own.ready_clock or own.ready_offset or not has_inputs:
+        clocks.add_input(builder, own.ready_clock, own.ready_offset, False)
     clock = clocks.add_clock(builder, request, -1)
     consumption = builder.clock_times[clock] + builder.pair_times[builder.graph.tasks[task].pair]
     builder.clock_times[clock] = max(consumption, schedule.rough_times[request])
@@ -248,13 +293,17 @@ def _schedule_remote_task(builder: ClockBuilder, task: int, request: int) -> Non
 
 
 @leaf_kernel
-def _assign_clocks(builder: ClockBuilder, order: Array) -> None:
+def _assign_clocks(
+    builder: ClockBuilder, order: Array, ready_times: Array, is_postponed: Array
+) -> None:
     tasks, times, progress = builder.graph.tasks, builder.schedule.task_times, builder.progress
     request = 0
     for task in order:
         if tasks[task].pair < 0:
             _schedule_local_task(builder, task)
         else:
+            if ready_times[request] > 0:
+                _choose_ready_time(builder, task, ready_times[request], is_postponed[task])
             _schedule_remote_task(builder, task, request)
             request += 1
             if tasks[task].release_task >= 0:
@@ -282,7 +331,7 @@ def _find_preparations(
     tasks, successor_counts = graph.tasks, np.zeros(len(graph.tasks), np.int32)
     for task, row in enumerate(tasks):
         own = progress[task]
-        own.is_preparation = row.pair < 0 and not (row.is_urgent or row.is_exact)
+        own.is_preparation = row.pair < 0 and not (row.has_deadline or row.is_exact)
         for dependency in graph.dependencies[get_rows(graph, task)]:
             before = progress[dependency.before]
             successor_counts[dependency.before] += 1
@@ -314,7 +363,8 @@ def _rank_tasks(
     tasks, request_count = graph.tasks, len(order.request_tasks)
     keys, earliest_keys = np.empty(len(tasks), np.int32), np.zeros(len(tasks), np.int32)
     for task, row in enumerate(tasks):
-        slack = 0.0 if row.is_exact else measurement_slack if row.is_urgent else np.inf
+        is_urgent = row.is_urgent and not progress[task].is_preparation
+        slack = 0.0 if row.is_exact else measurement_slack if is_urgent else np.inf
         keys[task], progress[task].deadline = 2 * request_count, order.rough_times[task] + slack
     for request, task in enumerate(order.request_tasks):
         keys[task], earliest_keys[task] = 2 * request + 1, 2 * request + 2
@@ -374,11 +424,12 @@ def assign_clocks(
     )
     builder.progress["first_release"] = -1
     slack = _MEASUREMENT_SLACK * order.mean_queueing_time
-    keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
     _find_preparations(graph, order.rough_times, times[1], builder.progress)
-    _assign_clocks(builder, sort_by_key(keys, 2 * request_count + 1)[0])
-    latest_starts = np.full(task_count, np.iinfo(np.int64).max)
-    clocks.postpone_tasks(graph, schedule.task_times, builder.shifts, latest_starts)
+    keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
+    _, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
+    task_order = sort_by_key(keys, 2 * request_count + 1)[0]
+    _assign_clocks(builder, task_order, order.ready_times, order.is_postponed)
+    clocks.postpone_tasks(builder, is_used)
     state = builder.state[0]
     return schedule._replace(
         clocks=schedule.clocks[: state["clock_count"]].copy(),

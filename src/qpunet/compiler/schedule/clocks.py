@@ -33,9 +33,9 @@ STATE = np.dtype(
 )
 PROGRESS = np.dtype(
     [
-        *((name, "i8") for name in ("depth", "preparation_time", "lead")),
+        *((name, "i8") for name in ("depth", "preparation_time", "lead", "ready_offset")),
         *((name, "f8") for name in ("deadline", "block_deadline", "use_time", "earliest_start")),
-        *((name, "i4") for name in ("cursor", "next_release", "first_release")),
+        *((name, "i4") for name in ("cursor", "next_release", "first_release", "ready_clock")),
         ("is_preparation", "?"),
     ],
     align=True,
@@ -49,8 +49,9 @@ PROGRESS = np.dtype(
   its pending ancestors.
 - `use_time`: the rough start of the task or, for a preparation, of the last task that uses it.
 - `earliest_start`: its rough start if it had a clock of its own.
+- `ready_clock`, `ready_offset`: a time before which the qubits of its request need not be ready.
 
-The integer fields serve a search and a linked list."""
+The other integer fields serve a search and a linked list."""
 
 
 class Schedule(NamedTuple):
@@ -296,14 +297,42 @@ def try_block(builder: ClockBuilder, block: Array, clock: int, max_lateness: flo
 
 
 @leaf_kernel
-def postpone_tasks(graph: TaskGraph, times: Array, shifts: Array, latest_starts: Array) -> None:
-    """Move each local task that is not urgent as late as no other task or clock notices."""
+def _move_to_latest_starts(
+    graph: TaskGraph, times: Array, shifts: Array, is_moved: Array, latest_starts: Array
+) -> None:
     for task in range(len(times) - 1, -1, -1):
-        row = graph.tasks[task]
-        if row.pair < 0 and not (row.is_urgent or row.is_exact):
+        if is_moved[task]:
             times[task].offset = latest_starts[task]
         for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
             before, offset = graph.dependencies[index].before, graph.dependencies[index].offset
             if offset != ORDER_ONLY:
                 latest = times[task].offset + shifts[index] - offset
                 latest_starts[before] = min(latest_starts[before], latest)
+
+
+@leaf_kernel
+def _enforce_dependencies(
+    dependencies: Array, times: Array, shifts: Array, is_moved: Array
+) -> None:
+    for index, row in enumerate(dependencies):
+        if is_moved[row.after] and row.offset != ORDER_ONLY:
+            start = times[row.before].offset + row.offset - shifts[index]
+            times[row.after].offset = max(times[row.after].offset, start)
+
+
+def postpone_tasks(builder: ClockBuilder, is_used: Array) -> None:
+    """Move each preparation and local task that is not urgent as late as no other task notices.
+
+    An unused preparation does not hold back its predecessors, but follows them at once.
+    """
+    graph, times, shifts = builder.graph, builder.schedule.task_times, builder.shifts
+    tasks, is_preparation = graph.tasks, builder.progress["is_preparation"]
+    is_moved = (tasks["pair"] < 0) & ~(tasks["is_urgent"] | tasks["is_exact"])
+    is_moved |= is_preparation & is_used
+    latest_starts = np.full(len(tasks), np.iinfo(np.int64).max)
+    if (is_unused := is_preparation & ~is_used).any():
+        offsets = times["offset"][is_unused]
+        _move_to_latest_starts(graph, times, shifts, is_moved | is_unused, latest_starts.copy())
+        times["offset"][is_unused] = offsets
+        _enforce_dependencies(graph.dependencies, times, shifts, is_unused)
+    _move_to_latest_starts(graph, times, shifts, is_moved, latest_starts)

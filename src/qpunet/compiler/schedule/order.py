@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.routes import Routes
+from qpunet.compiler.schedule.fresh_tasks import compute_earliest_starts, find_fresh_tasks
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest
@@ -25,17 +26,25 @@ _PRIORITY_WEIGHT = 1 / 3
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
 """Bounds how often a request returns to the queue, which keeps the work linear."""
+_FRESH_QUEUE_MARGIN, _QUEUE_MARGIN = 1.5, 4.0
+"""How long before its slots are expected to be free a request should be ready, in standard
+deviations of its pair's time. Slots that are free sooner stay idle, which costs more if a
+qubit that is already in use waits for the request. See journal/bug-preparation-before-queue.md."""
 
 
 class RequestOrder(NamedTuple):
     """The remote tasks in reservation order, and the rough start of every task in picoseconds.
 
     A remote task starts when its pair is consumed. Its queueing time is its wait for slots.
+    `ready_times` has, by request, the rough time at which its fresh qubits should be prepared.
+    `is_postponed` marks the tasks whose requests start late because their results are needed late.
     """
 
     request_tasks: Array
     rough_times: Array
     mean_queueing_time: float
+    ready_times: Array
+    is_postponed: Array
 
 
 class _Slots(NamedTuple):
@@ -87,9 +96,12 @@ def _list_schedule(
     pair_times: Array,
     pair_deviations: Array,
     priorities: Array,
+    margin_factors: Array,
+    earliest_starts: Array,
 ) -> RequestOrder:
     tasks, (successor_rows, successor_offsets) = graph.tasks, successors
-    times, order = np.zeros(len(tasks)), np.empty(len(pair_times), np.int64)
+    times, order = earliest_starts.copy(), np.empty(len(pair_times), np.int64)
+    ready_times = np.empty(len(pair_times))
     missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
     queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
     finished_count, request_count, queueing_time = 0, 0, 0.0
@@ -114,6 +126,9 @@ def _list_schedule(
                 heapq.heappush(queue, (start - priorities[task], task, deferral_count + 1))
                 continue
             queueing_time += start - times[task]
+            margin = margin_factors[task] * pair_deviations[pair]
+            is_queued = start - margin > times[task] + pair_times[pair]
+            ready_times[request_count] = start - margin if is_queued else earliest_starts[task]
             times[task], order[request_count] = start + pair_times[pair], task
             request_count += 1
             draws = convert(to_coarse_exponential(draw_words(np.uint64(0), pair)), np.float64)
@@ -127,7 +142,9 @@ def _list_schedule(
             if missing_counts[row.after] == 0:
                 finished[finished_count] = row.after
                 finished_count += 1
-    return RequestOrder(order, times, queueing_time / max(request_count, 1))
+    return RequestOrder(
+        order, times, queueing_time / max(request_count, 1), ready_times, earliest_starts > 0
+    )
 
 
 def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrder:
@@ -147,4 +164,17 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
     successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
     priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
     deviations = routes.pair_deviations * PICOSECONDS
-    return _list_schedule(graph, successors, slots, pair_times, deviations, priorities)
+    masks = find_fresh_tasks(graph.tasks, graph.dependencies)
+    margin_factors = np.where(masks[0], _FRESH_QUEUE_MARGIN, _QUEUE_MARGIN)
+    arguments = (graph, successors, slots, pair_times, deviations, priorities, margin_factors)
+    order = _list_schedule(*arguments, np.zeros(len(graph.tasks)))
+    if len(pair_times) == 0:
+        return order
+    remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
+    hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
+    entry_loads = routes.slot_counts * hold_times[routes.requests] / sizes[routes.qpus]
+    earliest_starts = compute_earliest_starts(
+        graph, masks, order.rough_times, pair_times, (routes.offsets, routes.qpus, entry_loads)
+    )
+    slots.free_times[:] = 0
+    return _list_schedule(*arguments, earliest_starts) if earliest_starts.any() else order

@@ -32,7 +32,7 @@ TASK = np.dtype(
         ("reset_task", "i4"),
         ("release_task", "i4"),
         ("release_offset", "i8"),
-        *((name, "?") for name in ("is_urgent", "is_exact", "is_two_qubit")),
+        *((name, "?") for name in ("is_urgent", "has_deadline", "is_exact", "is_two_qubit")),
     ],
     align=True,
 )
@@ -41,7 +41,8 @@ QPU. If the destination's communication qubit stays occupied after the task, `re
 `release_offset` after its own start; otherwise `release_task` is -1. An urgent task ends a qubit's
 exposure to decoherence or precedes a barrier, so it is not postponed. An exact task is a barrier or
 uses a kept communication qubit, so its predecessors do not join its block. `reset_task` is the
-latest reset of the task's first operand, or -1."""
+latest reset of the task's first operand, or -1. A task has a deadline if it is a barrier, precedes
+one, or holds a measurement of the input circuit."""
 
 DEPENDENCY = np.dtype(
     [("before", "i4"), ("after", "i4"), ("offset", "i8"), ("has_state", "?")], align=True
@@ -183,14 +184,15 @@ def _add_task(builder: _TaskBuilder, source: int, destination: int, pair: int) -
 @int64_kernel
 def _add_barrier(builder: _TaskBuilder, qpu: int) -> int:
     task = _add_task(builder, qpu, -1, -1)
-    builder.graph.tasks[task].is_exact = True
+    builder.graph.tasks[task].is_exact = builder.graph.tasks[task].has_deadline = True
     return task
 
 
 @inline_kernel
-def _make_last_task_urgent(tasks: Array, qubit: Row) -> None:
+def _make_last_task_urgent(tasks: Array, qubit: Row, has_deadline: bool) -> None:
     if qubit.last_task >= 0:
         tasks[qubit.last_task].is_urgent = True
+        tasks[qubit.last_task].has_deadline |= has_deadline
 
 
 @leaf_kernel
@@ -203,7 +205,7 @@ def _add_tick(builder: _TaskBuilder) -> None:
             if qpu >= 0 and builder.tick_groups[qpu] >= 0:
                 if _get_tick_barrier(builder, qpu) < stop:
                     builder.tick_barriers[builder.tick_groups[qpu]] = _add_barrier(builder, qpu)
-                builder.graph.tasks[task].is_urgent = True
+                builder.graph.tasks[task].is_urgent = builder.graph.tasks[task].has_deadline = True
                 _wait_for(builder, task, _get_tick_barrier(builder, qpu), _WHOLE_TASK)
     counts.tasks_before_tick = counts.tasks
 
@@ -222,7 +224,7 @@ def _add_waits(builder: _TaskBuilder, waits: Array, start: int, position: int) -
             for wait in waits[start:stop]:
                 _wait_for_qubit(builder, builder.qubits[wait.qubit], task)
                 builder.qubits[wait.qubit].barrier = task
-                _make_last_task_urgent(builder.graph.tasks, builder.qubits[wait.qubit])
+                _make_last_task_urgent(builder.graph.tasks, builder.qubits[wait.qubit], True)
         start = stop
     return start
 
@@ -230,7 +232,7 @@ def _add_waits(builder: _TaskBuilder, waits: Array, start: int, position: int) -
 @leaf_kernel
 def _end_occupation(tasks: Array, qubit: Row) -> None:
     """Note the last task of a qubit's state, and the task that frees a kept communication qubit."""
-    _make_last_task_urgent(tasks, qubit)
+    _make_last_task_urgent(tasks, qubit, False)
     if qubit.pair_task >= 0 and qubit.last_task != qubit.pair_task:
         owner = tasks[qubit.pair_task]
         owner.release_task, owner.release_offset = qubit.last_task, qubit.last_offset
@@ -289,6 +291,7 @@ def _group_operations(
         row, side = tasks[task], int(qpu != tasks[task].qpus[0])
         row.durations[side] += durations[index]
         row.is_urgent |= operation.kind == model.MEASURE
+        row.has_deadline |= operation.kind == model.MEASURE and not operation.flags & model.PROTOCOL
         row.is_exact |= max(first.pair_task, second.pair_task) >= 0
         if operation.kind == model.RESET:
             first.reset_task = task
