@@ -1,6 +1,7 @@
 import dataclasses
 
 import numpy as np
+import pymatching
 import pytest
 import stim
 
@@ -8,6 +9,7 @@ from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.export import format_circuit, get_export_record_indices
+from tests.support.decoding import sample_shots, tally_shots
 from tests.support.distributions import (
     assert_rate,
     assert_same_distribution,
@@ -15,6 +17,7 @@ from tests.support.distributions import (
     sample_measurements,
 )
 from tests.support.random_circuits import generate_mirror_circuit, generate_random_circuit
+from tests.support.simulation import compile_text
 
 
 def round_trip(text):
@@ -135,3 +138,18 @@ def test_records_out_of_index_order_are_mapped():
     circuit = dataclasses.replace(circuit, operations=operations)
     assert get_export_record_indices(circuit).tolist() == [1, 0]
     assert format_circuit(circuit) == "X 1\nM 1 0\nDETECTOR rec[-1]\n"
+
+
+@pytest.mark.xfail(reason="PyMatching keeps the observables of the first parallel fault")
+def test_pymatching_on_stims_model_of_an_export_matches_the_built_in_decoder():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 0.001)
+    plan = {"partition": "random", "remote_gate": "gate", "packing": "full"}
+    export = compile_text(text, {"network": {"qpu_count": 3}, "plan": plan}).export()
+    error_model = stim.Circuit(export).detector_error_model(
+        decompose_errors=True, approximate_disjoint_errors=True
+    )
+    shots = sample_shots(export, 50_000)
+    predictions = pymatching.Matching(error_model).decode_batch(shots.detectors)
+    assert (predictions != shots.observables).sum() < 1.15 * tally_shots(
+        export, "matching", shots
+    ).errors

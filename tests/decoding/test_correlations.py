@@ -1,10 +1,19 @@
+import numpy as np
 import pytest
 import stim
 
+from benchmarks.decoding.hypergraph_decoders import load_product_decoder
 from qpunet.decoding.models import add_lookup_tables
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
-from tests.support.decoding import Shots, count_correlated_errors, sample_shots, tally_shots
+from tests.support.decoding import (
+    Shots,
+    count_correlated_errors,
+    create_model,
+    generate_memory,
+    sample_shots,
+    tally_shots,
+)
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 
@@ -29,3 +38,14 @@ def test_accepts_a_circuit_that_only_stim_decomposes():
     with pytest.raises(RefusalError, match="does not split"):
         tally_shots(text, "matching", shots)
     assert tally_shots(text, "pymatching-correlated", shots).errors < shots.observables.sum() / 5
+
+
+@pytest.mark.xfail(reason="PyMatching's correlated matching mispredicts some at distance 3")
+def test_correlated_matching_corrects_every_single_fault():
+    text = generate_memory(noise=0.0002)
+    faults = stim.Circuit(text).detector_error_model().flattened()
+    detectors, observables, _ = faults.compile_sampler().sample(
+        faults.num_errors, recorded_errors_to_replay=np.eye(faults.num_errors, dtype=bool)
+    )
+    decode = load_product_decoder(create_model(text, "pymatching-correlated"), 1)
+    assert np.count_nonzero(decode(detectors) != observables) == 0

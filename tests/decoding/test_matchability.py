@@ -125,3 +125,29 @@ def test_y_bias_of_two_qubit_channels_counts():
     only_yy = f"PAULI_CHANNEL_2({'0, ' * 9}0.01{', 0' * 5})"
     text = str(memory).replace("DEPOLARIZE2(0.0001)", only_yy)
     assert get_decoder_name(create_model(text, "auto")) == "bp-ensemble"
+
+
+@pytest.mark.xfail(reason="auto picks matching, which ignores the correlations of Y errors")
+@pytest.mark.parametrize("generator", ["surface_code:lattice_surgery_x", "honeycomb_code:memory_x"])
+def test_auto_has_about_the_errors_of_the_ensemble(generator):
+    text = generate_circuit_text(generator, 3, 3, 0.002)
+    shots = sample_shots(text, 30_000)
+    errors, expected = (tally_shots(text, name, shots).errors for name in ("auto", "bp-ensemble"))
+    assert errors < 1.15 * expected
+
+
+@pytest.mark.xfail(reason="each matcher breaks ties between logical classes in its own way")
+def test_ties_do_not_change_the_error_count():
+    text = str(
+        stim.Circuit.generated(
+            "surface_code:unrotated_memory_z",
+            distance=5,
+            rounds=1,
+            before_round_data_depolarization=0.06,
+        )
+    )
+    shots = sample_shots(text, 300_000)
+    errors, expected = (
+        tally_shots(text, name, shots).errors for name in ("matching", "pymatching")
+    )
+    assert errors == pytest.approx(expected, rel=0.02)

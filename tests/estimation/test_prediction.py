@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+from benchmarks.estimation.exact_rates import build_repetition_codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.error_model.graphs import find_logical_graph
@@ -92,3 +93,11 @@ def test_fault_without_a_detector_counts_with_its_probability():
 def test_no_prediction_where_walks_do_not_describe_the_errors(text):
     circuit = parse_circuit(text)
     assert predict_error_rate(circuit, circuit) is None
+
+
+@pytest.mark.xfail(reason="the conversion was fitted above 1e-6", strict=True)
+@pytest.mark.parametrize(("distance", "probability"), [(3, 1e-4), (21, 0.01)])
+def test_prediction_of_a_low_rate_is_within_a_factor_of_ten(distance, probability):
+    text, expected = build_repetition_codes((distance, probability))
+    circuit = parse_circuit(text)
+    assert expected / 10 < predict_error_rate(circuit, circuit) < 10 * expected

@@ -76,3 +76,34 @@ def test_sorting_products_again_keeps_the_choices_of_unchanged_gates():
     solution = create_solution(source, phases, placements[1], TELEPORTED)
     modes = _transfer_solution(solution, source, target, phases, UNSHARED).choices >> 1
     assert modes.tolist() == [TELEPORTED] * 2 + [UNSHARED] * 2
+
+
+def predict_on_nearly_full_qpus(text, data_qubits, plan):
+    sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 10, "data_qubits": data_qubits}}
+    return compile_text(text, sections, {"plan": plan | {"effort": 0.2}}).summary[
+        "predicted_error_rate"
+    ]
+
+
+@pytest.mark.xfail(reason="the graph partition fills some QPUs, so moves wait for their slots")
+def test_allowed_imbalance_does_not_make_state_teleportation_worse():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001)
+    plan = {"partition": "graph", "remote_gate": "state"}
+    balanced_rate = predict_on_nearly_full_qpus(text, 26, plan | {"max_imbalance": 0})
+    assert predict_on_nearly_full_qpus(text, 26, plan) < 1.3 * balanced_rate
+
+
+@pytest.mark.xfail(reason="the search and the reuse of data slots follow the order of the gates")
+def test_order_of_gates_within_a_layer_does_not_change_the_rate():
+    circuit = stim.Circuit(generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001))
+    rates = []
+    for seed in range(2):
+        shuffled, keys = stim.Circuit(), np.random.default_rng(seed).permutation(circuit.num_qubits)
+        for item in circuit.flattened():
+            if item.name == "CX":
+                gates = sorted(item.target_groups(), key=lambda gate: keys[gate[0].value])
+                shuffled.append("CX", [target for gate in gates for target in gate])
+            else:
+                shuffled.append(item)
+        rates.append(predict_on_nearly_full_qpus(str(shuffled), 25, {"objective": "measured"}))
+    assert max(rates) < 1.3 * min(rates)
