@@ -1,14 +1,18 @@
-"""Blocks a process's syncs and SQLite commits while the file `FAULTS_DISK_STALL_FILE` exists."""
+"""Blocks an agent's syncs and SQLite commits while `FAULTS_DISK_STALL_FILE` holds its name."""
 
+import contextlib
 import os
 import sqlite3
+import sys
 import time
+from pathlib import Path
 from typing import Any
 
 
 def _wait_for_disk() -> None:
-    while os.path.exists(os.environ["FAULTS_DISK_STALL_FILE"]):
-        time.sleep(0.05)
+    with contextlib.suppress(FileNotFoundError):
+        while Path(os.environ["FAULTS_DISK_STALL_FILE"]).read_text() in sys.orig_argv:
+            time.sleep(0.05)
 
 
 def install_disk_stalls() -> None:

@@ -161,6 +161,8 @@ class Gateway:
             session.queue_state()
         stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
+            if self.host.is_disk_hung:  # Without updates, the leader gives this host's work away.
+                return
             update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
             self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))
             interval_s = min(_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_INTERVAL_S)
