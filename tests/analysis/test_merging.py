@@ -4,7 +4,8 @@ import pytest
 from scipy import stats
 
 from qpunet import Results, Sweep
-from tests.support.results import SURFACE_CODE, build_results
+from qpunet.spec.results import build_configuration_result
+from tests.support.results import SURFACE_CODE, build_estimate, build_plan, build_results
 
 
 def run_once(outcome, **keys):
@@ -183,3 +184,19 @@ def test_estimate_of_another_engine_than_its_counts_is_not_their_rate():
     assert "not ranked or fitted" in str(upgraded.compare())
     own = run_once({"estimated": 1e-8, "engine_version": 3}, seed=1)
     assert upgraded.merge(own).to_dataframe()["rate"].tolist() == [1e-8]
+
+
+def test_estimate_from_before_an_upgrade_stays_the_rate():
+    upgraded = run_once({"estimated": 1e-8, "engine_version": 3})
+    expected = upgraded.compare()["configurations"][0]["points"]["round_rate"]
+    (result,) = upgraded.configurations
+    estimate = build_estimate(1e-13)
+    estimate |= {"has_other_plan": True, "own_plan_estimate": build_estimate(1e-8)}
+    (configuration,) = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}).configurations
+    served = build_configuration_result(
+        0, configuration, "completed", plan=build_plan(), estimate=estimate
+    )
+    result["estimate"] = served["estimate"]
+    for results in (upgraded, upgraded.merge(upgraded)):
+        assert results.to_dataframe()["rate"].tolist() == [1e-8]
+        assert results.compare()["configurations"][0]["points"]["round_rate"] == expected

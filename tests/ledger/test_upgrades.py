@@ -5,7 +5,14 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, EndConfiguration, SetEngineVersion
+from qpunet.analysis.rows import get_own_estimate
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    EndConfiguration,
+    RequestEstimates,
+    SetEngineVersion,
+)
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import has_other_engine
 from qpunet.scheduler.estimate_publisher import build_publication
@@ -113,4 +120,36 @@ def test_an_estimate_keeps_its_figures_if_the_new_engine_cannot_run_it(ledger, s
     estimate = ledger.state.get_estimate(key)
     assert (estimate.state, estimate.run_count) == (state, 1)
     assert json.loads(estimate.document_json)["logical_error_rate"] == 1e-9
+    assert not (ledger.state.active_estimates or ledger.state.sweeps.active)
+
+
+@pytest.mark.parametrize(("rate", "state"), [(2e-9, "completed"), (0.5, "failed")])
+def test_a_recomputed_estimate_keeps_the_figures_of_the_sampled_plan(ledger, rate, state):
+    def publish_runs(key, rate):
+        ledger.apply(create_batch(key, 0, errors=round(100 * rate)))
+        ledger.apply(publication := build_publication(ledger.state, key))
+        for index in range(12):
+            run = RunResult(rate, 0, 0, 1)
+            ledger.apply(CommitEstimateRun(key, publication.runs_key, index, run))
+        ledger.apply(build_publication(ledger.state, key))
+
+    key = ledger.start_configuration(shots=100, decoder=b"model", estimate_precision=1.3)
+    publish_runs(key, 1e-9)
+    ledger.apply(
+        RequestEstimates(
+            sweep_id=key.sweep_id,
+            configuration_indices=[0],
+            precision=1.1,
+            revision=ledger.state.position.index,
+        )
+    )
+    expected = json.loads(ledger.state.get_estimate(key).document_json)
+    assert expected["confidence_interval"]
+    ledger.apply(SetEngineVersion(4))
+    publish_runs(plan_replacement(ledger, key), rate)
+    estimate = ledger.state.get_estimate(key)
+    assert estimate.state == state
+    own = get_own_estimate({"estimate": json.loads(estimate.document_json)})
+    for name in ("logical_error_rate", "confidence_interval", "run_count"):
+        assert own[name] == expected[name]
     assert not (ledger.state.active_estimates or ledger.state.sweeps.active)

@@ -194,7 +194,8 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
     if indices := [f"#{result['index']}" for result in results if not get_own_estimate(result)]:
         notes.append(
             f"The estimates of {format_list(indices)} have another engine or plan than their "
-            "counts, so they are not ranked or fitted. `qpunet rerun` computes both again."
+            "counts, so they are not ranked or fitted; any earlier estimate of the counts' plan "
+            "is. `qpunet rerun` computes both again."
         )
     if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
         notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")

@@ -67,9 +67,13 @@ class _Rates(TypedDict):
     confidence_interval_per_round: tuple[_Rate, _Rate] | None
 
 
-class _Estimate(_Rates):
+class _OwnPlanEstimate(_Rates):
     state: str
     run_count: _Count
+
+
+class _Estimate(_OwnPlanEstimate):
+    own_plan_estimate: NotRequired[_OwnPlanEstimate | None]
 
 
 class _BatchSizes(TypedDict):

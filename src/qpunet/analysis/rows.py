@@ -122,9 +122,11 @@ def read_rate(figures: Result | None, suffix: str = "") -> Point | None:
 
 
 def get_own_estimate(result: Result) -> Document | None:
-    """Return the estimate of `result`, unless another engine or plan than its own computed it."""
+    """Return the estimate that the engine and the plan of `result` computed, if there is one."""
     estimate: Document | None = result.get("estimate")
-    return None if estimate and estimate.get("has_other_plan") else estimate
+    if estimate and estimate.get("has_other_plan"):
+        return estimate.get("own_plan_estimate")
+    return estimate
 
 
 def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
@@ -138,7 +140,7 @@ def _read_points(result: Result) -> dict[str, Point]:
     if estimated and find_estimate_conflict(result, estimated):
         estimated = None
     is_estimate_tighter = estimated and (not sampled or estimated.width < sampled.width)
-    tightest = result["estimate"] if is_estimate_tighter else result
+    tightest = get_own_estimate(result) if is_estimate_tighter else result
     points = {
         "rate": read_rate(tightest),
         "round_rate": read_rate(tightest, "_per_round"),

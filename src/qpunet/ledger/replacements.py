@@ -154,6 +154,26 @@ def _mark_recomputed_estimate(estimate: EstimateStatus, tally: Tally) -> Estimat
     return replace(estimate, document_json=msgspec.json.encode(document).decode())
 
 
+def _retain_figures(estimate: EstimateStatus, original: EstimateStatus) -> EstimateStatus:
+    """Add the figures of `original`, which no other plan can compute, to the new `estimate`."""
+    figures = msgspec.json.decode(original.document_json)
+    if figures.get("logical_error_rate") is None and not figures.get("confidence_interval"):
+        return estimate
+    document = msgspec.json.decode(estimate.document_json)
+    if not document.get("confidence_interval"):
+        reason = f"the figures are from earlier runs; new runs: {estimate.reason or estimate.state}"
+        return replace(original, state="failed", reason=reason)
+    document["own_plan_estimate"] = figures.get("own_plan_estimate")
+    if not figures.get("has_other_plan"):
+        document["own_plan_estimate"] = figures | {
+            "state": "cancelled",
+            "reason": "its plan could not be continued",
+            "precision": original.precision,
+            "run_count": original.run_count,
+        }
+    return replace(estimate, document_json=msgspec.json.encode(document).decode())
+
+
 def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
     if key in state.active_estimates and replacement.key in state.active_estimates:
         return
@@ -166,6 +186,7 @@ def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Rep
             estimates.stop_estimate(state, key, estimate.state, reason)
             return
         estimate = _mark_recomputed_estimate(estimate, state.get_totals(key).tally)
+        estimate = _retain_figures(estimate, state.active_estimates[key])
         reason = "; ".join(filter(None, [estimate.reason, replacement.reason]))
         estimates.store_estimate(state, key, replace(estimate, reason=reason))
 

@@ -75,6 +75,9 @@ def _add_round_figures(
             return None
         return convert_to_round_rate(rate, round_count, observable_count)
 
+    if own := figures.get("own_plan_estimate"):
+        own = _add_round_figures(own, observable_count, round_count)
+        figures = {**figures, "own_plan_estimate": own}
     interval = figures["confidence_interval"] if round_count else None
     return {
         **figures,
