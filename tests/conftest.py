@@ -13,6 +13,7 @@ def hide_configured_cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as environment:
         environment.delenv("QPUNET_CONFIG", raising=False)
         environment.setenv("XDG_CONFIG_HOME", str(tmp_path_factory.mktemp("config")))
+        environment.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
 
 

@@ -16,6 +16,11 @@ def get_home_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "qpunet"
 
 
+def get_state_directory() -> Path:
+    """Return the directory for the user's records that belong to no single data directory."""
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "qpunet"
+
+
 def get_cache_directory() -> Path:
     """Create and return a writable directory for compiled kernels and downloaded programs.
 

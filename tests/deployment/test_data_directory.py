@@ -14,6 +14,7 @@ from qpunet import Client
 from qpunet.deployment import launcher
 from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.machine import DataDirectory, lock_directory
+from qpunet.deployment.temporary_keys import enable_temporary_keys
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import SMALL_SIZE, RunningCluster, run_command, wait_until
@@ -69,6 +70,24 @@ def test_cluster_starts_with_a_host_whose_leave_was_interrupted(tmp_path):
         hosts = cluster.open_session(0).get("/v1/cluster").json()["hosts"]
         assert [host["host"] for host in hosts] == ["host-0", "host-1"]
         assert "host-2 has left" in run_cluster_command("leave", tmp_path)
+
+
+@pytest.mark.parametrize("has_temporary_keys", [False, True])
+def test_cluster_grows_after_an_interrupted_leave(tmp_path, has_temporary_keys):
+    if has_temporary_keys:
+        enable_temporary_keys(tmp_path)
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=3)):
+        assert run_killed_command(0, tmp_path, "cluster", "leave", "--data-dir", tmp_path)
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=4)):
+        assert sorted(list_members(tmp_path / "client.toml")) == [f"host-{i}" for i in range(4)]
+    assert not launcher.is_local_cluster_running(tmp_path)
+
+
+def test_start_repairs_settings_that_a_running_cluster_has_lost(tmp_path):
+    run_cluster_command("up", tmp_path / "data", "--hosts=1", "--cores=0")
+    (tmp_path / "data" / "machine.json").unlink()
+    run_cluster_command("up", tmp_path / "data", "--cores=0")
+    assert list_members(tmp_path / "data" / "client.toml") == ["host-0"]
 
 
 def test_directory_whose_host_has_left_starts_no_cluster_and_lends_no_token(tmp_path):
@@ -183,7 +202,7 @@ def test_restore_that_keeps_the_authority_revokes_no_user(tmp_path):
         assert cluster.open_session().get("/v1/account").json()["name"] == "admin-3"
 
 
-def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path):
+def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path, monkeypatch):
     former, restored = ([tmp_path / f"{name}-{i}" for i in range(2)] for name in ("old", "new"))
     for first, second in (former, restored):
         if first in restored:
@@ -194,6 +213,7 @@ def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path):
         run_cluster_command("down", second)
         if first in former:
             run_cluster_command("down", first)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))  # Only a call retires it.
     command = ["cluster", "up", "--data-dir", former[1], "--cores=0", "--foreground"]
     with psutil.Popen([sys.executable, "-m", "qpunet", *command]) as service:
         try:

@@ -69,7 +69,7 @@ async def test_caller_refuses_a_revoked_callee(tmp_path):
 
 
 @pytest.mark.parametrize("remaining_source", ["ledger", "join file", "returning host"])
-def test_restore_repeats_later_revocations(tmp_path, remaining_source):
+def test_restore_repeats_later_revocations(tmp_path, monkeypatch, remaining_source):
     def list_statuses():
         return [cluster.open_session(token=t).get("/v1/account").status_code for t in tokens]
 
@@ -100,6 +100,7 @@ def test_restore_repeats_later_revocations(tmp_path, remaining_source):
 
         if remaining_source == "returning host":
             assert (list_statuses(), count_valid_worker_files()) == ([200, 200], 1)
+            monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-machine"))
             with contextlib.suppress(QpunetError):  # It may be retired before it is ready.
                 launcher.start_local_cluster(moved, IDLE_SIZE, detach=True)
             wait_until(lambda: not count_valid_worker_files())

@@ -1,10 +1,14 @@
 """The output directory of `run` holds no secret once the command has ended."""
 
 import shutil
+from dataclasses import replace
+
+import pytest
 
 from qpunet import Results
 from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.temporary_keys import enable_temporary_keys
+from qpunet.durable_files import delete_durably
 from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
 from tests.support.cluster import RunningCluster, get_outcomes, run_command
 
@@ -24,8 +28,8 @@ def list_secret_files(directory, *tokens):
 def test_output_directory_has_no_keys_and_its_copy_opens(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
     (tmp_path / "sweep.toml").write_text(SWEEP_FILE)
-    run_cluster_command("up", tmp_path / "out" / "cluster", "--cores=0")  # It keeps its keys.
-    run_cluster_command("down", tmp_path / "out" / "cluster")
+    with RunningCluster(tmp_path / "out" / "cluster", replace(IDLE_SIZE, hosts=3)):
+        (tmp_path / "out" / "results.json").touch()  # `run` of version 0.3 kept its keys.
     earlier = read_client_file(tmp_path / "out" / "cluster" / "client.toml")
     assert list_secret_files(tmp_path / "out")
     process = run_command("run", tmp_path / "sweep.toml", "--output", tmp_path / "out", "--cores=1")
@@ -39,6 +43,34 @@ def test_output_directory_has_no_keys_and_its_copy_opens(tmp_path, monkeypatch):
         assert cluster.open_session(2).get("/v1/account").json()["name"] == "admin"
         assert cluster.open_session(token=earlier.token).get("/v1/users").status_code == 401
     assert list_secret_files(copy, cluster.settings.token) == []
+
+
+def test_runs_leave_the_keys_of_a_stopped_shared_cluster(tmp_path):
+    directory = tmp_path / "cluster"
+    run_cluster_command("up", directory, "--hosts=1", "--cores=0")
+    run_cluster_command("down", directory)
+    token = read_client_file(directory / "client.toml").token
+    join_file = (directory / "join.json").read_text()
+    for seed in range(2):
+        (tmp_path / "sweep.toml").write_text(f"seed = {seed}{SWEEP_FILE}")
+        process = run_command("run", tmp_path / "sweep.toml", "--output", tmp_path, "--cores=1")
+        assert process.returncode == 0, process.stderr
+    assert (directory / "join.json").read_text() == join_file
+    with RunningCluster(directory, IDLE_SIZE) as cluster:
+        assert cluster.open_session(token=token).get("/v1/users").status_code == 200
+
+
+@pytest.mark.parametrize("names", [["identity"], ["machine.json"], ["identity", "machine.json"]])
+def test_start_repairs_lost_files_without_a_join_file(tmp_path, names):
+    enable_temporary_keys(tmp_path)
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=2)) as cluster:
+        user_name, _ = cluster.add_user()
+    for name in names:
+        delete_durably(tmp_path / name)
+    with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
+        assert len(cluster.settings.endpoints) == 2
+        assert user_name in cluster.client.request("GET", "/v1/users").text
+    assert list_secret_files(tmp_path, cluster.settings.token) == []
 
 
 def test_start_repairs_an_interrupted_deletion(tmp_path):

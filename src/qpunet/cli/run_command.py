@@ -34,19 +34,19 @@ from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 from qpunet.spec.states import FINAL_STATES
 
 _MAX_LIST_WIDTH = 100
+_OUTPUT_PATTERNS = ("results.json", "solutions.json", ".runs/*.sweep")
 
 
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
     from qpunet.client.connection import find_client_file
-    from qpunet.deployment.launcher import is_local_cluster_running
-    from qpunet.deployment.temporary_keys import enable_temporary_keys
+    from qpunet.deployment.temporary_keys import choose_key_lifetime
 
     client_file = find_client_file()
     if client_file is None:
-        if not is_local_cluster_running(data_directory):
-            enable_temporary_keys(data_directory)  # People publish the output directory.
+        has_output = any(any(data_directory.parent.glob(name)) for name in _OUTPUT_PATTERNS)
+        choose_key_lifetime(data_directory, has_output)  # People publish the output directory.
         print_message(f"Starting a local cluster in {data_directory}")
         os.environ[PLAN_CACHE_VARIABLE] = str(get_plan_cache_directory())
         with qpunet.LocalCluster(data_directory, **options) as cluster:

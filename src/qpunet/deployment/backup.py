@@ -26,6 +26,7 @@ from qpunet.deployment.bootstrap import (
 from qpunet.deployment.hosts import is_host_running
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.deployment.removal import finish_removals
+from qpunet.deployment.replaced_authorities import read_authorities, record_replacement
 from qpunet.durable_files import (
     copy_file_durably,
     create_private_directory,
@@ -96,7 +97,8 @@ def _read_source(backup: Path) -> _Source | None:
     """Return None for a backup of version 0.3 or earlier, and for a bare copy of a ledger."""
     if (backup / _SOURCE_FILE_NAME).exists():
         return read_document(backup / _SOURCE_FILE_NAME, _Source)
-    with suppress(InvalidInputError, OSError):  # The other files of a survivor may be damaged.
+    # The other files of a survivor may be damaged.
+    with suppress(InvalidInputError, OSError, UnicodeError):
         return _Source.from_host(host) if (host := _find_host(backup)) else None
     return None
 
@@ -165,7 +167,7 @@ def _create_successor(join_file: Path, state: LedgerState, source: _Source | Non
     previous, authority = read_document(join_file, JoinFile), create_authority()
     seeds = {Member(seed.name, seed.address, seed.port) for seed in previous.seeds}
     members = {Member(host.name, host.address, host.port) for host in state.members.values()}
-    if not seeds & members:
+    if source is None and not seeds & members:
         raise InvalidInputError(
             f"{join_file} belongs to another cluster: it lists none of the backup's hosts"
         )
@@ -282,10 +284,11 @@ def _repeat_revocations(
 def _retire_directory(former: DataDirectory, successor: JoinFile, restored: Path) -> None:
     """Stop `former` for good, if it holds hosts that serve the client files of `successor`."""
     authorities = {cluster.ca_certificate for cluster in successor.predecessors}
-    try:
+    own_authorities = read_authorities(former)
+    with suppress(InvalidInputError):
         hosts = list_identities(former.path)
-        own_authorities = {host.credentials.ca_path.read_text() for host in hosts}
         own_authorities |= {p.ca_certificate for host in hosts for p in host.predecessors}
+    try:
         if own_authorities & authorities:
             write_durably(former.retirement_marker, bytes(restored))
             former.stop_watchdog()
@@ -318,6 +321,7 @@ async def restore_backup(
             delete_durably(successor_file)
             if successor:
                 write_document(successor_file, successor)
+                record_replacement(successor.predecessors, directory)
                 for former in formers:
                     _retire_directory(former, successor, directory.path)
             delete_durably(directory.left_marker)

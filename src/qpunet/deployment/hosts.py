@@ -6,6 +6,7 @@ import re
 import secrets
 import socket
 from collections.abc import Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,13 +16,16 @@ from qpunet.deployment.bootstrap import (
     get_bootstrap_directory,
     get_successor_file,
     prepare_ledger,
+    read_final_state,
     require_no_ledger,
     require_no_partial_restore,
 )
 from qpunet.deployment.machine import RESERVED_NAMES
 from qpunet.durable_files import create_private_directory, write_durably
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.ledger.database import Database
 from qpunet.ledger.entries import Entry
+from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.identity import (
     JOIN_FILE_NAME,
     PORTS_PER_HOST,
@@ -35,6 +39,7 @@ from qpunet.network.identity import (
     update_join_file,
     write_document,
 )
+from qpunet.network.members import Member
 from qpunet.network.tls import (
     create_authority,
     issue_host_certificate,
@@ -137,8 +142,10 @@ def count_local_hosts(data_directory: Path) -> int | None:
     The result is None if that file is not of a one-machine cluster in this directory.
     """
     path = data_directory / JOIN_FILE_NAME
-    if not path.exists():
-        return 0
+    if not path.exists():  # The directory is new, or its keys are temporary.
+        paths = [*data_directory.glob("*/ledger"), *data_directory.glob("identity/*/host.json")]
+        matches = (re.fullmatch("host-([0-9]+)", path.parent.name) for path in paths)
+        return max((int(match[1]) + 1 for match in matches if match), default=0)
     seeds = read_document(path, JoinFile).seeds
     hosts = [
         _describe_local_host(data_directory, index, seeds[0].address, seeds[0].port)
@@ -185,13 +192,23 @@ def create_local_hosts(
     return [load_identity(data_directory, host.name) for host in hosts]
 
 
+def _read_local_members(data_directory: Path) -> list[Member]:
+    """Return the members of a stopped one-machine cluster, from its first readable ledger."""
+    for path in sorted(data_directory.glob(f"host-*/ledger/{DATABASE_NAME}")):
+        with suppress(QpunetError), closing(Database(path)) as database:
+            if members := read_final_state(database).members.values():
+                return [Member(member.name, member.address, member.port) for member in members]
+    raise InvalidInputError(f"{data_directory} has lost identity/, and has no readable ledger")
+
+
 def replace_local_authority(data_directory: Path) -> None:
     """Give the stopped hosts of a one-machine cluster a new authority, and then its join file."""
     hosts = list_identities(data_directory)
-    address = hosts[0].address
-    port = hosts[0].port - PORTS_PER_HOST * int(hosts[0].name.removeprefix("host-"))
+    members = [host.member for host in hosts] or _read_local_members(data_directory)
+    address = members[0].address
+    port = members[0].port - PORTS_PER_HOST * int(members[0].name.removeprefix("host-"))
     first_host = _describe_local_host(data_directory, 0, address, port)
-    seeds = list(dict.fromkeys(host.member for host in [first_host, *hosts]))
+    seeds = list(dict.fromkeys([first_host.member, *members]))
     join_file = JoinFile(create_authority(), seeds)
     for host in hosts:
         _write_identity(host, replace(join_file, seeds=list(host.seeds)), address)

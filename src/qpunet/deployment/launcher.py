@@ -1,6 +1,7 @@
 """Starts and stops the hosts of a data directory on this machine."""
 
 import contextlib
+import dataclasses
 import fcntl
 import http.client
 import json
@@ -30,6 +31,7 @@ from qpunet.deployment.machine import (
     lock_directory,
 )
 from qpunet.deployment.ports import PortReservations
+from qpunet.deployment.replaced_authorities import retire_if_replaced
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
@@ -100,9 +102,21 @@ def start_local_cluster(
         detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
             calling process and its other users have ended, however they end.
     """
+    if size and (name := _find_blocking_removal(DataDirectory(data_directory), size)):
+        existing_size = dataclasses.replace(size, hosts=None)
+        start_local_cluster(data_directory, existing_size, port=port, etcd_path=etcd_path)
+        try:
+            removal.remove_host(data_directory, name)
+            return start_local_cluster(
+                data_directory, size, port=port, detach=detach, etcd_path=etcd_path
+            )
+        finally:
+            release_local_cluster(data_directory)
     with contextlib.ExitStack() as usage, contextlib.closing(PortReservations()) as reservations:
         with lock_directory(data_directory) as directory:
             _require_startable(directory)
+            if not directory.settings_file.exists():
+                directory.stop_watchdog()  # Its agents have the lost machine ID and ports.
             usage.enter_context(_register_user(directory))
             watchdog_pid = directory.get_watchdog_pid()
             settings, client = _prepare_directory(
@@ -185,12 +199,23 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
 def _require_startable(directory: DataDirectory) -> None:
     """Finish an interrupted `leave`. Raise if a start would use a wrong or an empty ledger."""
     removal.finish_removals(directory)
+    retire_if_replaced(directory)
     directory.require_not_retired()
     provisioning.require_cluster_or_new_directory(directory)
     try:
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
     except OSError as error:
         raise QpunetError(f"cannot use the data directory {directory.path}: {error}") from error
+
+
+def _find_blocking_removal(directory: DataDirectory, size: ClusterSize) -> str | None:
+    """Return the host that must finish leaving before `size` adds hosts, which follow its index."""
+    name = removal.find_unconfirmed_removal(directory)
+    if name is None or name in removal.list_leaving_names(directory):
+        return None
+    settings = directory.read_settings()
+    is_growing = settings and settings.is_standalone and (size.hosts or 0) > len(settings.ports)
+    return name if is_growing else None
 
 
 def _prepare_directory(
@@ -202,6 +227,11 @@ def _prepare_directory(
     is_running: bool,
 ) -> tuple[MachineSettings, ClientSettings]:
     size = size or ClusterSize()
+    if leaving_name := _find_blocking_removal(directory, size):
+        raise InvalidInputError(
+            f"hosts is {size.hosts}, but the removal of {leaving_name} was interrupted; "
+            "run `qpunet cluster up` once without --foreground"
+        )
     settings = provisioning.read_or_rebuild_settings(directory)
     if settings and is_running:
         _require_same_options(settings, size.get_options(), port)
@@ -313,8 +343,15 @@ def _wait_until_ready(
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
         *others, last_name = settings.ports
-        if others and _REVOKED in reasons.get(last_name, ""):
+        last_reason = reasons.get(last_name, "") if others else ""
+        if _REVOKED in last_reason:
             reasons[last_name] = f"{DEGRADED}: it was removed; `qpunet cluster leave` deletes it"
+        elif (
+            last_reason
+            and not last_reason.startswith((_NO_ANSWER, LOADING_KERNELS))
+            and last_name == removal.find_unconfirmed_removal(directory)
+        ):
+            reasons[last_name] = f"{DEGRADED}: `qpunet cluster leave` was interrupted; repeat it"
         if not (waiting := {n: r for n, r in reasons.items() if not r.startswith(DEGRADED)}):
             _logger.warning("%s is %s", *reasons.popitem())
             break

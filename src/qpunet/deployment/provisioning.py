@@ -38,6 +38,7 @@ from qpunet.deployment.machine import (
     MachineSettings,
 )
 from qpunet.deployment.ports import PORT_COUNT, PortReservations
+from qpunet.deployment.replaced_authorities import record_replacement
 from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
@@ -75,7 +76,7 @@ def _require_no_foreign_files(directory: DataDirectory) -> None:
 
 def require_cluster_or_new_directory(directory: DataDirectory) -> None:
     """Raise if a start would create an empty cluster where another one is expected."""
-    if _has_join_file(directory):
+    if _has_join_file(directory) or has_temporary_keys(directory):
         return
     if directory.read_settings():
         if identity.list_identities(directory.path):
@@ -193,6 +194,7 @@ def provision_member(
         if not (_has_join_file(directory) or read_own_client_file(directory, authority)):
             move_credentials_aside(directory)
         host = create_joining_host(directory.path, join_file, address, port + 1, name)
+    record_replacement(host.predecessors, directory)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
     )

@@ -1,27 +1,52 @@
 """Removes a host from its cluster, and deletes its files if they are in this data directory.
 
 Once the cluster has confirmed the removal, `identity/NAME.leaving` records that. Only that file
-permits a deletion, and any later command that finds it completes the deletion.
+permits a deletion, and any later command that finds it completes the deletion. Before that,
+`identity/NAME/removal-requested` records that the cluster may have removed the host.
 """
 
+import contextlib
 import os
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from qpunet.deployment.administrator_files import update_client_file
 from qpunet.deployment.machine import DataDirectory, lock_directory
-from qpunet.durable_files import delete_durably, write_durably
-from qpunet.errors import InvalidInputError
+from qpunet.durable_files import delete_durably, sync_path, write_durably
+from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.network.identity import JOIN_FILE_NAME, delete_host, load_identity
 
 _MARKER_SUFFIX = ".leaving"
+_REQUEST_FILE_NAME = "removal-requested"
 
 
 def list_leaving_names(directory: DataDirectory) -> list[str]:
     """Return the removed hosts whose deletion is not complete."""
     return [path.stem for path in directory.path.glob(f"identity/[a-z0-9]*{_MARKER_SUFFIX}")]
+
+
+def find_unconfirmed_removal(directory: DataDirectory) -> str | None:
+    """Return the host whose removal was requested, if the outcome is unknown."""
+    paths = directory.path.glob(f"identity/*/{_REQUEST_FILE_NAME}")
+    return next((path.parent.name for path in paths), None)
+
+
+@contextlib.contextmanager
+def _record_request(directory: DataDirectory, name: str) -> Iterator[None]:
+    """Record the removal of a local host that the block requests, unless that is refused."""
+    path = directory.path / "identity" / name / _REQUEST_FILE_NAME
+    if is_first_request := path.parent in directory.path.glob("identity/*") and not path.exists():
+        path.touch(0o600)
+        sync_path(path.parent)
+    try:
+        yield
+    except QpunetError as error:
+        if is_first_request and not isinstance(error, UnavailableError):
+            delete_durably(path)
+        raise
 
 
 def list_host_names(data_directory: Path) -> list[str]:
@@ -51,7 +76,8 @@ def remove_host(data_directory: Path, host_name: str | None) -> str:
             return name
         if name in names[:-1]:
             raise InvalidInputError(f"--host is {name}, but {names[-1]} must leave first")
-        asyncio.run(change_member(directory.path, "remove", name))
+        with _record_request(directory, name):
+            asyncio.run(change_member(directory.path, "remove", name))
         if name in names:
             write_durably(_get_marker(directory, name), b"")
             finish_removals(directory)

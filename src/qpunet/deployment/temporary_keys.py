@@ -8,11 +8,12 @@ imports neither the ledger nor TLS.
 import contextlib
 from pathlib import Path
 
-from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.durable_files import create_private_directory, delete_durably, write_durably
 from qpunet.errors import QpunetError
 
 _MARKER_NAME = "temporary-keys"
+_PERMANENT_MARKER_NAME = "permanent-keys"
 
 
 def enable_temporary_keys(data_directory: Path) -> None:
@@ -23,11 +24,36 @@ def enable_temporary_keys(data_directory: Path) -> None:
             write_durably(data_directory / _MARKER_NAME, b"")
 
 
+def choose_key_lifetime(data_directory: Path, has_earlier_output: bool) -> None:
+    """Enable temporary keys, unless another command than `run` or `solve` created the cluster.
+
+    The choice is stored, because the calling command changes the evidence for it.
+
+    Args:
+        has_earlier_output: whether the parent directory holds the output of an earlier command.
+            Up to version 0.3, only that and a start without `detach` identify such a cluster.
+    """
+    with contextlib.suppress(OSError), lock_directory(data_directory) as directory:
+        if _has_any_entry(directory, _MARKER_NAME, _PERMANENT_MARKER_NAME):
+            return
+        is_new = not _has_any_entry(directory, "machine.json", "join.json", "founding-ledger*")
+        was_attached = directory.users_file.exists() and not directory.get_watchdog_pid()
+        if is_new or (has_earlier_output and was_attached):
+            enable_temporary_keys(data_directory)
+        else:
+            write_durably(data_directory / _PERMANENT_MARKER_NAME, b"")
+
+
+def _has_any_entry(directory: DataDirectory, *patterns: str) -> bool:
+    return any(any(directory.path.glob(pattern)) for pattern in patterns)
+
+
 def has_temporary_keys(directory: DataDirectory) -> bool:
     """Return whether `enable_temporary_keys` applies to the existing cluster of `directory`."""
     with contextlib.suppress(QpunetError):
-        settings = directory.read_settings() if (directory.path / _MARKER_NAME).exists() else None
-        return bool(settings and settings.is_standalone)
+        if (directory.path / _MARKER_NAME).exists():
+            settings = directory.read_settings()
+            return settings.is_standalone if settings else _has_any_entry(directory, "*/ledger")
     return False
 
 
