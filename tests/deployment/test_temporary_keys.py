@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from qpunet import Results
+from qpunet import LocalCluster, Results
 from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.temporary_keys import enable_temporary_keys
 from qpunet.durable_files import delete_durably
@@ -28,7 +28,7 @@ def list_secret_files(directory, *tokens):
 def test_output_directory_has_no_keys_and_its_copy_opens(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
     (tmp_path / "sweep.toml").write_text(SWEEP_FILE)
-    with RunningCluster(tmp_path / "out" / "cluster", replace(IDLE_SIZE, hosts=3)):
+    with LocalCluster(tmp_path / "out" / "cluster", cores=1):
         (tmp_path / "out" / "results.json").touch()  # `run` of version 0.3 kept its keys.
     earlier = read_client_file(tmp_path / "out" / "cluster" / "client.toml")
     assert list_secret_files(tmp_path / "out")
