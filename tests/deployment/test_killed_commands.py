@@ -123,3 +123,20 @@ def test_killed_leave_is_finished_by_the_next_one(tmp_path, change_index):
         hosts = cluster.client.get_cluster_status()["hosts"]
         assert [host["host"] for host in hosts] == ["host-0", "host-1"]
         assert name in cluster.client.request("GET", "/v1/users").text
+
+
+@pytest.mark.parametrize("arguments", [("init", "--address", ADDRESS), ("up", "--hosts", 1)])
+def test_killed_start_of_a_new_cluster_keeps_a_valid_token(tmp_path, arguments):
+    for change_index in itertools.count():
+        directory = tmp_path / str(change_index)
+        command = ("cluster", *arguments, "--data-dir", directory, "--cores", 0)
+        is_killed = run_killed_command(change_index, directory, *command)
+        run_killed_command(NEVER, directory, *command)
+        [host] = list_identities(directory)
+        state, _ = read_ledger(host.ledger_directory)
+        token = read_client_file(directory / "client.toml").token
+        assert [user.token_hash for user in state.list_users()] == [hash_token(token)]
+        assert list(state.members.values()) == [host.member]
+        if not is_killed:
+            break
+    assert change_index > 10

@@ -1,6 +1,11 @@
 """The `user` commands, with which administrators manage accounts."""
 
+import contextlib
 import dataclasses
+import hashlib
+import secrets
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
@@ -10,6 +15,7 @@ import typer
 import qpunet
 from qpunet.cli.cluster_options import ClientFileOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
+from qpunet.errors import QpunetError
 
 if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
@@ -41,6 +47,37 @@ def emit_client_file(
         print(settings.format_toml(), end="")
 
 
+@contextlib.contextmanager
+def _create_account(client: "Client", name: str, is_administrator: bool) -> Iterator[str]:
+    """Add an account and yield its token. Until the block completes, a repetition yields it too.
+
+    The cluster stores only the token's hash, so the token waits in the user's state directory.
+    """
+    from qpunet.client.connection import ClusterUnavailableError
+    from qpunet.durable_files import create_private_directory, delete_durably, write_durably
+    from qpunet.paths import get_state_directory
+
+    def request_account(token: str) -> str:
+        account = {"name": name, "is_administrator": is_administrator, "token": token}
+        client.request("POST", "/v1/users", json=account)
+        return token
+
+    key = repr((client.settings.token, name, is_administrator)).encode()
+    path = get_state_directory() / "new-accounts" / hashlib.sha256(key).hexdigest()
+    try:
+        token = request_account(path.read_text())
+    except ClusterUnavailableError:
+        raise
+    except (OSError, UnicodeError, QpunetError):  # No token is stored, or it has been revoked.
+        token = secrets.token_urlsafe(32)
+        with contextlib.suppress(OSError):  # The home directory may be read-only.
+            create_private_directory(path.parent)
+            write_durably(path, token.encode())
+        request_account(token)
+    yield token
+    delete_durably(path)
+
+
 @app.command("add")
 def add_user(
     name: _NameArgument,
@@ -51,17 +88,14 @@ def add_user(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Add an account and print its client file. The token cannot be shown again."""
-    import secrets
     import tempfile
 
     if output:  # The token would be lost if the file failed after the request.
         output.parent.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=output.parent).close()
-    token = secrets.token_urlsafe(32)
-    with qpunet.Client() as client:
-        account = {"name": name, "is_administrator": is_administrator, "token": token}
-        client.request("POST", "/v1/users", json=account)
+    with qpunet.Client() as client, _create_account(client, name, is_administrator) as token:
         emit_client_file(client, token, output, output_format, name=name)
+        sys.stdout.flush()
 
 
 @app.command("list")
