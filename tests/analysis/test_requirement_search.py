@@ -140,3 +140,22 @@ def test_integers_of_a_huge_range_are_counted_as_skipped():
     ends = [Measurement(value, Point(0.1, 0.09, 0.11), 3) for value in (1, 10**9)]
     assert RequirementSearch(requirement, ends).count_skipped_integers() == 10**9 - 2
     assert run_search(requirement, lambda _: 0.1, random.Random(0))[1] == 5
+
+
+@pytest.mark.parametrize("high", [4, 8, 30])
+@pytest.mark.parametrize("expected", [0, 1, 2])
+def test_integer_range_from_zero_with_a_refused_high_end(high, expected):
+    requirement = Requirement("link.purification_rounds", 0, high, 3e-6 * 10**expected, 1.3)
+    answer, _ = run_search(requirement, lambda n: 1e-6 * 10**n if n < 4 else None, random.Random(0))
+    assert answer.value == answer.sufficient == expected
+
+
+@pytest.mark.parametrize("expected", [30, 120, 250])
+def test_integer_search_on_a_flat_curve_ends_within_the_step_limit(expected):
+    requirement = Requirement("network.comm_qubits", 1, 256, 1e-6, 1.3)
+    measurements, probes = [], [1, 256]
+    for _ in range(16):
+        rates = {value: 1.5e-6 if value < expected else 1e-14 for value in probes}
+        measurements += [Measurement(v, Point(r, r / 1.3, r * 1.3), 1.3) for v, r in rates.items()]
+        probes = (search := RequirementSearch(requirement, measurements)).list_probes()
+    assert (search.find_answer().value, search.count_skipped_integers()) == (expected, 0)

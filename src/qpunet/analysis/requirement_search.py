@@ -28,6 +28,8 @@ _RESOLUTION = 1 / 256
 """The shortest step, as a fraction of the range."""
 MAX_SCANNED_INTEGER_COUNT = 256
 """Every integer before the answer is measured, unless there are more than this."""
+_MAX_INTERPOLATED_INTEGER_COUNT = 8
+"""The scan starts after this many values at the latest, as interpolation stalls on a flat curve."""
 
 
 class Measurement(NamedTuple):
@@ -91,7 +93,9 @@ class Requirement:
     def _strengths(self) -> tuple[float, float, float]:
         """The strengths of both ends plus an offset, which makes an end at zero positive."""
         first, last = (convert_to_strength(self.key, value) for value in (self.low, self.high))
-        offset = 0.0 if min(first, last) > 0 else max(first, last) * _RESOLUTION**2
+        offset = 0.0
+        if min(first, last) <= 0:
+            offset = 1.0 if self.is_integer else max(first, last) * _RESOLUTION**2
         return first + offset, last + offset, offset
 
     def convert_to_position(self, value: float) -> float:
@@ -223,7 +227,11 @@ class RequirementSearch:
 
     def _list_inner_probes(self) -> list[float]:
         """Return those of three values inside the range that are not measured yet."""
-        values = {self._requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
+        requirement = self._requirement
+        values = {requirement.convert_to_value(position) for position in (0.25, 0.5, 0.75)}
+        if requirement.is_integer:
+            ends = requirement.low, requirement.high
+            values = {n for value in values for n in requirement.list_nearest_integer(value, *ends)}
         return sorted(values - self._latest.keys())
 
     def _list_optimum_probes(self) -> list[float]:
@@ -235,6 +243,15 @@ class RequirementSearch:
             if (self._ordered[gap].rate is None) != (self._ordered[gap + 1].rate is None):
                 probes += self._probe_gap(gap, 0)
         return probes
+
+    def _list_refusal_probes(self) -> list[float]:
+        """Bisect towards a refused high end, before which an integer may still miss the target."""
+        requirement = self._requirement
+        if not requirement.is_integer or self._latest[requirement.high].rate:
+            return []
+        low = max(value for value, measurement in self._latest.items() if measurement.rate)
+        high = min(value for value in self._latest if value > low)
+        return requirement.list_nearest_integer((low + high) / 2, low, high)
 
     def _get_preceding_integers(self) -> Sequence[int]:
         """Return the integers from the worse end to the first that meets the target, or all."""
@@ -252,11 +269,12 @@ class RequirementSearch:
     def list_probes(self) -> list[float]:
         """Return the values to measure next. There are none once the answer is final."""
         probes = self._list_crossing_probes()
-        if probes or self.count_skipped_integers() > MAX_SCANNED_INTEGER_COUNT:
+        is_interpolating = probes and len(self._latest) < _MAX_INTERPOLATED_INTEGER_COUNT
+        if is_interpolating or self.count_skipped_integers() > MAX_SCANNED_INTEGER_COUNT:
             return probes
         # Each integer can have another cut, so its neighbours say nothing about its rate.
         skipped = [value for value in self._get_preceding_integers() if value not in self._latest]
-        return sorted(skipped[: len(self._latest)])
+        return sorted({*probes, *skipped[: len(self._latest)]})
 
     def _list_crossing_probes(self) -> list[float]:
         requirement, count = self._requirement, len(self._ordered)
@@ -269,7 +287,7 @@ class RequirementSearch:
         if is_trend_unknown and (probes := self._list_inner_probes()):
             return probes
         if self._first_met == 0:
-            return []
+            return self._list_refusal_probes()
         half_width = 0 if requirement.is_integer or self._is_coarse else self._predict_half_width()
         undecided = self._ordered[self._last_missed + 1 : self._first_met]
         probes = [m.value for m in undecided if m.requested_precision > self.precision]
