@@ -1,3 +1,4 @@
+import itertools
 import json
 
 import pytest
@@ -200,3 +201,23 @@ def test_estimate_from_before_an_upgrade_stays_the_rate():
     for results in (upgraded, upgraded.merge(upgraded)):
         assert results.to_dataframe()["rate"].tolist() == [1e-8]
         assert results.compare()["configurations"][0]["points"]["round_rate"] == expected
+
+
+def test_merge_of_an_earlier_release_does_not_hide_a_known_batch_size():
+    default = {"errors": 10, "engine_version": 3, "batch_size": 8192}
+    runs = [run_once(default, seed=seed) for seed in range(2)]
+    old_merge = runs[0].merge(runs[1])
+    for run in old_merge.configurations[0]["pooled_from"]:
+        del run["batch_size"]
+    small = [run_once(default | {"batch_size": 64}, seed=seed, batch_size=64) for seed in range(2)]
+    assert list_counts(old_merge.merge(small[0])) == [(30, 30_000)]
+    assert old_merge.merge(old_merge).configurations[0]["plan"]["batch_size"] == 8192
+    for first, *others in itertools.permutations([old_merge, runs[1], small[1]]):
+        assert list_counts(first.merge(*others)) == [(30, 30_000)]
+
+
+def test_conflict_between_the_seeds_of_one_sweep_has_a_note():
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"seed": [0, 1]})
+    results = build_results(sweep, [{"estimated": 1e-8}, {"estimated": 1e-12}])
+    (note,) = results.compare()["notes"]
+    assert "#0" in note and "two estimates give 1.00e-12 and 1.00e-08" in note

@@ -24,6 +24,7 @@ from qpunet.analysis.ranking import rank_group
 from qpunet.analysis.rows import Row, get_own_estimate, group_by, group_rows, is_function
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
+from qpunet.spec.estimates import CONFLICT
 
 _ALTERNATION_KEY = "circuit.alternate_rounds"
 _OPTION_PREFIXES = (
@@ -197,6 +198,10 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
             "counts, so they are not ranked or fitted; any earlier estimate of the counts' plan "
             "is. `qpunet rerun` computes both again."
         )
+    for row in rows:
+        pooled, *sources = (result.get("estimate") or {} for result in (*row.results, *row.sources))
+        if pooled.get("state") == CONFLICT and pooled not in sources:
+            notes.append(f"The pooled runs of #{row.index} have no estimate: {pooled['reason']}.")
     if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
         notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")
     if indices := [f"#{row.index}" for row in combination.ambiguous_rows]:

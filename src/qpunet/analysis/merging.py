@@ -39,10 +39,13 @@ _MEASURED_SUFFIXES = ("_per_shot", "_occupancy", "stall_time_s", "detection_frac
 
 
 def _list_runs(result: Result) -> Iterator[Document]:
-    """Yield the unpooled runs of `result`. Their plans differ only in `_BATCH_SIZE_KEYS`."""
-    for run in result.get("pooled_from", [result]):
+    """Yield the unpooled runs of `result`.
+
+    Its plan is that of the first run. The plans of the others differ only in `_BATCH_SIZE_KEYS`.
+    """
+    for index, run in enumerate(result.get("pooled_from", [result])):
         plan = result["plan"]
-        if plan and run is not result:
+        if plan and index > 0:
             plan = {key: plan[key] for key in plan if key not in _BATCH_SIZE_KEYS}
             plan |= {key: run[key] for key in _BATCH_SIZE_KEYS if key in run}
         fields = {key: run[key] for key in run if key not in _BATCH_SIZE_KEYS}
@@ -117,9 +120,10 @@ def _pool_runs(runs: Sequence[Result]) -> Document:
     }
 
 
-def _measure_progress(run: Result) -> tuple[int, bool, str]:
-    """The digest decides between equally long runs, so that their order does not."""
-    return run["committed_shots"], run["state"] == "completed", run["outcome_digest"] or ""
+def _measure_progress(run: Result) -> tuple[int, bool, str, int]:
+    """The digest, then a known batch size, decide between equally long runs, not their order."""
+    size = (run["plan"] or {}).get("batch_size", 0)
+    return run["committed_shots"], run["state"] == "completed", run["outcome_digest"] or "", size
 
 
 def _identify_stream(run: Result) -> tuple[int, int]:
