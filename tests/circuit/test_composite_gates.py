@@ -102,3 +102,23 @@ def test_annotated_qiskit_gate_without_a_value_is_refused():
     circuit.append(gate.power(2, annotated=True), [0])
     with pytest.raises(InvalidInputError, match="instruction 0"):
         convert_circuit_object(circuit)
+
+
+@pytest.mark.parametrize("qubit_count", [1, 2, 5])
+def test_controlled_cirq_gate_keeps_the_phase_that_its_decomposition_omits(qubit_count):
+    class FlipGate(cirq.Gate):
+        def _num_qubits_(self):
+            return qubit_count
+
+        def _unitary_(self):
+            return cirq.unitary(cirq.DensePauliString("X" * qubit_count))
+
+        def _decompose_(self, qubits):
+            return [cirq.XPowGate(global_shift=-0.5)(qubits[0]), *cirq.X.on_each(qubits[1:])]
+
+    control, *targets = cirq.LineQubit.range(qubit_count + 1)
+    expected = stim.Circuit("\n".join(f"CX 0 {target.x}" for target in targets)).to_tableau()
+    gate = FlipGate()
+    for operation in (gate(*targets).controlled_by(control), gate.controlled()(control, *targets)):
+        text = convert_circuit_object(cirq.Circuit(operation))
+        assert stim.Circuit(text).to_tableau() == expected

@@ -75,3 +75,36 @@ def test_invalid_order_is_refused_with_its_line(order):
     validate_circuit_text(template.format("2 0 1"))
     with pytest.raises(InvalidInputError, match=r"line 2, .*each index below 3 once"):
         validate_circuit_text(template.format(order))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "REPEAT 3 {;M 0;};X 0;REPEAT 3 {;M 0;};M 1",
+        "REPEAT 3 {;M 0;};X 1;REPEAT 3 {;M 1;}",
+        "X 1;REPEAT 2 {;M 0;REPEAT 2 {;M 1;};}",
+    ],
+)
+def test_stimcirq_loops_give_the_outcome_of_their_source(text):
+    source = stim.Circuit(text.replace(";", "\n"))
+    converted = convert_circuit_object(stimcirq.stim_circuit_to_cirq_circuit(source))
+    assert list_outcomes(converted) == {"".join(map(str, source.reference_sample().astype(int)))}
+
+
+def test_bits_of_consecutive_loops_share_no_round():
+    text = convert_qasm("""include "stdgates.inc"; qubit[2] q; bit[2] a; bit[2] b;
+        for int i in [0:1] { a = measure q; } x q[0]; for int i in [0:1] { b = measure q; }""")
+    qubits = cirq.LineQubit.range(2)
+    first, second = ([cirq.measure(*qubits, key=key)] * 2 for key in "ab")
+    circuit = cirq.Circuit(first, cirq.X(qubits[0]), second)
+    assert list_outcomes(text) == list_outcomes(convert_circuit_object(circuit)) == {"00001010"}
+
+
+@pytest.mark.parametrize(
+    "qubits", [cirq.GridQubit.rect(2, 2, top=-1, left=-1), cirq.LineQubit.range(-2, 2)]
+)
+def test_cirq_keys_have_a_sign_only_in_coordinates(qubits):
+    named = [cirq.measure(qubit, key=f"m-{index}") for index, qubit in enumerate(qubits)]
+    for measurements in (cirq.measure_each(*qubits), named):
+        circuit = cirq.Circuit(cirq.X(qubits[0]), measurements)
+        assert list_outcomes(convert_circuit_object(circuit)) == {"1000"}

@@ -36,6 +36,7 @@ class TextBuilder:
         self._last_header = ""
         self._record_count = 0
         self._records_by_address: dict[Any, list[int]] = defaultdict(list)
+        self._qubits_by_address: dict[Any, frozenset[int]] = defaultdict(frozenset)
         self._used_qubits: set[int] = set()
         self._merger = RotationMerger(self._write_gate)
         self._waits_by_part: dict[int, tuple[str, Sequence[int]]] = {}
@@ -143,20 +144,39 @@ class TextBuilder:
         self._record_count += 1
         return conditions.build_record_bit(self._record_count - 1)
 
-    def assign_record(self, result: Bit, address: Any) -> None:
+    def assign_record(self, result: Bit, address: Any, qubits: Sequence[int]) -> None:
         """Note that the classical bit with the sort key `address` receives a measured `result`."""
         ((record,),) = result
         self._records_by_address[address].append(record)
+        self._qubits_by_address[address] |= frozenset(qubits)
+
+    def _group_histories(self) -> Iterator[list[list[int]]]:
+        """Yield each bit's records, in groups of adjacent bits that share their rounds.
+
+        Only measurements of the same qubits show that two bits belong to different loops, since
+        a transpiler may reorder the others.
+        """
+        group: list[list[int]] = []
+        records_by_qubits: dict[frozenset[int], list[int]] = {}
+        for address, records in sorted(self._records_by_address.items()):
+            qubits = self._qubits_by_address[address]
+            other_records = records_by_qubits.get(qubits, records)
+            is_other_loop = other_records[-1] < records[0] or records[-1] < other_records[0]
+            if group and (is_other_loop or len(records) != len(group[0])):
+                yield group
+                group, records_by_qubits = [], {}
+            group.append(records)
+            records_by_qubits[qubits] = records
+        yield group
 
     def _sort_records(self) -> list[int]:
         """Return the records by classical bit, and then those that no bit receives.
 
         Adjacent bits that are measured equally often, such as a syndrome's, come round by round.
         """
-        histories = [records for _, records in sorted(self._records_by_address.items())]
         order = [
             record
-            for _, group in itertools.groupby(histories, len)
+            for group in self._group_histories()
             for round_records in zip(*group, strict=True)
             for record in round_records
         ]
@@ -205,12 +225,12 @@ class TextBuilder:
             if later in barriers and barriers[later].isdisjoint(barriers.get(earlier, ()))
         }
 
-    def build_text(self) -> str:
+    def build_text(self, *, sorts_results: bool = True) -> str:
         self._flush_qubits([*self._nonlinear_terms, *self._merger.residuals])
         waiting_qubits = self._find_waiting_qubits()
         for part, (tag, qubits) in self._waits_by_part.items():
             targets = " ".join(str(qubit) for qubit in qubits if qubit in waiting_qubits)
             self._parts[part] = f"\nI{tag} {targets}" if targets else ""
-        if (order := self._sort_records()) != sorted(order):
+        if sorts_results and (order := self._sort_records()) != sorted(order):
             self._write(format_result_order(order))
         return "".join(self._parts).lstrip() + "\n"

@@ -32,6 +32,8 @@ from qpunet.circuit.waits import parse_wait_tag
 from qpunet.errors import InvalidInputError
 
 _CIRQ_PACKAGES = ("cirq", "cirq_aqt", "cirq_google", "cirq_ionq", "cirq_pasqal", "stimcirq")
+_KEY_NUMBER = re.compile(r"((?:(?<![^(\[, ])-)?[0-9]{1,30})")
+"""A hyphen is a sign in `q(-1, -2)`, but not in `m-1`."""
 
 
 def _convert_channel(operation: Any) -> Gates:
@@ -98,6 +100,21 @@ def _is_composite(value: Any) -> bool:
     return any(m and m.__module__.partition(".")[0] not in _CIRQ_PACKAGES for m in methods)
 
 
+def _has_inexact_decomposition(operation: Any) -> bool:
+    """Return whether a composite gate's parts differ from its matrix by more than a global phase.
+
+    A gate's decomposition may omit a global phase, which a control makes a relative one.
+    """
+    has_matrix = hasattr(getattr(operation.gate, "sub_gate", None), "_unitary_")
+    is_comparable = has_matrix or len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
+    if not (is_comparable and _is_composite(operation)):
+        return False
+    parts = cirq.Circuit(_decompose_operation(operation))
+    return not cirq.allclose_up_to_global_phase(
+        parts.unitary(operation.qubits), cirq.unitary(operation), rtol=0, atol=MATRIX_TOLERANCE
+    )
+
+
 def _is_correlated_error(gate: Any) -> bool:
     """Return whether `gate` is a random Pauli product that is too wide for a channel."""
     return (
@@ -153,6 +170,8 @@ class _CirqConverter:
         self.record_keys: list[tuple[str, int]] = []
         """For stimcirq: the key of each record, and the length 1."""
         self.are_keys_renamed = False
+        self.has_stimcirq_keys = True
+        """Whether each key is the index of its first record."""
 
     def _convert_gate(self, operation: Any) -> Gates | None:
         """Return the gates or the channel of `operation`, or None if it must be decomposed."""
@@ -181,9 +200,10 @@ class _CirqConverter:
             return convert_gate(cirq.unitary(operation), "big", is_t_gate)
         is_narrow = len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
         try:
-            gates = self._convert_decomposition(operation)
-            if not (is_narrow and has_rotation(gates)):
-                return gates
+            if not _has_inexact_decomposition(operation):
+                gates = self._convert_decomposition(operation)
+                if not (is_narrow and has_rotation(gates)):
+                    return gates
         except UnsupportedOperationError:
             if not is_narrow:
                 raise
@@ -198,12 +218,15 @@ class _CirqConverter:
             gates += [(name, tuple(indices[i] for i in operands)) for name, operands in inner_gates]
         return gates
 
-    def _store_result(self, key: str, bits: list[Bit]) -> None:
+    def _store_result(self, key: str, bits: list[Bit], qubits: list[int]) -> None:
+        if key not in self.results:
+            self.has_stimcirq_keys &= key == str(len(self.record_keys))
         self.results.setdefault(key, []).append(bits)
-        key_parts: list[Any] = re.split(r"([0-9]{1,30})", key)
+        key_parts: list[Any] = _KEY_NUMBER.split(key)
         key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".
         for index, bit in enumerate(bits):
-            self.builder.assign_record(bit, (tuple(key_parts), key, index))
+            measured_qubits = [qubits[index]] if len(bits) == len(qubits) else qubits
+            self.builder.assign_record(bit, (tuple(key_parts), key, index), measured_qubits)
         # stimcirq would take one bit for a key of several, so it must not find such a key.
         self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
 
@@ -220,7 +243,7 @@ class _CirqConverter:
                 self.builder.add_measurement("M", f"{'!' * bool(is_inverted)}{qubit}", [qubit])
                 for qubit, is_inverted in zip(qubits, gate.full_invert_mask(), strict=True)
             ]
-        self._store_result(str(gate.mkey), bits)
+        self._store_result(str(gate.mkey), bits, qubits)
 
     def _add_stim_operation(self, operation: Any, qubits: list[int]) -> None:
         if getattr(operation.untagged, "pauli_keys", None) and not self.is_line:
@@ -242,7 +265,7 @@ class _CirqConverter:
         bits = [self.builder.allocate_record() for _ in range(circuit.num_measurements)]
         added_keys, self.record_keys[key_count:] = self.record_keys[key_count:], []
         for key, length in added_keys:
-            self._store_result(str(key), bits[:length])
+            self._store_result(str(key), bits[:length], qubits)
             del bits[:length]
         self.record_keys += [("", 1)] * len(bits)
 
@@ -317,4 +340,7 @@ def convert_cirq_circuit(circuit: Any) -> str:
         if isinstance(qubit, cirq.GridQubit):
             converter.builder.add_line(f"QUBIT_COORDS({qubit.row}, {qubit.col}) {index}")
     converter.add_circuit(circuit, "", has_ticks=True)
-    return converter.builder.build_text()
+    has_loop = any(isinstance(x.untagged, cirq.CircuitOperation) for x in circuit.all_operations())
+    return converter.builder.build_text(
+        sorts_results=not (has_loop and converter.has_stimcirq_keys)
+    )

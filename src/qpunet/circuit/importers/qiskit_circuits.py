@@ -197,7 +197,7 @@ class _QiskitConverter:
             self.builder.add_gates(gates, qubits)
         elif isinstance(operation, qiskit_circuit.Measure):
             self.memory[bits[0]] = self.builder.add_measurement("M", qubits[0], qubits)
-            self.builder.assign_record(self.memory[bits[0]], bits[0])
+            self.builder.assign_record(self.memory[bits[0]], bits[0], qubits)
         elif isinstance(operation, qiskit_circuit.Reset):
             self.builder.add_gates([("R", (0,))], qubits)
         elif isinstance(operation, qiskit_circuit.Barrier):
