@@ -216,6 +216,7 @@ def test_random_conditions_keep_their_values(seed):
         ("x q[-3 / 2];", "X 3"),
         ("ctrl @ pow(2) @ sx q[0], q[1];", "CX 0 1"),
         ("ctrl @ U(pi, 0, pi) q[0], q[1];", "CX 0 1"),
+        ("gate f a { U(pi, 0, pi) a; } gate g a, b { ctrl @ f a, b; } g q[0], q[1];", "CX 0 1"),
         ("gphase(1); ctrl @ gphase(pi / 2) q[1]; negctrl @ gphase(pi / 2) q[2];", "S 1; S_DAG 2"),
         ("gate g a { x a; gphase(pi); } ctrl @ g q[0], q[1];", "CX 0 1; Z 0"),
         (

@@ -47,6 +47,13 @@ def _check_matrix(modifier: str, gate: Any, qubit_count: int) -> None:
         _check_matrix(modifier, instruction.operation, qubit_count)
 
 
+def is_x_definition(gate: Any) -> bool:
+    """Return whether `gate` is `U(pi, 0, pi)`, or is defined as that and nothing else."""
+    if type(gate) is Gate and gate.num_qubits == 1 and len(gate.definition.data) == 1:
+        return is_x_definition(gate.definition.data[0].operation)
+    return isinstance(gate, UGate) and gate.params == [np.pi, 0, np.pi]
+
+
 def invert_gate(gate: Any) -> Any:
     """Return `inv @ gate`."""
     if type(gate) is not Gate:

@@ -182,8 +182,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if len(angles) != expected_count:
             raise ValueError(f"'{symbol.name}' takes {expected_count} angles, found {len(angles)}")
         # Both stdgates.inc and Qiskit define CX as `ctrl @ U(pi, 0, pi)`.
-        is_x_gate = symbol.data is UGate and angles == [pi, 0, pi] and len(node.qubits) > 1
-        self._append_gate(XGate() if is_x_gate else symbol.data(*angles), node, context)
+        gate = symbol.data(*angles)
+        is_x_gate = len(node.qubits) > 1 and qasm3_modifiers.is_x_definition(gate)
+        self._append_gate(XGate() if is_x_gate else gate, node, context)
         return context
 
     def visit_QuantumPhase(self, node: Any, context: Any) -> Any:
