@@ -237,6 +237,8 @@ def test_any_tables_give_a_sweep_or_an_input_error(values):
         "sweep.link.cutoff = [3, 4]",
         "[sweep.link]\nfidelity = [0.9, 1]\n[[sweep.case]]\nqpu.t2 = 1\n"
         "[[sweep.case]]\nqpu.t2 = 2\n[sweep]\n'link.cutoff' = [3, 4]",
+        "[sweep]\n'link.fidelity' = [0.9, 1]\n[[sweep.qpu]] # first\nt2 = 1\n[[sweep.qpu]]\n"
+        "t2 = 2\n[[ 'sweep' . link ]]\r\ncutoff = 3\n[[sweep.link]]\ncutoff = 4",
     ],
 )
 def test_entries_vary_in_the_order_of_the_text(read_sweep, axes):

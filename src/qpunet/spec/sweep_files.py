@@ -15,8 +15,16 @@ MAX_KEY_PART_COUNT = 16
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
 _KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
 _OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
-_ARRAY_START = re.compile(r"=[ \t]*+\[")
-_CASE_HEADER = re.compile(r"""^[ \t]*+\[\[[ \t"']*+sweep[ \t"'.]++case""", re.I | re.M)
+_ARRAY_HEADER = r"""^[ \t]*+\[\[[ \t]*+(?:sweep|"sweep"|'sweep')[ \t]*+\..*+"""
+_ARRAY_START = re.compile(rf"({_ARRAY_HEADER})|=[ \t]*+\[", re.I | re.M)
+_OFFSET_KEY = "__offset__"
+
+
+def _append_offset(match: re.Match[str]) -> str:
+    """Give an array its offset as the first item, and a `[[...]]` table as a key."""
+    if match[1]:
+        return f"{match[0]}\n{_OFFSET_KEY} = {match.start()}"
+    return f"{match[0]}{match.start()},"
 
 
 def _order_axes(text: str, name: str, table: dict[str, Any]) -> dict[str, Any]:
@@ -25,13 +33,11 @@ def _order_axes(text: str, name: str, table: dict[str, Any]) -> dict[str, Any]:
     TOML groups `link.a` and `link.b` even if another key lies between them, and tomllib gives no
     positions. So a copy of the text is parsed in which each array starts with its own offset.
     """
-    marked_table = tomllib.loads(_ARRAY_START.sub(lambda m: f"{m[0]}{m.start()},", text))[name]
-    case_header = _CASE_HEADER.search(text)
+    marked_table = tomllib.loads(_ARRAY_START.sub(_append_offset, text))[name]
 
     def get_offset(marked: object) -> int:
-        if isinstance(marked, list) and isinstance(marked[0], int):
-            return marked[0]
-        return case_header.start() if case_header else 0
+        first_item = marked[0] if isinstance(marked, list) else 0
+        return int(first_item.get(_OFFSET_KEY, 0) if isinstance(first_item, dict) else first_item)
 
     axes = []
     for (key, value), marked in zip(table.items(), marked_table.values(), strict=True):
