@@ -160,3 +160,25 @@ with qpunet.LocalCluster(hosts=1, qpu_nodes=2, cores=1) as cluster:
     assert download_batch(0) == expected[0]
 """)
     subprocess.run([sys.executable, script], check=True)
+
+
+def test_a_forked_child_leaves_its_parents_user_lock(tmp_path):
+    script = f"""
+import fcntl, os, sys
+import pytest
+import qpunet
+from qpunet.deployment.machine import DataDirectory
+
+with qpunet.LocalCluster({str(tmp_path / "cluster")!r}, hosts=1, qpu_nodes=2, cores=1) as cluster:
+    other_user = os.open(DataDirectory(cluster.data_directory).users_file, os.O_RDWR)
+    fcntl.flock(other_user, fcntl.LOCK_SH)
+    if (child_pid := os.fork()) == 0:
+        sys.exit()
+    os.waitpid(child_pid, 0)
+    with pytest.raises(BlockingIOError):
+        try:
+            fcntl.flock(other_user, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        finally:
+            os.close(other_user)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -186,14 +186,16 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
         return
     with open(os.open(directory.users_file, os.O_RDWR | os.O_CREAT, 0o600)) as lock:
         fcntl.flock(lock, fcntl.LOCK_SH)
+        owner_pid = os.getpid()
         try:
             yield
         finally:
-            with contextlib.suppress(BlockingIOError):
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                if os.fstat(lock.fileno()).st_nlink:
-                    stop_local_cluster(directory.path)
-            fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
+            if os.getpid() == owner_pid:  # A forked child's exit finalizes this generator too.
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    if os.fstat(lock.fileno()).st_nlink:
+                        stop_local_cluster(directory.path)
+                fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
 
 
 def _require_startable(directory: DataDirectory) -> None:
