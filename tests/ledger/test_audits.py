@@ -16,8 +16,10 @@ from qpunet.ledger.model import Plan
 from qpunet.ledger.state import format_row_key
 from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.scheduler.reuse_keys import add_reuse_keys
+from qpunet.scheduler.traits import find_plan_source
 from qpunet.spec.estimates import RunResult
-from tests.support.ledger_entries import create_batch, create_plan
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
 PLAN = Plan(b"", "{}", "", 1, 7, 100, 2)
 
@@ -274,3 +276,62 @@ def test_a_tighter_request_reaches_the_replacement_of_an_estimate(ledger):
     ledger.apply(RequestEstimates(key.sweep_id, [0], 1.1, ledger.state.position.index))
     hidden_key = ledger.state.replacements[format_row_key(key)].key
     assert ledger.state.get_estimate(hidden_key).precision == 1.1
+
+
+@pytest.mark.parametrize(("counts", "is_refuted"), [([45, 3], False), ([0, 60], True)])
+def test_the_observable_errors_of_an_optional_decoder_have_a_tolerance(ledger, counts, is_refuted):
+    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
+    entry = create_batch(key, 0, errors=60)
+    for worker_id, observable_errors in [("worker", counts), (None, [60, 0])]:
+        tally = replace(entry.result.tally, observable_errors=observable_errors)
+        result = replace(entry.result, tally=tally)
+        commit(ledger, replace(entry, result=result).pack(), worker_id, plan=plan)
+    assert ledger.state.is_being_replaced(key) == is_refuted
+
+
+def start_worker_plan(ledger, name, planner_id, shots=200):
+    ledger.apply(sweep := create_sweep(name, shots=shots))
+    entry = create_plan(get_key(sweep))
+    plan = replace(add_reuse_keys(entry.plan, "{}"), is_from_worker=True, planner_id=planner_id)
+    ledger.apply(replace(entry, plan=plan))
+    return entry.key
+
+
+@pytest.mark.parametrize("worker_id", [None, "worker"])
+def test_no_configuration_completes_before_an_audit_of_its_workers_plan(ledger, worker_id):
+    """Hosts run all batches, or repeat the worker's as stragglers. Neither builds the model."""
+    key = start_worker_plan(ledger, "first", "worker")
+    for index in range(2):
+        commit_batch(ledger, key, index, worker_id)
+        commit_batch(ledger, key, index, None)
+    for other in (key, start_worker_plan(ledger, "reusing", "worker")):
+        assert get_counts(ledger, other) == ("running", 200, 2)
+        [audit] = ledger.state.get_audits(format_row_key(other)).values()
+        commit_batch(ledger, other, audit.index, None, is_audit=True)
+        assert get_counts(ledger, other) == ("completed", 200, 2)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_the_unaudited_plans_of_a_refuted_worker_are_replaced(ledger, is_cancelled):
+    unsampled, key = (start_worker_plan(ledger, name, "faulty") for name in "ab")
+    commit_batch(ledger, key, 1, None, errors=0)
+    if is_cancelled:
+        ledger.apply(CancelSweep(key.sweep_id))
+    other = ledger.start_configuration(shots=100)
+    commit_batch(ledger, other, 0, "faulty", errors=0)
+    commit_batch(ledger, other, 0, None, is_audit=True)
+    assert ledger.state.get_plan(unsampled) is None
+    expected = ("cancelled", 100, 1) if is_cancelled else ("completed", 200, 2)
+    assert run_replacement(ledger, key)[-1] == expected
+
+
+def test_a_refuted_workers_audited_plan_stays_but_is_not_copied(ledger):
+    key = start_worker_plan(ledger, "first", "faulty", shots=100)
+    commit_batch(ledger, key, 0, "faulty")
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    other = ledger.start_configuration(shots=100)
+    assert find_plan_source(ledger.state, other) == key
+    commit_batch(ledger, other, 0, "faulty", errors=0)
+    commit_batch(ledger, other, 0, None, is_audit=True)
+    assert find_plan_source(ledger.state, other) is None
+    assert get_counts(ledger, key) == ("completed", 100, 1)

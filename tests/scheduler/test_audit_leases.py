@@ -10,6 +10,7 @@ from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Member
 from qpunet.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
+    CommitPlan,
     CommitResults,
     RequestEstimates,
     ReuseBatches,
@@ -81,7 +82,9 @@ class Cluster:
         if self.state.get_phase(key) != lease.phase:
             pass
         elif lease.kind == "plan":
-            self.ledger.apply(create_plan(key, reuse_key=str(int(key.sweep_id, 16) % 5)))
+            plan = create_plan(key, reuse_key=str(int(key.sweep_id, 16) % 5)).plan
+            plan = replace(plan, planner_id=None if name == "host" else name)
+            self.ledger.apply(CommitPlan(key, plan))
         elif lease.kind == "prepare":
             events.append(Prepared(key, lease.phase, 2))
         elif lease.kind == "reuse":
@@ -178,3 +181,31 @@ def test_all_work_ends_right_despite_faults_cancellations_and_elections(ledger, 
             run_step()
     assert not (cluster.state.sweeps.active or cluster.state.replacements.rows)
     assert not cluster.state.sweeps.state_counts["failed"]
+
+
+def test_a_worker_does_not_audit_its_own_plan(ledger):
+    for name in "ab":  # The host takes the first audit of each minute in any case.
+        ledger.apply(sweep := create_sweep(name, shots=100))
+        plan = replace(create_plan(None).plan, planner_id="planner")
+        ledger.apply(CommitPlan(get_key(sweep), plan))
+        batch = attest_result(create_batch(get_key(sweep), 0, errors=0), plan, "other", False)
+        ledger.apply(CommitResults([], [batch]))
+    cluster = Cluster(ledger, ["planner"])
+    assert not any(lease.is_audit for lease in cluster.leases["planner"])
+    cluster.finish_leases("host")
+    assert not cluster.state.sweeps.active
+
+
+def test_an_audit_that_no_machine_can_run_has_a_reason_until_a_worker_joins(ledger):
+    cluster = Cluster(ledger, ["worker"])
+    key = cluster.submit_sweep(shots=100)
+    cluster.finish_leases("worker")
+    cluster.scheduler.remove_host("worker")
+    lease_id = cluster.leases["host"].pop().lease_id
+    cluster.send_events(
+        "host", MemberFailed(lease_id, key, "failed", "no device"), LeaseEnded(lease_id)
+    )
+    assert "no device" in cluster.scheduler.get_status(cluster.now).wait_reasons[key]
+    cluster.connect_machine("worker:2")
+    cluster.finish_leases("worker:2")
+    assert cluster.state.get_status(key).state == "completed"

@@ -7,6 +7,8 @@ audits in the same way, and no figure covers a worker's run before its audit has
 An *audits key* is a configuration's row key, or a `runs_key`.
 """
 
+from itertools import zip_longest
+
 from msgspec.structs import replace
 
 from qpunet.ledger.model import (
@@ -23,9 +25,16 @@ from qpunet.spec.estimates import RunResult
 _MAX_SQUARED_DEVIATION = 25
 """Two counts with a tolerance may differ by 5 standard deviations of independent samples."""
 
+PLAN_AUDIT = Audit(0, Attestation("the plan", ""))
+"""Stands for a worker's plan if a host runs batch 0, since then no batch may need an audit.
+
+The lease of a configuration's oldest audit verifies the plan before it runs its batch.
+"""
+
 
 def _is_equivalent(first: Attestation, second: Attestation) -> bool:
-    counts = (first.errors, second.errors), (first.discards, second.discards)
+    counts = [(first.errors, second.errors), (first.discards, second.discards)]
+    counts += zip_longest(first.observable_errors, second.observable_errors, fillvalue=0)
     is_close = all((x - y) ** 2 <= _MAX_SQUARED_DEVIATION * (x + y) for x, y in counts)
     return first.digest == second.digest and is_close
 
@@ -79,6 +88,20 @@ def find_audited_worker(state: LedgerState, audits_key: str, index: int) -> str 
     return next((worker_id for worker_id in audits if audits[worker_id].index == index), None)
 
 
+def get_planner_id(state: LedgerState, key: ConfigurationKey) -> str | None:
+    """Return the worker that compiled the plan of `key`, if a worker did."""
+    batch_format = state.get_batch_format(key)
+    return batch_format.planner_id if batch_format else None
+
+
+def list_unaudited_workers(state: LedgerState, status: ConfigurationStatus) -> list[str]:
+    """Return the workers whose batches or plan have not passed an audit in a configuration."""
+    worker_ids = set(state.get_audits(format_row_key(status.key)))
+    if status.state != "completed" and (planner_id := get_planner_id(state, status.key)):
+        worker_ids.add(planner_id)
+    return sorted(worker_ids - {PLAN_AUDIT.recorded.worker_id})
+
+
 def format_worker_pair(first_id: str, second_id: str) -> str:
     """Return the key in `peer_audits` of two workers, in either order."""
     return " ".join(sorted([first_id, second_id]))
@@ -93,6 +116,10 @@ def compare_repetition(
     """
     audits_key = subject.runs_key or format_row_key(subject.key)
     audit, auditor_id = state.get_audits(audits_key)[worker_id], repetition.worker_id
+    if audit == PLAN_AUDIT:
+        if repetition.is_audit:
+            close_audit(state, audits_key, worker_id)
+        return []
     results = {result.worker_id or "": result for result in (audit.recorded, *audit.challenges)}
     differing_ids = [name for name in results if not _is_equivalent(results[name], repetition)]
     if auditor_id == worker_id and worker_id in differing_ids:
@@ -102,7 +129,8 @@ def compare_repetition(
     if auditor_id and len(differing_ids) == len(results):
         _store_audit(state, audits_key, replace(audit, challenges=(*audit.challenges, repetition)))
         return []
-    if worker_id not in differing_ids:
+    has_worker_plan = not subject.runs_key and get_planner_id(state, subject.key)
+    if worker_id not in differing_ids and (repetition.is_audit or not has_worker_plan):
         if audit.next_audit:
             _store_audit(state, audits_key, audit.next_audit)
         else:
@@ -139,5 +167,10 @@ def register_holder(state: LedgerState, results_key: str, key: ConfigurationKey)
     """List `key`, which ends, under `results_key`, if it may hold a worker's result."""
     if (keys := state.worker_results.get(results_key)) is not None:
         state.worker_results[results_key] = (*keys, key)
-    for worker_id in state.get_audits(format_row_key(key)):
+
+
+def register_unaudited(state: LedgerState, status: ConfigurationStatus) -> None:
+    """List the ended configuration of `status` under each of its unaudited workers."""
+    key = status.key
+    for worker_id in list_unaudited_workers(state, status):
         state.unaudited_keys[worker_id] = (*(state.unaudited_keys.get(worker_id) or ()), key)

@@ -131,14 +131,14 @@ def _void_peer_audits(state: LedgerState, worker_id: str) -> None:
 
 
 def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None:
-    """Exclude `worker_id`, and compute again all of its results that have not passed an audit."""
+    """Exclude `worker_id`, and compute again its results and plans that have passed no audit."""
     state.refuted_workers[worker_id] = f"another machine has refuted its {result_name}"
 
-    def has_audit(key: ConfigurationKey) -> bool:
-        return worker_id in state.get_audits(format_row_key(key))
+    def is_unaudited(key: ConfigurationKey) -> bool:
+        return worker_id in audits.list_unaudited_workers(state, require_status(state, key))
 
     keys = {*state.active_statuses, *(state.unaudited_keys.get(worker_id) or ())}
-    _recompute_refuted(state, sorted(filter(has_audit, keys)))
+    _recompute_refuted(state, sorted(filter(is_unaudited, keys)))
     _void_peer_audits(state, worker_id)
     for runs_key in sorted(state.estimate_groups):
         if audit := state.get_audits(runs_key).get(worker_id):

@@ -132,6 +132,7 @@ class BatchFormat(NamedTuple):
     program_digest: str
     qpu_count: int
     reuse_key: str | None
+    planner_id: str | None
 
 
 class ConfigurationStatus(msgspec.Struct, frozen=True):
@@ -227,7 +228,8 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     Attributes:
         worker_id: None for a host.
         digest: of all values that every machine must reproduce exactly. Empty if there are none.
-        errors, discards: the counts, if they are compared with a tolerance and not in `digest`.
+        errors, discards, observable_errors: the counts, if they are compared with a tolerance and
+            not in `digest`.
         is_audit: whether the result was leased as an audit.
     """
 
@@ -236,6 +238,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     errors: int = 0
     is_audit: bool = False
     discards: int = 0
+    observable_errors: tuple[int, ...] = ()
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):

@@ -53,6 +53,7 @@ def finish_configuration(
         add_blob_references(state, plan.decoder_digest, -1)
         reuse.register_prefix(state, status, plan.reuse_key)
         audits.register_holder(state, plan.reuse_key or format_row_key(key), key)
+        audits.register_unaudited(state, replace(status, state=final_state))
     if status.committed_shots:
         state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
@@ -147,6 +148,8 @@ def commit_batch(
     audit = None
     if entry.attestation and entry.attestation.worker_id:
         audit = Audit(batch_index, entry.attestation, revision=state.position.index)
+    elif batch_format.planner_id and batch_index == audits.PLAN_AUDIT.index:
+        audit = audits.PLAN_AUDIT
     if shared := reuse.find_batch(state, key, batch_index):
         _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
     elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):

@@ -22,6 +22,7 @@ def attest_result(
     with a tolerance, and its estimates' runs are not compared.
     """
     is_exact, errors, discards = plan.decoder_version is None, 0, 0
+    observable_errors: tuple[int, ...] = ()
     if isinstance(entry, CommitEstimateRun):
         digest = _hash_values(entry.result) if is_exact else ""
     else:
@@ -29,7 +30,9 @@ def attest_result(
         tally, outcome_counts = result.tally, sorted(result.tally.outcome_counts.items())
         if not is_exact:
             errors, discards = tally.errors, tally.discards
+            observable_errors = tuple(tally.observable_errors)
             tally = replace(tally, errors=0, discards=0, observable_errors=[])
         tally = replace(tally, outcome_counts={})
         digest = _hash_values(result.qpu_records, result.link_statistics, tally, outcome_counts)
-    return replace(entry, attestation=Attestation(worker_id, digest, errors, is_audit, discards))
+    attestation = Attestation(worker_id, digest, errors, is_audit, discards, observable_errors)
+    return replace(entry, attestation=attestation)

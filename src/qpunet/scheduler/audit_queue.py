@@ -83,6 +83,8 @@ class AuditQueue:
         """
         table = self._machines
         party_ids = {x.worker_id for x in (audit.recorded, *audit.challenges)}
+        if work.planner_id and audit is self._audits[work][0] and not audit.challenges:
+            party_ids.add(work.planner_id)  # The oldest audit also verifies the plan.
         hostnames = set(map(_get_hostname, party_ids))
         machines = [*islice(work.machines, _SAMPLE_SIZE), *table.sample_machines(_SAMPLE_SIZE)]
         machines = [x for x in (*machines, *table.hosts) if x.runner_count]

@@ -137,7 +137,7 @@ class LedgerFeed:
         assert plan is not None
         seconds = predict_shot_seconds(plan)
         if work.phase == "sample":
-            work.has_worker_plan = plan.is_from_worker
+            work.has_worker_plan, work.planner_id = plan.is_from_worker, plan.planner_id
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
             self._scheduler.set_plan(
                 work, plan.batch_size, seconds, timeline, plan.reuse_key, plan.decoder_version

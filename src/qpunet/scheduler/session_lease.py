@@ -357,6 +357,7 @@ class SessionLease:
             reuse_key=None,
             is_from_worker=self.session.is_worker,
             decoder_version=self._get_decoder_version(source.key),
+            planner_id=self.session.info.machine if self.session.is_worker else None,
         )
         entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
         outcome = await self._gateway.committer.commit_plan(

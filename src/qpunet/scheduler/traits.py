@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 import xxhash
 
+from qpunet.ledger.audits import get_planner_id
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.reuse_keys import compute_input_digest
 from qpunet.scheduler.work import WorkTraits
@@ -49,6 +50,9 @@ def find_plan_source(
     input_digest = compute_input_digest(state.get_spec(key).configuration_json, decoder_version)
     source_key = state.plan_sources.get(input_digest) if input_digest else None
     status = state.get_status(source_key) if source_key else None
+    refuted_ids = state.refuted_workers.rows
+    if status and refuted_ids and get_planner_id(state, status.key) in refuted_ids:
+        return None
     return source_key if status and status.state != "failed" else None
 
 

@@ -88,6 +88,7 @@ class Work:
 
     Attributes:
         has_worker_plan: its plan is from a worker, so a host's verdict only discards that.
+        planner_id: the ID of that worker.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
@@ -107,6 +108,7 @@ class Work:
     traits: WorkTraits
     has_ended: bool = False
     has_worker_plan: bool = False
+    planner_id: str | None = None
     batch_size: int = 0
     batch_limit: int = 0
     batch_seconds: float = 0.0

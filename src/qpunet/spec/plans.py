@@ -30,6 +30,7 @@ class Plan(msgspec.Struct, frozen=True):
         timeline_digest: equal for plans whose batches can run together on one timeline.
         is_from_worker: no host has compiled it, so it is discarded if it turns out to be unusable.
         decoder_version: of an optional decoder's package. Only machines that have it run batches.
+        planner_id: the ID of the worker that compiled it.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -45,3 +46,4 @@ class Plan(msgspec.Struct, frozen=True):
     timeline_digest: str | None = None
     is_from_worker: bool = False
     decoder_version: str | None = None
+    planner_id: str | None = None
