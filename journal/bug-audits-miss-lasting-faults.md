@@ -13,6 +13,7 @@ All but the last ended with wrong counts.
 | A worker's results after a disputed one passed with it. | A challenge froze the audit. | They get an audit of their own. |
 | A wrong decoder model, `stream_key` or time unit passed. | The auditor took them from the worker's plan. | The first audit builds them again, even if it has the programs. |
 | Any `discards` and `observable_errors` of an optional decoder passed. | They were not compared. | They have the tolerance of `errors`. |
+| A refuted worker's runs of a cancelled estimate were published once it resumed (found by the seeded scheduler test). | A worker with the same fault confirmed them. | No audit confirms a refuted worker. |
 | Two faulty workers made each correct one exit. | A third result that differed from both refuted its own worker. | Only a host or two agreeing workers refute. |
 
 The model is compared only for matching decoders. With vector extensions and FMA turned off, their digests stayed the same in

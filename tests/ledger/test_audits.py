@@ -335,3 +335,19 @@ def test_a_refuted_workers_audited_plan_stays_but_is_not_copied(ledger):
     commit_batch(ledger, other, 0, None, is_audit=True)
     assert find_plan_source(ledger.state, other) is None
     assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+def test_no_worker_confirms_the_cancelled_runs_of_a_refuted_one(ledger):
+    key = ledger.start_configuration(shots=100, estimate_precision=1.3)
+    ledger.apply(create_batch(key, 0, errors=0))
+    ledger.apply(build_publication(ledger.state, key))
+    runs_key = ledger.state.get_estimate(key).runs_key
+    wrong_run = CommitEstimateRun(key, runs_key, 0, RunResult(0.5, 0, 0, 1))
+    commit(ledger, wrong_run, "faulty")
+    ledger.apply(CancelSweep(key.sweep_id))
+    other = ledger.start_configuration("other", shots=100)
+    commit_batch(ledger, other, 0, "faulty", errors=0)
+    commit_batch(ledger, other, 0, None, is_audit=True)
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.3, ledger.state.position.index))
+    commit(ledger, wrong_run, "also faulty", is_audit=True)
+    assert not ledger.state.get_estimate_runs(runs_key)

@@ -116,6 +116,8 @@ def compare_repetition(
     """
     audits_key = subject.runs_key or format_row_key(subject.key)
     audit, auditor_id = state.get_audits(audits_key)[worker_id], repetition.worker_id
+    if worker_id in state.refuted_workers.rows:  # Its estimate was cancelled at that time.
+        return [worker_id]
     if audit == PLAN_AUDIT:
         if repetition.is_audit:
             close_audit(state, audits_key, worker_id)
