@@ -109,3 +109,17 @@ async def test_host_without_space_for_a_blob_is_not_ready_and_does_not_lead(tmp_
         await cluster.append(full - 1, create_sweep("large", circuit=circuit), [circuit])
         status = await cluster.wait_for_status(full, lambda s: "disk is full" in (s.reason or ""))
         assert not status.is_ready
+
+
+@run_async
+async def test_leader_is_replaced_if_only_its_blob_writes_hang(tmp_path):
+    async with FaultyCluster(tmp_path, 3) as cluster:
+        await cluster.start_configuration()
+        leader = await cluster.find_leader()
+        delay_path = cluster.directory / f"host-{leader}.blob_delay"
+        delay_path.write_text("inf")
+        await cluster.append(leader - 1, create_sweep("a", circuit=b"X 0"), [b"X 0"])
+        status = await cluster.wait_for_status(leader, lambda s: "disk" in (s.reason or ""))
+        assert not status.is_ready
+        delay_path.unlink()
+        await cluster.wait_until_ready()

@@ -3,6 +3,7 @@
 Beside the host's state directory `NAME`:
 
     NAME.sync_delay   each sync takes this many seconds, or ends once the file is deleted
+    NAME.blob_delay   the same, for only the syncs of blobs
     NAME.unreachable  while it exists, the host answers no other host's call, but makes its own
 """
 
@@ -13,6 +14,7 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME
 from qpunet.ledger.database import Database
 from qpunet.network.rpc import RpcEndpoint
 from tests.support.ledger_host_main import main
@@ -22,15 +24,17 @@ def inject_faults(state_directory):
     sync_file, run_transaction = os.fsync, Database._run_transaction
     serve_call = RpcEndpoint.serve_call
 
-    def delay_sync():
+    def delay_sync(suffix=".sync_delay"):
         start_time = time.monotonic()
         with suppress(FileNotFoundError, ValueError):
-            path = state_directory.with_suffix(".sync_delay")
+            path = state_directory.with_suffix(suffix)
             while time.monotonic() - start_time < float(path.read_text()):
                 time.sleep(0.05)
 
     def sync_slowly(descriptor):
         delay_sync()
+        if Path(f"/proc/self/fd/{descriptor}").resolve().parent.name == BLOB_DIRECTORY_NAME:
+            delay_sync(".blob_delay")
         sync_file(descriptor)
 
     @contextmanager

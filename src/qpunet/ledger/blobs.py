@@ -8,7 +8,7 @@ import re
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Set
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import cachetools
@@ -32,10 +32,16 @@ _logger = logging.getLogger(__name__)
 
 
 class BlobStore:
-    """One Zstandard file per blob. Compression, hashing and syncing run in threads."""
+    """One Zstandard file per blob. Compression, hashing and syncing run in threads.
 
-    def __init__(self, directory: Path) -> None:
+    Each write runs inside `track_write()`, so that the host notices if it hangs.
+    """
+
+    def __init__(
+        self, directory: Path, track_write: Callable[[], AbstractContextManager[None]] = nullcontext
+    ) -> None:
         self._directory = directory
+        self._track_write = track_write
         self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
         """Of recently verified files."""
         self._pin_counts: Counter[str] = Counter()
@@ -115,7 +121,8 @@ class BlobStore:
 
     async def _write(self, digest: str, compressed: bytes) -> None:
         create_private_directory(self._directory)
-        await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
+        with self._track_write():
+            await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
         self._use_times[digest] = self._read_clock()
         self._unreadable_digests.discard(digest)
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)

@@ -69,11 +69,13 @@ class Driver:
             "the cluster continued without this host's last records, which it may have "
             "acknowledged before a `cluster recover`",
         )
-        self.blobs = BlobStore(identity.ledger_directory / BLOB_DIRECTORY_NAME)
+        self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
+        self.blobs = BlobStore(
+            identity.ledger_directory / BLOB_DIRECTORY_NAME, self.disk.track_write
+        )
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
-        self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
         self.mark = HighWaterMark(identity)
         self.mark.record_membership(read_known_membership(identity).index)
         host_settings = HostSettings(
