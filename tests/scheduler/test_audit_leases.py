@@ -1,6 +1,7 @@
 """The leases of audits, on the real state machine with simulated machines."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import UNSET
@@ -16,12 +17,15 @@ from qpunet.ledger.entries import (
     ReuseBatches,
 )
 from qpunet.ledger.reuse import find_batch
+from qpunet.network.concurrency import TaskSet
 from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.protocol import SessionOpened
+from qpunet.scheduler.protocol import Assignment, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
+from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.estimates import RunResult
+from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
 RATE = 1e-9
@@ -209,3 +213,46 @@ def test_an_audit_that_no_machine_can_run_has_a_reason_until_a_worker_joins(ledg
     cluster.connect_machine("worker:2")
     cluster.finish_leases("worker:2")
     assert cluster.state.get_status(key).state == "completed"
+
+
+@pytest.mark.xfail(reason="a host without cores takes only one audit a minute", strict=True)
+def test_two_workers_with_one_fault_do_not_confirm_each_other(ledger):
+    cluster = Cluster(ledger, "ab")
+    for faulty_ids in ("", "ab"):
+        cluster.faulty_ids.update(faulty_ids)
+        key = cluster.submit_sweep(shots=100)
+        while name := next((name for name, leases in cluster.leases.items() if leases), None):
+            cluster.finish_lease(name)
+    status, totals = cluster.state.get_status(key), cluster.state.get_totals(key)
+    assert (status.state, totals.tally.errors) != ("completed", 1)
+
+
+@pytest.mark.parametrize(("outage_s", "auditor"), [(5, "host"), (60, "worker")])
+def test_an_audit_leaves_a_host_that_keeps_failing_it(ledger, outage_s, auditor):
+    cluster = Cluster(ledger, ["worker"])
+    key = cluster.submit_sweep(shots=100)
+    cluster.finish_leases("worker")
+    for second in range(outage_s + 10):
+        cluster.now += 1
+        cluster.send_events("host")
+        if second < outage_s and cluster.leases["host"]:
+            lease_id = cluster.leases["host"].pop().lease_id
+            failure = MemberFailed(lease_id, key, "transient", "a machine is down")
+            cluster.send_events("host", failure, LeaseEnded(lease_id))
+    cluster.finish_leases(auditor)
+    assert cluster.state.get_status(key).state == "completed"
+
+
+@run_async
+async def test_a_host_without_disk_space_returns_an_audit_before_it_writes_programs(ledger):
+    key, gateway, session = ledger.start_configuration(), Mock(), Mock(is_worker=False)
+    gateway.host.state, gateway.tasks, gateway.changed_leases = ledger.state, TaskSet(), set()
+    gateway.host.get_status().has_space = False
+    gateway.get_programs().source.key = key
+    assignment = Assignment(1, "run", "sample", (key,), (0,), is_audit=True)
+    session.leases = {1: SessionLease(gateway, session, assignment)}
+    session.leases[1].start(ledger.state.position)
+    await wait_until(lambda: session.queue_order.called or not session.leases)
+    session.queue_order.assert_not_called()
+    failure, end = (call.args[0] for call in session.queue_event.call_args_list)
+    assert (failure.cause, end) == ("transient", LeaseEnded(1))

@@ -126,6 +126,7 @@ class MemberFailed(_Report, frozen=True):
             this machine lacks memory or a decoder, and `transient` for any other local fault.
         required_memory_bytes: a lower bound, if memory was the cause.
         has_programs: the executor had built the plan's programs, so the plan is not the cause.
+        has_other_model: the executor builds another decoder model than the plan's.
     """
 
     lease_id: int
@@ -134,6 +135,7 @@ class MemberFailed(_Report, frozen=True):
     reason: str
     required_memory_bytes: _Count = 0
     has_programs: bool = False
+    has_other_model: bool = False
 
 
 class LeaseEnded(_Report, frozen=True):

@@ -79,7 +79,7 @@ class AuditQueue:
 
         Those are computing machines of another hostname, then hosts that do not compute, then
         other workers of the same hostname, and last the audited worker itself. A host goes first
-        if workers differ, or if its `next_audit_time` has come.
+        if workers differ, or if its `next_audit_time` has come. Machines that keep failing go last.
         """
         table = self._machines
         party_ids = {x.worker_id for x in (audit.recorded, *audit.challenges)}
@@ -95,7 +95,10 @@ class AuditQueue:
         due_hosts = [x for x in all_hosts if audit.challenges or now >= x.next_audit_time]
         if independent and work.restriction is None:  # Otherwise one may keep failing.
             return due_hosts + independent
-        if independent or hosts or not (table.hosts or table.standby_hosts):
-            return due_hosts + independent + hosts
+        preferred, restriction = due_hosts + independent + hosts, work.restriction
+        failing = [x for x in preferred if restriction and restriction.has_lasting_failures(x)]
+        if failing != preferred or not (table.hosts or table.standby_hosts):
+            return sorted(preferred, key=failing.__contains__)
+        machines = [x for x in machines if x not in failing]
         others = [x for x in machines if x.worker_id not in party_ids]
-        return others or ([] if audit.challenges else machines)
+        return (others or ([] if audit.challenges else machines)) + failing

@@ -16,6 +16,8 @@ _UNDELAYED_ATTEMPT_COUNT = 8
 """After more machines have failed, each further worker's attempt waits for longer."""
 
 _FIRST_DELAY_S, _MAX_DELAY_S = 0.5, 60.0
+_LASTING_FAILURE_S = 15.0
+"""Longer than a failover or a restart of nodes."""
 
 
 def get_retry_delay(failure_count: int) -> float:
@@ -39,6 +41,7 @@ class Restriction:
         decoder_version: that of the plan. No machine with another one gets the work.
         version_missing_since: since when the machines with `decoder` have only other versions.
         exclusions: until when each machine does not get the work.
+        transient_spans: when each machine first and last failed transiently, since its last result.
         failures: the last one of each machine that is excluded for good.
         provisional_names: the `failures` that another machine's search result or plan may have
             caused. They last until a host succeeds.
@@ -57,6 +60,7 @@ class Restriction:
     version_missing_since: float | None = None
     memory_bytes: int = 0
     exclusions: dict[str, float] = field(default_factory=dict)
+    transient_spans: dict[str, tuple[float, float]] = field(default_factory=dict)
     failures: dict[str, MemberFailed] = field(default_factory=dict)
     provisional_names: set[str] = field(default_factory=set)
     repeated_indices: set[int] = field(default_factory=set)
@@ -87,10 +91,21 @@ class Restriction:
         version = self.decoder_version and machine.decoder_versions.get(self.decoder or "")
         return version not in (None, self.decoder_version)
 
+    def has_other_model(self) -> bool:
+        """Return whether a machine has failed because it builds another decoder model."""
+        return any(failure.has_other_model for failure in self.failures.values())
+
+    def has_lasting_failures(self, machine: Machine) -> bool:
+        """Return whether `machine` has had only transient failures for `_LASTING_FAILURE_S`."""
+        first_time, last_time = self.transient_spans.get(machine.name, (0, 0))
+        return last_time - first_time >= _LASTING_FAILURE_S
+
     def record_failure(self, machine: Machine, failure: MemberFailed, now: float) -> None:
         """Exclude `machine`, for good unless `failure` is transient."""
         self.reason = failure.reason
         if failure.cause == "transient":
+            first_time, _ = self.transient_spans.get(machine.name, (now, now))
+            self.transient_spans[machine.name] = first_time, now
             self.transient_count += 1
             self.retry_count += now >= self.exclusions.get(machine.name, now)
             count = self.transient_count

@@ -192,18 +192,20 @@ class Scheduler:
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
             if restriction.decoder_version and any(map(restriction.has_other_version, machines)):
-                self._review_decoder_version(work, restriction)
+                name = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
+                self._review_decoder_version(work, restriction, name)
+            elif work.phase == "estimate" and restriction.has_other_model():
+                self._review_decoder_version(work, restriction, "the plan's decoder model")
             elif hosts and not may_gain_machines and restriction.host_reason:
                 is_refused = restriction.decoder and not restriction.memory_bytes
                 self.verdicts[work] = Verdict(
                     "refused" if is_refused else "failed", restriction.host_reason
                 )
 
-    def _review_decoder_version(self, work: Work, restriction: Restriction) -> None:
+    def _review_decoder_version(self, work: Work, restriction: Restriction, decoder: str) -> None:
         if restriction.version_missing_since is None:
             restriction.version_missing_since = self._placement.now
         if self._placement.now > restriction.version_missing_since + _DECODER_VERSION_TIMEOUT_S:
-            decoder = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
             self.verdicts[work] = Verdict("obsolete", f"no machine can run {decoder} any more")
 
     def decay_recent_usage(self, now: float) -> None:
@@ -282,6 +284,7 @@ class Scheduler:
         for work in lease.works:
             if work.restriction and lease.assignment.kind != "prepare":
                 work.restriction.retry_count = 0
+                work.restriction.transient_spans.pop(machine.name, None)
             if work.restriction and not machine.is_worker:
                 work.restriction.record_host_success()
 

@@ -97,7 +97,8 @@ class SessionLease:
         """Order the work, once the replica has what the leader knew at `position`."""
         assignment = self.assignment
         is_known = all(self._gateway.has_programs(key, assignment.phase) for key in assignment.keys)
-        if assignment.kind == "run" and assignment.phase == "sample" and is_known:
+        is_batch = assignment.kind == "run" and assignment.phase == "sample"
+        if is_batch and is_known and not assignment.is_audit:
             self._order_programs()
         else:
             self._start_task(self._start_at(position))
@@ -182,6 +183,8 @@ class SessionLease:
         host, assignment = self._gateway.host, self.assignment
         if host.state.position < position:
             await self._gateway.wait_for_position(position)
+        if assignment.is_audit and not (self.session.is_worker or host.get_status().has_space):
+            raise UnavailableError(f"host {host.name} has too little disk space for an audit")
         if assignment.kind == "reuse":
             entry = ReuseBatches(assignment.keys[0], assignment.indices)
             await self._gateway.committer.append_entry(entry)
