@@ -16,7 +16,8 @@ All but the last ended with wrong counts.
 | A refuted worker's runs of a cancelled estimate were published once it resumed (found by the seeded scheduler test). | A worker with the same fault confirmed them. | No audit confirms a refuted worker. |
 | Two faulty workers made each correct one exit. | A third result that differed from both refuted its own worker. | Only a host or two agreeing workers refute. |
 
-The model is compared only for matching decoders. With vector extensions and FMA turned off, their digests stayed the same in
+At first the model was compared only for matching decoders ([then for all built-in ones](bug-decoder-model-depends-on-processor.md)).
+With vector extensions and FMA turned off, their digests stayed the same in
 4 of 4 cases, and those of `bp-ensemble` and `bposd` changed in 3 of 3. A false alarm would only make a host plan again.
 
 Tests: `tests/ledger/test_audits.py`, `test_a_wrong_decoder_model_is_replaced` and

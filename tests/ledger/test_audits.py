@@ -351,3 +351,27 @@ def test_no_worker_confirms_the_cancelled_runs_of_a_refuted_one(ledger):
     ledger.apply(RequestEstimates(key.sweep_id, [0], 1.3, ledger.state.position.index))
     commit(ledger, wrong_run, "also faulty", is_audit=True)
     assert not ledger.state.get_estimate_runs(runs_key)
+
+
+def run_audits(ledger, key, auditor_id, **options):
+    while audits := ledger.state.get_audits(format_row_key(key)):
+        [audit] = audits.values()
+        commit_batch(ledger, key, audit.index, auditor_id, is_audit=True, **options)
+
+
+@pytest.mark.xfail(reason="an audit repeats only a worker's latest batch", strict=True)
+def test_a_worker_that_miscounts_only_an_earlier_batch_fails_its_audit(ledger):
+    key = ledger.start_configuration(shots=200)
+    commit_batch(ledger, key, 0, "faulty", errors=0)
+    commit_batch(ledger, key, 1, "faulty")
+    run_audits(ledger, key, None)
+    assert get_counts(ledger, key) != ("completed", 200, 1)
+
+
+@pytest.mark.xfail(reason="an optional decoder's counts have a tolerance", strict=True)
+def test_a_worker_that_drops_an_optional_decoders_few_errors_fails_its_audit(ledger):
+    key, plan = ledger.start_configuration(shots=1000), replace(PLAN, decoder_version="1")
+    for index in range(10):
+        commit_batch(ledger, key, index, "faulty", errors=0, plan=plan)
+    run_audits(ledger, key, None, errors=20, plan=plan)
+    assert get_counts(ledger, key) != ("completed", 1000, 0)

@@ -1,5 +1,6 @@
 """A batch's bits depend on its configuration and index, and on nothing else."""
 
+import hashlib
 import json
 import os
 import subprocess
@@ -10,7 +11,9 @@ import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
+from qpunet.arrays import pack_arrays
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.decoding.models import build_decoder_model
 from tests.support.random_circuits import generate_random_circuit
 from tests.support.simulation import compile_text, simulate_batch
 
@@ -20,6 +23,7 @@ NOISY_NETWORK = {
     "link": {"memory_t1": 1, "memory_t2": 0.5, "cutoff": 0.03},
     "qpu": {"t1": 20},
 }
+SMALL_NETWORK = NOISY_NETWORK | {"network": {"qpu_count": 3, "data_qubits": 7}}
 REPEATER_NETWORK = {
     "network": {"topology": "line", "data_qubits": 3},
     "link": {"purification_rounds": 1, "cutoff": 0.2},
@@ -36,7 +40,18 @@ def compute_fingerprints():
     return [[b.compiled.program_digest, b.digest, repr(b.statistics)] for b in batches]
 
 
-def test_plans_and_shots_are_identical_on_a_processor_without_vector_extensions():
+def compute_model_digests():
+    digests = {}
+    for noise in (0.0005, 0.001, 0.002, 0.005):
+        text = generate_circuit_text("surface_code:rotated_memory_x", 3, 3, noise)
+        circuit = compile_text(text, SMALL_NETWORK).plan.evaluation.distributed.circuit
+        for name in ("matching", "pymatching-correlated", "bp-ensemble", "bposd"):
+            model = pack_arrays(build_decoder_model(name, circuit))
+            digests[f"{name} {noise}"] = hashlib.sha256(model).hexdigest()
+    return digests
+
+
+def call_without_vector_extensions(function):
     environment = {
         "NUMBA_CPU_NAME": "generic",
         "NUMBA_CPU_FEATURES": "",
@@ -45,13 +60,22 @@ def test_plans_and_shots_are_identical_on_a_processor_without_vector_extensions(
         "PYTHONHASHSEED": "1",
     }
     program = (
-        "import json; from tests.physics.test_reproducibility import compute_fingerprints; "
-        "print(json.dumps(compute_fingerprints()))"
+        "import json; from tests.physics import test_reproducibility as module; "
+        f"print(json.dumps(module.{function.__name__}()))"
     )
     output = subprocess.check_output(
         [sys.executable, "-c", program], env=os.environ | environment, cwd=Path(__file__).parents[2]
     )
-    assert json.loads(output) == compute_fingerprints()
+    return json.loads(output)
+
+
+def test_plans_and_shots_are_identical_on_a_processor_without_vector_extensions():
+    assert call_without_vector_extensions(compute_fingerprints) == compute_fingerprints()
+
+
+def test_decoder_models_are_identical_on_a_processor_without_vector_extensions(monkeypatch):
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-AVX2")
+    assert call_without_vector_extensions(compute_model_digests) == compute_model_digests()
 
 
 @pytest.mark.parametrize("case", CASES, ids=["auto", "state", "repeaters"])

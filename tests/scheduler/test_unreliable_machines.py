@@ -267,3 +267,18 @@ def test_repeated_transient_failures_show_their_reason(host_count, worker_count,
     executor.failure, batch_count = None, len(job.committed)
     simulation.run(70)
     assert len(job.committed) > batch_count and not get_wait_reasons(simulation)
+
+
+@pytest.mark.xfail(reason="a slow processor reports CPU time as a long batch does", strict=True)
+def test_the_last_batch_of_a_twice_slower_processor_is_repeated():
+    simulation, _ = create_cluster(0, 0)
+    worker = simulation.add_machine(1, is_worker=True)
+    [job] = simulation.submit(
+        "ada", 1, 1, batch_seconds=200, compile_seconds=1, predicted_fraction=1
+    )
+    simulation.run(5)
+    [lease] = worker.leases.values()
+    lease.seconds *= 2
+    simulation.add_machine(1, is_worker=True)
+    simulation.run_until_idle(timeout=600)
+    assert job.finished_at and simulation.timeline_count == 2

@@ -4,7 +4,9 @@ import itertools
 from pathlib import Path
 
 import pytest
+import stim
 
+from qpunet.circuit import codes
 from qpunet.errors import QpunetError
 from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
 from tests.support.workers import RunningWorker
@@ -136,3 +138,42 @@ def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, t
         with pytest.raises(QpunetError, match="its shots are running again"):
             client.get_samples(sweep_id, 0, 0)
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
+
+
+def test_a_wrong_model_of_another_decoder_than_matching_is_replaced(client, worker_file):
+    circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "rounds": 30}
+    keys = {"circuit": circuit | {"noise": 0.002}, "decoder": "bp-ensemble", "shots": 512}
+    sweep = create_sweep(seed=next(SEEDS), **keys)
+    site_module = WRONG_MODEL_SITE.replace("edge_observables", "fault_observables")
+    with RunningWorker(worker_file, site_module=site_module):
+        results = wait_for_results(client, client.submit(sweep))
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    assert get_outcomes(results) == compute_outcomes(sweep)
+
+
+OTHER_STIM_SITE = """
+import sys
+if "qpunet.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.decoding import models
+    build_model = models.build_chromobius_model
+
+    def build_other_model(text):
+        model = build_model(text)
+        return model | {"defect_count": model["defect_count"] * (1 + 1e-15)}
+
+    models.build_chromobius_model = build_other_model
+"""
+
+
+def test_an_estimate_runs_although_no_machine_rebuilds_its_model(client, worker_file):
+    circuit = stim.Circuit(codes.generate_code_memory(codes.build_color_code(3), 2, 0.008))
+    sweep = create_sweep(seed=next(SEEDS), circuit=circuit, decoder="chromobius", shots=10)
+    with RunningWorker(worker_file, site_module=OTHER_STIM_SITE):
+        outcomes = get_outcomes(wait_for_results(client, sweep_id := client.submit(sweep)))
+    with RunningWorker(worker_file):
+        client.estimate(sweep_id, precision=2)
+        results = wait_for_results(client, sweep_id)
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    estimate = results["configurations"][0]["estimate"]
+    assert estimate["state"] == "completed" and estimate["has_other_plan"]
+    assert get_outcomes(results) == outcomes

@@ -47,7 +47,7 @@ def build_matching_graph(model: ErrorModel) -> dict[str, Array]:
     first_nodes = nodes.elements[nodes.offsets[:-1]]
     second_nodes = np.where(nodes.sizes == 2, nodes.elements[nodes.offsets[1:] - 1], -1)
     keys = first_nodes.astype(np.int64) * (len(node_detectors) + 1) + second_nodes
-    order = np.lexsort((-decays, keys))
+    order = np.lexsort((-model.probabilities, keys))
     starts = np.flatnonzero(np.diff(keys[order], prepend=-2))
     edge_decays = np.add.reduceat(decays[order], starts)
     weights = -WEIGHT_SCALE * np.log(np.tanh(edge_decays / 2))

@@ -42,8 +42,8 @@ def list_fault_sites(
     """Return the grown pool and the sites. Overwrites `sensitivities.operation_sets`.
 
     Args:
-        should_factor: whether to apply `factor_channels`, whose logarithms can differ between
-            processors. Otherwise the cases of every channel exclude each other.
+        should_factor: whether to apply `factor_channels`. Otherwise the cases of every channel
+            exclude each other.
     """
     convert_channels = factor_channels if should_factor else _keep_cases_exclusive
     pool = _add_remote_targets(circuit, sensitivities)
@@ -75,23 +75,45 @@ def factor_channels(channels: Array) -> tuple[Array, Array]:
 
     Eigenvalue s of such a product is the product of `1 - 2 q[case]` over the cases that overlap s
     in an odd number of bits. That is linear in the logarithms, and the Walsh-Hadamard transform
-    solves it.
+    solves it: `1 - 2 q[case]` is a ratio of products of the eigenvalues' roots. Only arithmetic and
+    square roots are used, since logarithms round differently on different processors.
 
     Returns:
         The probabilities q, and whether each row has a solution. Other rows are unchanged.
     """
     case_count = channels.shape[1]
-    signs = scipy.linalg.hadamard(case_count, dtype=np.float64)
-    # einsum, unlike matmul, starts no BLAS threads.
+    is_odd = scipy.linalg.hadamard(case_count) < 0
     cases = np.ascontiguousarray(channels.T)
-    decays = np.einsum("ij,jk->ik", 1 - signs, cases)
-    logarithms = np.log1p(-np.minimum(decays, 1 - np.finfo(np.float64).epsneg))
-    factors = -0.5 * np.expm1(np.einsum("ij,jk->ik", signs * (-2 / case_count), logarithms))
-    factors[0] = 0
-    is_independent = ((decays <= 1 + _TOLERANCE) & (factors >= -_TOLERANCE)).all(axis=0)
+    decays, factors = np.zeros_like(cases), np.zeros_like(cases)
+    for case in range(1, case_count):
+        decays[case] = 2 * sum(cases[is_odd[case]])
+    complements = np.minimum(decays, 1 - np.finfo(np.float64).epsneg)
+    roots = 1 - complements
+    for _ in range(case_count.bit_length() - 2):
+        roots = np.sqrt(roots)
+        complements /= 1 + roots
+    for case in range(1, case_count):
+        odd, odd_complement = _multiply_rows(roots, complements, is_odd[case])
+        even, even_complement = _multiply_rows(roots, complements, ~is_odd[case])
+        difference = np.where(even < 0.5, even - odd, odd_complement - even_complement)
+        factors[case] = difference / (2 * even)
+    is_valid = (decays <= 1 + _TOLERANCE) & (factors >= -_TOLERANCE)
+    is_independent = np.asarray(is_valid.all(axis=0))
     # Rounding must neither create a case nor remove one.
     is_replaced = is_independent & (factors > _TOLERANCE) & (cases > 0)
     return np.where(is_replaced, factors, cases).T.copy(), is_independent
+
+
+def _multiply_rows(values: Array, complements: Array, is_selected: Array) -> tuple[Array, Array]:
+    """Return the product of the selected rows of `values`, and `1 - product` without cancellation.
+
+    `complements` is `1 - values`.
+    """
+    product, complement = np.ones_like(values[0]), np.zeros_like(values[0])
+    for row in np.flatnonzero(is_selected):
+        complement += product * complements[row]
+        product *= values[row]
+    return product, complement
 
 
 def _keep_cases_exclusive(channels: Array) -> tuple[Array, Array]:

@@ -6,6 +6,7 @@ only avoids duplicate work: the ledger drops a second commit of any result.
 
 import msgspec
 
+from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 
 
@@ -46,8 +47,8 @@ class AuditedSummary(msgspec.Struct, frozen=True):
 
     @property
     def has_portable_model(self) -> bool:
-        """Whether every processor builds the same decoder model."""
-        return self.decoder in ("matching", "pymatching", "pymatching-correlated")
+        """Whether every machine builds the same decoder model. Stim's may depend on its build."""
+        return self.decoder in DECODER_NAMES and self.decoder != "chromobius"
 
 
 class _Lease(_Order, frozen=True):

@@ -30,7 +30,7 @@ _RECOMPUTING = "all shots are running again, and will replace these counts"
 def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
     """Apply `entry`."""
     key, phase = entry.key, state.get_phase(entry.key)
-    if phase is None or state.get_plan(key) is None:
+    if phase is None or (plan := state.get_plan(key)) is None:
         return DUPLICATE
     if phase == "sample":
         is_wrong = entry.needs_host_plan
@@ -38,6 +38,8 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
             state, key, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
         )
     else:
+        if plan.input_digest:  # Another configuration may offer the same plan.
+            del state.plan_sources[plan.input_digest]
         reason = f"{entry.reason}, so this estimate has another plan than the sampled counts"
         recompute_estimate(state, state.get_original_key(key), reason)
     return APPLIED

@@ -20,7 +20,7 @@ from qpunet.spec.optional_decoders import is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
-from qpunet.worker.programs import ProgramBuilder, read_compressed_model
+from qpunet.worker.programs import ModelMismatchError, ProgramBuilder, read_compressed_model
 from qpunet.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.worker.subprocesses import (
     CpuAccount,
@@ -138,6 +138,8 @@ class LeaseRunner:
             "estimate" if is_estimate else "run" if isinstance(self.lease, RunLease) else "compile"
         )
         reason = f"cannot {action}: {error}"
+        if isinstance(error, ModelMismatchError):
+            return create_report("unsupported", reason, has_other_model=True)
         if isinstance(error, UnsupportedTaskError):
             return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):

@@ -34,6 +34,10 @@ _logger = logging.getLogger(__name__)
 _MAX_VERIFIED_PLAN_COUNT = 256
 
 
+class ModelMismatchError(UnsupportedTaskError):
+    """This machine builds another decoder model than that of the committed plan."""
+
+
 def read_compressed_model(directory: Path, digest: str) -> bytes:
     """Return the decoder model in `directory`, for `LeaseChannel.store_file`. This blocks."""
     model = (directory / MODEL_FILE_NAME).read_bytes()
@@ -201,12 +205,12 @@ class ProgramBuilder:
                 model_digest=model_digest,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
-            for part, digest, expected in (
-                ("programs", rebuilt.program_digest, plan.program_digest),
-                ("decoder model", rebuilt.decoder_digest, plan.decoder_digest),
+            for part, digest, expected, error_type in (
+                ("programs", rebuilt.program_digest, plan.program_digest, UnsupportedTaskError),
+                ("decoder model", rebuilt.decoder_digest, plan.decoder_digest, ModelMismatchError),
             ):
                 if digest not in (None, expected):
-                    raise UnsupportedTaskError(
+                    raise error_type(
                         f"this machine rebuilds the {part} with digest {digest}, "
                         f"but the committed plan has {expected}"
                     )
