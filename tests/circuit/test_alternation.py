@@ -1,3 +1,4 @@
+import itertools
 import random
 from collections import Counter
 
@@ -212,3 +213,20 @@ def test_key_can_be_swept_for_a_file():
         assert stim.Circuit(submission.get_circuit_text(configuration).decode()) == stim.Circuit(
             expected
         )
+
+
+@pytest.mark.parametrize("separator", ["\n", "\nTICK\n"])
+@pytest.mark.parametrize("idle_channel", ["DEPOLARIZE1", "X_ERROR"])
+@pytest.mark.parametrize("line_order", list(itertools.permutations(range(3))))
+def test_idle_noise_moves_with_its_layer(line_order, idle_channel, separator):
+    def format_layer(pairs, idle_qubit):
+        lines = f"CX {pairs}", f"DEPOLARIZE2(0.01) {pairs}", f"{idle_channel}(0.02) {idle_qubit}"
+        return "\n".join(lines[index] for index in line_order)
+
+    def format_round(first, second):
+        start, end = "R 1 3\nX_ERROR(0.03) 1 3", "X_ERROR(0.04) 1 3\nM 1 3\n"
+        return separator.join([start, f"DEPOLARIZE1(0.05) 0 2 4\n{first}", second, end])
+
+    layers = format_layer("0 1 2 3", 4), format_layer("2 1 4 3", 0)
+    forward, backward = format_round(*layers), format_round(*layers[::-1])
+    assert alternate_rounds(forward * 2) == forward + backward

@@ -79,6 +79,23 @@ def _is_noise_of(channel: Instruction, gates: _Step) -> bool:
     return qubits == {qubit for group in groups if group <= qubits for qubit in group}
 
 
+def _list_idle_noise(noise: _Step, gates: _Step, round_qubits: set[int]) -> _Step:
+    """Return the lines that put one kind of channel, once, on every qubit that `gates` leave idle.
+
+    Args:
+        noise: the lines on one side of `gates`, the nearest first.
+    """
+    gate_qubits = _collect_qubits(gates)
+    covered_qubits: dict[str, set[int]] = defaultdict(gate_qubits.copy)
+    lines = []
+    for item in noise if gate_qubits else ():
+        if item.gate.is_single_qubit_gate and covered_qubits[item.name].isdisjoint(item.qubits):
+            covered_qubits[item.name].update(item.qubits)
+            lines.append(item)
+    names = {name for name, qubits in covered_qubits.items() if qubits >= round_qubits}
+    return [item for item in lines if item.name in names]
+
+
 def _list_gaps(instructions: _Step) -> list[_Gap]:
     """Return the noise before, between and after the runs of gates of one interval."""
     gaps = [_Gap([], [], [])]
@@ -92,16 +109,23 @@ def _list_gaps(instructions: _Step) -> list[_Gap]:
 class _NoiseAttribution:
     """Decides whether a noise line between two runs of gates follows or precedes its gates.
 
-    Its qubits decide where they can, and else the round's other lines with its name do.
+    Its qubits decide if they are those of some gates, or those that the gates leave idle.
+    Otherwise the round's other lines with its name do.
     """
 
-    def __init__(self, gaps: Iterable[_Gap]) -> None:
+    def __init__(self, gaps: Iterable[_Gap], round_qubits: set[int]) -> None:
+        self._round_qubits = round_qubits
+        self._idle_gaps: dict[tuple[str, int], list[_Gap]] = defaultdict(list)
+        """By channel name and side: the gaps with idle noise that fits only that side."""
         self._matched_sides: dict[str, set[int]] = defaultdict(set)
         self._outer_sides: dict[str, set[int]] = defaultdict(set)
         for gap in gaps:
+            idle_sides = self._match_idle_sides(gap)
             for channel in gap.noise:
                 if len(sides := self._match_sides(channel, gap)) == 1:
                     self._matched_sides[channel.name] |= sides
+                elif len(idle_sides[channel]) == 1:
+                    self._idle_gaps[channel.name, min(idle_sides[channel])].append(gap)
                 if bool(gap.gates) != bool(gap.next_gates):
                     self._outer_sides[channel.name].add(_TRAILING if gap.gates else _LEADING)
 
@@ -110,11 +134,29 @@ class _NoiseAttribution:
         candidates = (_TRAILING, gap.gates), (_LEADING, gap.next_gates)
         return {side for side, gates in candidates if _is_noise_of(channel, gates)}
 
-    def _choose_side(self, channel: Instruction, gap: _Gap) -> int:
+    def _match_idle_sides(self, gap: _Gap) -> dict[Instruction, set[int]]:
+        sides: dict[Instruction, set[int]] = {channel: set() for channel in gap.noise}
+        for channel in _list_idle_noise(gap.noise, gap.gates, self._round_qubits):
+            sides[channel].add(_TRAILING)
+        for channel in _list_idle_noise(gap.noise[::-1], gap.next_gates, self._round_qubits):
+            sides[channel].add(_LEADING)
+        return sides
+
+    def _choose_side(
+        self, channel: Instruction, gap: _Gap, idle_sides: dict[Instruction, set[int]]
+    ) -> int:
+        sides = self._match_sides(channel, gap)
+        if idle_sides[channel] and not sides:
+            candidates = {  # A match in a single gap can be a coincidence.
+                side
+                for side in idle_sides[channel]
+                if any(other is not gap for other in self._idle_gaps[channel.name, side])
+            }
+            if len(candidates) == 1:
+                return min(candidates)
         gate_qubits = _collect_qubits(gap.gates + gap.next_gates)
         if channel.name in WITHOUT_EFFECT or gate_qubits.isdisjoint(channel.qubits):
             return _TRAILING  # It commutes with both runs.
-        sides = self._match_sides(channel, gap)
         matched_sides, outer_sides = (
             self._matched_sides[channel.name],
             self._outer_sides[channel.name],
@@ -122,7 +164,9 @@ class _NoiseAttribution:
         if len(sides) != 1:
             sides = matched_sides or outer_sides or {_TRAILING}
         elif sides == {_LEADING} and channel.gate.is_single_qubit_gate:
-            sides = matched_sides | outer_sides  # It may be the idle noise of the earlier gates.
+            idle_noise = [item for item in gap.noise if _TRAILING in idle_sides[item]]
+            if channel in idle_noise or not idle_noise:  # It may be that of the earlier gates.
+                sides = matched_sides | outer_sides
         if len(sides) > 1:
             raise IrreversibleRoundError(
                 channel.line,
@@ -133,10 +177,11 @@ class _NoiseAttribution:
     def split_noise(self, gap: _Gap) -> tuple[_Step, _Step]:
         """Return the noise of `gap.gates` and that of `gap.next_gates`."""
         parts: tuple[_Step, _Step] = [], []
+        idle_sides = self._match_idle_sides(gap)
         side = _TRAILING if gap.gates else _LEADING
         for channel in gap.noise:
             if gap.gates and gap.next_gates and channel.name != "ELSE_CORRELATED_ERROR":
-                side = self._choose_side(channel, gap)
+                side = self._choose_side(channel, gap, idle_sides)
             parts[side].append(channel)
         return parts
 
@@ -181,7 +226,9 @@ def _split_steps(instructions: _Step) -> list[_Step]:
     runs = [(is_separator, _list_gaps(list(run))) for is_separator, run in groups]
     all_gaps = [gap for is_separator, gaps in runs if not is_separator for gap in gaps]
     has_inner_noise = any(gap.gates and gap.next_gates for gap in all_gaps)
-    attribution = _NoiseAttribution(all_gaps if has_inner_noise else [])
+    attribution = _NoiseAttribution(
+        all_gaps if has_inner_noise else [], _collect_qubits(instructions)
+    )
     steps: list[_Step] = []
     for is_separator, gaps in runs:
         steps += (
@@ -195,6 +242,7 @@ def _detach_outer_noise(steps: list[_Step], direction: int) -> _Step:
 
     Noise stays with the step's gates if it acts on their qubits, once. A single-qubit channel must
     also be of a kind that adjoins the same side of another step with gates of the same width.
+    The noise of the idle qubits stays too, if another step has that kind on the same side.
 
     Args:
         direction: 1 for the noise before the first gate, -1 for that after the last.
@@ -203,19 +251,27 @@ def _detach_outer_noise(steps: list[_Step], direction: int) -> _Step:
     def list_outer_noise(step: _Step) -> _Step:
         return list(itertools.takewhile(lambda item: item.is_noise, step[::direction]))
 
+    def list_idle_noise(step: _Step) -> _Step:
+        return _list_idle_noise(list_outer_noise(step)[::-1], step, round_qubits)
+
+    round_qubits = _collect_qubits(itertools.chain(*steps))
     step, *other_steps = steps[::direction]
     noise, gate_qubits = list_outer_noise(step), _collect_qubits(step)
     kinds = {
         item.name
         for other in other_steps
         if any(map(_is_gate, other)) and _is_entangling(other) == _is_entangling(step)
-        for item in list_outer_noise(other)
+        for item in set(list_outer_noise(other)).difference(list_idle_noise(other))
     }
     owners: dict[tuple[str, str], Instruction] = {}
     for item in noise:  # The line nearest to the gates comes last.
         if item.name in kinds or not item.gate.is_single_qubit_gate:
             groups = (g for g in item.list_groups() if gate_qubits.issuperset(list_qubits(g)))
             owners |= {(item.name, group): item for group in groups}
+    idle_kinds = {item.name for other in other_steps for item in list_idle_noise(other)}
+    for item in list_idle_noise(step):
+        if item.name in idle_kinds:
+            owners |= {(item.name, group): item for group in item.list_groups()}
     kept = _filter_targets(noise, lambda item, group: owners.get((item.name, group)) is item)
     step[:] = (kept + step[::direction][len(noise) :])[::direction]
     return _filter_targets(
@@ -232,11 +288,27 @@ def _separate_round_noise(steps: list[_Step]) -> None:
     def list_leading_noise(step: _Step) -> _Step:
         return list(itertools.takewhile(lambda item: item.is_noise, step))
 
+    def list_wide_noise(step: _Step) -> _Step:
+        """Return the leading lines that act on both idle qubits and those of the gates."""
+        qubits = _collect_qubits(step)
+        lines = (item for item in list_leading_noise(step) if item.gate.is_single_qubit_gate)
+        return [item for item in lines if len({qubit in qubits for qubit in item.qubits}) == 2]
+
     index, *others = (i for i, step in enumerate(steps) if any(map(_is_gate, step)))
     kinds = {item.name for i in others for item in list_leading_noise(steps[i])}
     noise = list_leading_noise(steps[index])
-    if noise and all(item.gate.is_single_qubit_gate and item.name not in kinds for item in noise):
-        steps[index : index + 1] = noise, steps[index][len(noise) :]
+    if not all(item.gate.is_single_qubit_gate and item.name not in kinds for item in noise):
+        kinds = {item.name for i in others for item in list_wide_noise(steps[i])}
+        repeated = {
+            (item.name, item.targets) for i in others for item in list_leading_noise(steps[i])
+        }
+        noise = [
+            item
+            for item in list_wide_noise(steps[index])
+            if item.name not in kinds and (item.name, item.targets) not in repeated
+        ]
+    if noise:
+        steps[index : index + 1] = noise, [item for item in steps[index] if item not in noise]
 
 
 def _mirror_steps(steps: Iterable[_Step]) -> _Step:
