@@ -211,3 +211,27 @@ def test_vary_key_uses_the_inputs_as_the_sweep_read_them(tmp_path, monkeypatch):
 def test_an_index_may_be_a_numpy_integer():
     sweep = Sweep(circuit=BELL, network=NETWORK)
     assert sweep.plan(index=np.int64(0)).configurations[0]["index"] == 0
+
+
+@pytest.mark.parametrize(
+    ("key", "table"), [("sweep", {"seed": [1, 2]}), ("link", {"fidelity": 0.9})]
+)
+def test_an_empty_keyword_table_clears_the_table(key, table):
+    settings = {"circuit": BELL, "network": NETWORK}
+    assert Sweep(settings | {key: table}, **{key: {}}).submission == Sweep(settings).submission
+
+
+@pytest.mark.parametrize("circuit", [BELL * 2, {"path": BELL * 2}])
+def test_another_circuit_has_no_option_of_the_former(circuit):
+    settings = {"circuit": {"path": BELL, "noise": 0.01, "name": "former"}, "network": NETWORK}
+    expected = Sweep(circuit=circuit, network=NETWORK)
+    assert Sweep(settings, circuit=circuit).submission == expected.submission
+    varied = Sweep(settings, circuit={"noise": 0.02}).configurations[0].circuit
+    assert (varied.name, varied.noise) == ("former", 0.02)
+
+
+def test_vary_key_counts_a_negative_index_from_the_end():
+    sweep = Sweep(circuit=BELL, network=NETWORK, sweep={"seed": [1, 2]})
+    assert [c.seed for c in sweep.vary_key("shots", [(-1, 5), (-2, 5)]).configurations] == [2, 1]
+    with pytest.raises(InvalidInputError, match="index = -3"):
+        sweep.vary_key("shots", [(-3, 5)])

@@ -35,7 +35,8 @@ class Sweep:
     `settings` and the keyword arguments are the file's top-level keys; a table is a dictionary,
     and keys may be dotted. `circuit` may also be a Stim, Qiskit or Cirq circuit, and
     `plan.partition` a list or a dictionary of QPU indices by qubit index. A keyword argument
-    replaces only those keys of `settings` that it names, also within a table.
+    replaces only those keys of `settings` that it names, also within a table. An empty table
+    or another circuit replaces the whole table.
 
     Raises:
         InvalidInputError: a key, a value, or a file that one names is invalid.

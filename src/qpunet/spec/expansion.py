@@ -297,12 +297,27 @@ class _FileTable(FrozenModel):
     included_noise: Probability | None = Field(alias="circuit.included_noise")
 
 
+def _has_circuit_source(value: object) -> bool:
+    return not flatten_settings({"circuit": value}).keys().isdisjoint(_CIRCUIT_KINDS)
+
+
+def _remove_replaced_tables(layers: Iterable[Mapping[str, Any]]) -> list[Settings]:
+    """Return `layers` without the tables that a later empty table or another circuit replaces."""
+    result = [merge_uniquely((normalize_key(k), v) for k, v in layer.items()) for layer in layers]
+    for earlier, later in itertools.combinations(result, 2):
+        for key in earlier.keys() & later.keys():
+            is_empty = isinstance(later[key], Mapping) and not later[key]
+            values = earlier[key], later[key]
+            if is_empty or (key == "circuit" and all(map(_has_circuit_source, values))):
+                del earlier[key]
+    return result
+
+
 def _merge_layers(layers: Iterable[Mapping[str, Any]]) -> tuple[Settings, Settings]:
     """Return the base values and the swept ones by dotted key. Later layers take precedence."""
     base: Settings = {}
     axes: Settings = {}
-    for tables in layers:
-        values = merge_uniquely((normalize_key(key), value) for key, value in tables.items())
+    for values in _remove_replaced_tables(layers):
         axes |= merge_uniquely(_iterate_axes(values.pop("sweep", {})))
         base |= {key: values.pop(key) for key in SWEEP_WIDE_KEYS if key in values}
         base = _override_settings(base, [flatten_settings(values)])
@@ -352,6 +367,8 @@ class SweepExpansion:
         with self._locate_errors():
             for index, value in values:
                 axis.append(changes := flatten_settings({key: value}))
+                if isinstance(index, int) and -count <= index < 0:
+                    index += count
                 indices = range(count) if index is None else [check_index("index", index, count)]
                 settings += [_override_settings(self.settings[i], [changes]) for i in indices]
                 _check_configuration_count(len(settings))
