@@ -81,3 +81,19 @@ def test_run_leaves_the_keys_of_a_cluster_that_it_did_not_start(tmp_path):
     with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
         read_json_output("run", tmp_path / "sweep.toml", "-o", tmp_path)
     assert cluster.settings.token in (tmp_path / "cluster" / "client.toml").read_text()
+
+
+def test_a_sweep_under_a_new_key_keeps_the_directorys_estimates(tmp_path):
+    """An upgrade changes the sweep's idempotency key, as another scope does."""
+    sweep_file, output = tmp_path / "sweep.toml", tmp_path / "output"
+    sweep_file.write_text(SWEEP.replace("2000", "100"))
+    command = ["run", sweep_file, *SIZE_OPTIONS, "-o", output]
+    former_id = read_json_output(*command)["sweep_id"]
+    read_json_output("estimate", output, "--precision", 2)
+    (output / ".runs" / "scope").write_text("another")
+    results = read_json_output(*command)
+    assert results["sweep_id"] != former_id
+    estimate = results["configurations"][0]["estimate"]
+    assert (estimate["state"], estimate["precision"]) == ("completed", 2)
+    sweep_file.write_text(SWEEP.replace("2000", "101"))
+    assert read_json_output(*command)["configurations"][0]["estimate"] is None

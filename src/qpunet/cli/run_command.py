@@ -82,13 +82,41 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
         print_message(f"Also running: {names}. The last `run` to end overwrites the output files.")
 
 
+def _repeat_requested_estimates(
+    client: qpunet.Client, sweep: qpunet.Sweep, sweep_id: str, output: Path
+) -> None:
+    """Request the estimates that `estimate` added to `output`'s results of equal configurations.
+
+    After an upgrade, the same file gives a new sweep, whose results replace those.
+    """
+    from qpunet.spec.parameters import get_parameters
+
+    try:
+        former = qpunet.Results.from_file(output)
+    except InvalidInputError:
+        return
+    if former.sweep_id == sweep_id or len(former.configurations) != len(sweep):
+        return
+    estimates = []
+    for row, configuration in zip(former.configurations, sweep.configurations, strict=True):
+        parameters = get_parameters(configuration)
+        if any(parameters.get(key, value) != value for key, value in row["parameters"].items()):
+            return
+        estimate = row.get("estimate")
+        if estimate and estimate["precision"] != parameters.get("estimate.precision"):
+            estimates.append(estimate)
+    if estimates and all(estimate["state"] != "cancelled" for estimate in estimates):
+        client.estimate(sweep_id, precision=min(estimate["precision"] for estimate in estimates))
+
+
 def _wait_for_sweep(
-    client: qpunet.Client, sweep: qpunet.Sweep, records: RunRecords
+    client: qpunet.Client, sweep: qpunet.Sweep, output: Path, records: RunRecords
 ) -> qpunet.Results:
     sweep_id = client.submit_or_resume(sweep, scope=records.read_or_create_scope())
     try:
         with records.hold_record(sweep_id):
             _settle_other_sweeps(client, records, sweep_id)
+            _repeat_requested_estimates(client, sweep, sweep_id, output)
             print_message(f"Running sweep {sweep_id}")
             return client.wait_for_results(sweep_id, show_progress=True)
     except KeyboardInterrupt:
@@ -146,7 +174,7 @@ def run_sweep(
         results = qpunet.Results.from_file(output) if is_finished else None
     if results is None:
         with connect_or_start(output / "cluster", given_options) as client:
-            results = _wait_for_sweep(client, sweep, records)
+            results = _wait_for_sweep(client, sweep, output, records)
     else:
         print_message(f"Sweep {results.sweep_id} has already finished")
     with lock_output(output):
