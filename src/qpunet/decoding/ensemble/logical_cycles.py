@@ -10,8 +10,7 @@ import heapq
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.ensemble.sectors import MIN_WEIGHT
-from qpunet.decoding.ensemble.state import LANES, Lanes, Sector
+from qpunet.decoding.ensemble.state import LANES, MIN_WEIGHT, Lanes, Sector
 from qpunet.kernels.jit import inline_int64_kernel, kernel
 
 _NODE = np.dtype([(name, "i8") for name in ("distance", "depth", "parent", "column", "change")])

@@ -10,12 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.decoding.ensemble.state import MIN_WEIGHT
 from qpunet.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
 from qpunet.error_model.detector_model import ErrorModel
 from qpunet.kernels.set_table import SetTable
-
-MIN_WEIGHT = WEIGHT_SCALE // 4
-"""Min-sum passes no message through two columns of weight 0."""
 
 _MAX_SEARCH_ENTRY_COUNT = 1 << 22
 

@@ -13,6 +13,9 @@ STRENGTH_BITS = 14
 SCALE_BITS = 15
 """The fractional bits of a memory strength, and of the factor that scales messages."""
 
+MIN_WEIGHT = 4
+"""A quarter of `graph.WEIGHT_SCALE`. Min-sum passes no message through two columns of weight 0."""
+
 MAX_MEMORY = 4095
 _MAX_MESSAGE_SUM = 20_000
 """With `graph.MAX_WEIGHT`, these two bounds keep every marginal within int16."""
