@@ -142,6 +142,13 @@ def test_a_sweep_with_values_for_every_link_is_accepted_and_a_huge_configuration
         assert (reply.status_code, "link.override" in reply.json()["detail"]) == (422, True)
 
 
+def test_a_submission_with_a_long_list_can_be_repeated(shared_cluster):
+    links = [{"qpus": pair, "fidelity": 0.98} for pair in itertools.combinations(range(12), 2)]
+    body = build_submission(shots=1, network={"qpu_count": 12}, link={"override": links})
+    session, body["idempotency_key"] = shared_cluster.open_session(), "long list"
+    assert [session.post("/v1/sweeps", json=body).status_code for _ in range(2)] == [201, 201]
+
+
 def test_concurrent_submissions_keep_the_queue_limit(tmp_path):
     def submit_sweep(index):
         session = sessions[index % len(sessions)]

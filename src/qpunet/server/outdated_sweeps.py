@@ -3,7 +3,7 @@
 import asyncio
 
 from qpunet.ledger.model import ConfigurationKey, StoredSweep
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.state import LedgerState
 from qpunet.ledger.upgrades import has_other_engine
 from qpunet.scheduler.traits import get_decoder_name
 from qpunet.server.cooperation import iterate_cooperatively
@@ -26,7 +26,7 @@ async def is_outdated(state: LedgerState, sweep: StoredSweep) -> bool:
         key = ConfigurationKey(sweep.sweep_id, index)
         if has_other_engine(state, key, ENGINE_VERSION):
             return True
-        spec = state.specs[format_row_key(key)]
+        spec = state.get_spec(key)
         if spec.estimate_precision and (estimate := state.get_estimate(key)):
             is_finished &= estimate.state not in ACTIVE_STATES
         if is_optional_decoder(name := get_decoder_name(spec.configuration_json)):
