@@ -105,3 +105,9 @@ def test_restore_repeats_later_revocations(tmp_path, monkeypatch, remaining_sour
                 launcher.start_local_cluster(moved, IDLE_SIZE, detach=True)
             wait_until(lambda: not count_valid_worker_files())
         assert (list_statuses(), count_valid_worker_files()) == ([200, 401], 0)
+
+
+@pytest.mark.xfail(reason="a joining host signs its own certificate", strict=True)
+def test_the_join_file_that_a_removed_host_keeps_holds_no_signing_key(tmp_path):
+    with RunningCluster(tmp_path):
+        assert "PRIVATE KEY" not in (tmp_path / "join.json").read_text()
