@@ -114,7 +114,7 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
     def build_wrong_model(name, circuit, *arguments, **options):
         model = build_model(name, circuit, *arguments, **options)
         if len(circuit.detectors) == 8 * 30:  # The circuit of the admission has another size.
-            model["edge_observables"] = 0 * model["edge_observables"]
+            model |= {key: 0 * model[key] for key in model if "observables" in key}
         return model
 
     compilation.build_decoder_model = build_wrong_model
@@ -144,8 +144,7 @@ def test_a_wrong_model_of_another_decoder_than_matching_is_replaced(client, work
     circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "rounds": 30}
     keys = {"circuit": circuit | {"noise": 0.002}, "decoder": "bp-ensemble", "shots": 512}
     sweep = create_sweep(seed=next(SEEDS), **keys)
-    site_module = WRONG_MODEL_SITE.replace("edge_observables", "fault_observables")
-    with RunningWorker(worker_file, site_module=site_module):
+    with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE):
         results = wait_for_results(client, client.submit(sweep))
     wait_until(lambda: not client.get_cluster_status()["workers"])
     assert get_outcomes(results) == compute_outcomes(sweep)
