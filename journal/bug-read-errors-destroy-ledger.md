@@ -11,3 +11,7 @@ again, and takes it back with the highest promise. Version 0.3 had the same weak
 reports as corruption. A probe of the device with a new file was rejected: the page cache would answer it.
 
 **Test.** `tests/ledger/test_replica.py`: `test_passing_read_errors_lose_no_record`.
+
+A second tester (a model) interrupted the renames. The file then verified without its log, and one host lost an acknowledged sweep.
+The prefix is now recorded first, and every open completes the renames:
+`test_an_interrupted_quarantine_keeps_the_log_with_its_file`.

@@ -3,6 +3,7 @@ import random
 import shutil
 import sqlite3
 from contextlib import asynccontextmanager, closing, suppress
+from pathlib import Path
 
 import pytest
 
@@ -305,3 +306,27 @@ async def test_a_file_that_was_replaced_is_kept_and_never_taken_back(directory, 
     async with open_replica(directory) as replica:
         assert not replica.is_intact
     assert (directory / f"corrupt-{DATABASE_NAME}").read_bytes() == content
+
+
+@pytest.mark.parametrize("rename_count", range(3))
+@run_async
+async def test_an_interrupted_quarantine_keeps_the_log_with_its_file(
+    directory, tmp_path, monkeypatch, rename_count
+):
+    async with open_replica(directory) as replica:
+        await append_sweeps(replica, "abc")
+        crashed = shutil.copytree(directory, tmp_path / "crashed")
+    rename, successes = Path.rename, iter(range(rename_count))
+
+    def rename_until_failure(path, target):
+        if next(successes, None) is None:
+            raise OSError("injected")
+        return rename(path, target)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(Path, "rename", rename_until_failure)
+        with pytest.raises(OSError, match="injected"):
+            Quarantine(crashed / DATABASE_NAME).add_replica()
+    async with open_replica(crashed) as replica:
+        replica.apply_through(4)
+        assert list_sweep_names(replica) == [*"abc"]

@@ -24,6 +24,7 @@ class Quarantine:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._marker_path = path.with_name("quarantine-candidate")
+        self._prefix_path = path.with_name("quarantine-prefix")
 
     def add_replica(self) -> None:
         """Rename the closed replica's files, unless they are empty."""
@@ -35,9 +36,18 @@ class Quarantine:
         prefix = next(prefix for prefix in prefixes if not any(directory.glob(f"{prefix}{name}*")))
         if not self._marker_path.exists():
             write_durably(self._marker_path, (prefix + name).encode())
-        for path in reversed(sources):  # SQLite deletes a write-ahead log without its database.
-            path.rename(path.with_name(prefix + path.name))
-        sync_path(directory)
+        write_durably(self._prefix_path, prefix.encode())
+        self.finish_renames()
+
+    def finish_renames(self) -> None:
+        """Complete an `add_replica`. A file without its write-ahead log verifies, but is old."""
+        if self._prefix_path.exists():
+            prefix = self._prefix_path.read_text()
+            for path in filter(Path.exists, list_database_files(self._path)):
+                path.rename(path.with_name(prefix + path.name))
+            sync_path(self._path.parent)
+            self._prefix_path.unlink()
+            sync_path(self._path.parent)
 
     def forget_candidate(self) -> None:
         """Never take the candidate back, because the replica has records again."""

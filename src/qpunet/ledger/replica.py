@@ -126,6 +126,7 @@ class Replica:
         self.is_damaged = True
 
     def _open_database(self) -> Database:
+        self._quarantine.finish_renames()
         try:
             return Database(self._path, self._mark_damaged)
         except CorruptReplicaError as error:
