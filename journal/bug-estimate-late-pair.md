@@ -8,7 +8,7 @@
 shortens the link times in levels, which gives the probability of a late timeline and a sample of them. They get their own splitting. If the
 levels die out while that probability may still matter, the estimate is refused. Draws may now reach 42 instead of 21.5, or a probability of 6e-19.
 
-Planted paths and listed chains count no late shot. While they did, chains took the share of such a mode and never reached it, which gave 3e-17 for 8e-14.
+The planted paths and listed chains of the usual timelines count no late shot. While they did, chains took the share of such a mode and never reached it, which gave 3e-17 for 8e-14.
 
 Tilting the draws was rejected without a trial: it cannot produce a wait that consists of many expired pairs.
 

@@ -95,6 +95,18 @@ def test_listed_chains_take_no_share_of_shots_with_a_late_pair(tmp_path):
     check_estimate(create_estimator(compiled, tmp_path), expected_rate)
 
 
+@pytest.mark.parametrize(("t2", "delay_s", "idle_s"), [(3000, 0.1, 5e-5), (1000, 0.14, 5e-6)])
+def test_large_code_hides_no_failures_of_shots_with_a_late_pair(t2, delay_s, idle_s, tmp_path):
+    """The code of distance 41 fails first at raised noise, but has a rate of only 4e-25."""
+    text, sections, expected_rate = build_late_code(3, t2, delay_s, idle_s)
+    qubits = " ".join(map(str, range(5, 46)))
+    lines = [text, f"X_ERROR(0.02) {qubits}", f"M {qubits}", "OBSERVABLE_INCLUDE(0) rec[-1]"]
+    lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, 41)]
+    layer = {"plan": {"partition": [1] + [0] * 45}, "network": {"data_qubits": 200}}
+    compiled = compile_text("\n".join(lines), sections, layer)
+    check_estimate(create_estimator(compiled, tmp_path), expected_rate)
+
+
 def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr("qpunet.estimation.timelines._MAX_RETRY_DRAW_COUNT", 0)
     text, sections, _ = build_late_code(9, 0.02, 2.8, 5e-5, hop_count=2, has_cutoff=True)

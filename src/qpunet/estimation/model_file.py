@@ -10,15 +10,12 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.errors import RefusalError
 from qpunet.estimation import timelines
-from qpunet.estimation.chain_settings import choose_chains
 from qpunet.estimation.fault_model import FaultModel, build_fault_model
-from qpunet.estimation.hidden_modes import choose_hidden_modes
 from qpunet.estimation.path_graph import build_path_graph
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
 from qpunet.estimation.sampler import Sampler
-from qpunet.estimation.settings import NO_FAILURE_SETTINGS, choose_settings
+from qpunet.estimation.strata import choose_strata
 
 
 def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Path) -> None:
@@ -32,13 +29,7 @@ def write_model_file(model: FaultModel, link_arrays: ArrayBundle, directory: Pat
     """
     values = {**model._asdict(), **build_path_graph(model)._asdict(), **link_arrays}
     arrays = {name: np.asarray(value) for name, value in values.items()}
-    sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
-    settings, chains = choose_chains(sampler, choose_settings(sampler) or NO_FAILURE_SETTINGS)
-    arrays |= choose_hidden_modes(sampler, settings)
-    if settings is NO_FAILURE_SETTINGS and not len(arrays["mode_values"]):
-        raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
-    arrays |= {name: np.asarray(value) for name, value in settings._asdict().items()}
-    arrays |= chains._asdict()
+    arrays |= choose_strata(Sampler(arrays, map_arrays(directory / "decoder.bin")))
     (directory / ESTIMATION_FILE).write_bytes(pack_arrays(arrays))
 
 

@@ -154,7 +154,7 @@ def _walk_shots(
         is_timeline_step = 3 * draw_uniforms(generator, 1)[0] < settings.timeline_move_count
         if sampler.timeline_sampler.size and is_timeline_step:
             moved_timelines, moved = sampler.timeline_sampler.move_timelines(
-                generator, timelines, shots, 1.0, 1
+                generator, timelines, shots, 1.0, 1, sampler.restriction
             )
             timelines = Timelines.from_parts([moved_timelines, timelines.select(shots.timelines)])
             noise = sampler.build_noise(1.0, timelines)

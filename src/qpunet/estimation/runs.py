@@ -1,14 +1,16 @@
 """One run of an estimate: splitting, planted paths and listed chains share the failures."""
 
+import itertools
 import math
 from pathlib import Path
 
 import numpy as np
 import xxhash
 
-from qpunet.arrays import Array, map_arrays
+from qpunet.arrays import Array, ArrayBundle, map_arrays
 from qpunet.estimation.chains import ChainList, ChainPlanter
 from qpunet.estimation.hidden_modes import ModeSplitter
+from qpunet.estimation.late_timelines import sample_late_timelines
 from qpunet.estimation.return_times import (
     CHECK_RATIO,
     ChainRates,
@@ -19,6 +21,7 @@ from qpunet.estimation.return_times import (
 from qpunet.estimation.sampler import PlantedFailures, Sampler
 from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.shots import FaultShots, Noise
+from qpunet.estimation.strata import list_late_strata
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
@@ -33,18 +36,67 @@ class Estimator:
 
     def __init__(self, directory: Path) -> None:
         """Map `estimation.bin` and `decoder.bin` in `directory`."""
-        arrays = map_arrays(directory / ESTIMATION_FILE)
+        self._arrays = arrays = map_arrays(directory / ESTIMATION_FILE)
         self.sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
-        self.settings = RunSettings._make(arrays[name].item() for name in RunSettings._fields)
-        chains = ChainList._make(arrays[name] for name in ChainList._fields)
-        self._chain_planter = ChainPlanter(self.sampler.model, chains)
-        self._splitter = ModeSplitter(self.sampler, arrays)
+        self.settings, self._late_strata = _read_settings(arrays), list_late_strata(arrays)
+        self.sampler.timeline_sampler.tests[:] = [
+            self.sampler.timeline_sampler.build_test(late["thresholds"], late["levels"].tolist())
+            for late in self._late_strata
+        ]
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
-        sampler, settings = self.sampler, self.settings
-        name = f"estimate {ESTIMATOR_VERSION} {run_index}"
+        sampler, name = self.sampler, f"estimate {ESTIMATOR_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
+        parts: list[tuple[float, RunResult]] = []
+        for index, arrays in enumerate(self._late_strata):
+            if result := sample_late_timelines(sampler, index):
+                late = sampler.restrict_timelines(result[0], index, arrays)
+                stratum = _Stratum(late, _read_settings(arrays), arrays)
+                parts.append((result[1], stratum.estimate_rates()))
+                sampler.has_discards |= late.has_discards
+        parts.append((1.0, _Stratum(sampler, self.settings, self._arrays).estimate_rates()))
+        if sampler.has_postselection or sampler.has_discards:
+            factor = self._estimate_shots_per_kept_shot()
+            parts = [(factor * weight, part) for weight, part in parts]
+        gains = ([weight * gain for gain in part.path_missed_rates] for weight, part in parts)
+        return RunResult(
+            rate=math.fsum(weight * part.rate for weight, part in parts),
+            path_rate=math.fsum(weight * part.path_rate for weight, part in parts),
+            variance=math.fsum(weight * weight * part.variance for weight, part in parts),
+            decode_count=sum(part.decode_count for _, part in parts),
+            missed_rate=math.fsum(weight * part.missed_rate for weight, part in parts),
+            single_fault_rate=self.settings.single_fault_rate,
+            late_rate=math.fsum(weight * part.late_rate for weight, part in parts),
+            path_missed_rates=tuple(map(math.fsum, itertools.zip_longest(*gains, fillvalue=0.0))),
+        )
+
+    def _estimate_shots_per_kept_shot(self) -> float:
+        noise = self.sampler.build_noise(1.0)
+        shot_count, missing_count = 0, _KEPT_SHOT_COUNT
+        while missing_count:
+            shot_count += missing_count
+            is_kept, _ = self.sampler.classify_shots(self.sampler.draw_shots(noise, missing_count))
+            missing_count -= int(is_kept.sum())
+        return shot_count / _KEPT_SHOT_COUNT
+
+
+def _read_settings(arrays: ArrayBundle) -> RunSettings:
+    return RunSettings._make(arrays[name].item() for name in RunSettings._fields)
+
+
+class _Stratum:
+    """The part of one run that belongs to the timelines of `sampler`."""
+
+    def __init__(self, sampler: Sampler, settings: RunSettings, arrays: ArrayBundle) -> None:
+        self.sampler, self.settings = sampler, settings
+        chains = ChainList._make(arrays[name] for name in ChainList._fields)
+        self._chain_planter = ChainPlanter(sampler.model, chains)
+        self._splitter = ModeSplitter(sampler, arrays)
+
+    def estimate_rates(self) -> RunResult:
+        """Return rates relative to all shots with such timelines, including discarded ones."""
+        sampler, settings = self.sampler, self.settings
         populations = [*self._splitter.sample_populations(settings)]
         chains = ChainRates()
         if settings.chain_count:
@@ -54,16 +106,12 @@ class Estimator:
         split_terms = np.hstack(
             [part.weights * self._compute_unlisted_shares(*part[:2]) for part in populations]
         )
-        is_late = np.hstack(
-            [sampler.find_late_shots(part.timelines, part.shots) for part in populations]
-        )
-        split_terms[:, is_late] = np.hstack([part.weights for part in populations])[is_late]
         path_terms, gains = np.zeros((2, 0)), np.zeros(0)
         if settings.planted_count:
             weights = np.hstack(
                 [sampler.planter.compute_weights(*part[:2]) for part in populations]
             )
-            weights[is_late], limit = np.inf, settings.weight_limit
+            limit = settings.weight_limit
             sampler.replace_timelines()
             planted = sampler.sample_planted_failures(sampler.planter, settings.planted_count)
             path_rates = np.minimum(planted.weights, limit) / settings.planted_count
@@ -79,21 +127,15 @@ class Estimator:
                     lambda *arguments: self._compute_unlisted_shares(*arguments)[0],
                 ) - [*map(math.fsum, added_terms)]
         terms, checked_terms = np.hstack((path_terms, split_terms))
-        factor = 1.0
-        if sampler.has_postselection or sampler.has_discards:
-            factor = self._estimate_shots_per_kept_shot()
         missed_rate = chains.checked_rate - chains.rate + math.fsum(checked_terms - terms)
         return RunResult(
-            rate=factor * (math.fsum(terms) + chains.rate),
-            path_rate=factor * (math.fsum(path_terms[0]) + chains.rate),
-            variance=math.fsum(
-                np.square(factor * np.append(terms, _CHAIN_DEVIATION * chains.rate))
-            ),
+            rate=math.fsum(terms) + chains.rate,
+            path_rate=math.fsum(path_terms[0]) + chains.rate,
+            variance=math.fsum(np.square(np.append(terms, _CHAIN_DEVIATION * chains.rate))),
             decode_count=sampler.decode_count,
-            missed_rate=factor * missed_rate,
-            single_fault_rate=settings.single_fault_rate,
-            late_rate=factor * chains.late_rate,
-            path_missed_rates=tuple((factor * gains).tolist()),
+            missed_rate=missed_rate,
+            late_rate=chains.late_rate,
+            path_missed_rates=tuple(gains.tolist()),
         )
 
     def _compute_unlisted_shares(self, noise: Noise, shots: FaultShots) -> Array:
@@ -110,12 +152,3 @@ class Estimator:
             return np.ones((2, 1))
         noise = self.sampler.build_noise(1.0, planted.timelines)
         return self._compute_unlisted_shares(noise, planted.shots)
-
-    def _estimate_shots_per_kept_shot(self) -> float:
-        noise = self.sampler.build_noise(1.0)
-        shot_count, missing_count = 0, _KEPT_SHOT_COUNT
-        while missing_count:
-            shot_count += missing_count
-            is_kept, _ = self.sampler.classify_shots(self.sampler.draw_shots(noise, missing_count))
-            missing_count -= int(is_kept.sum())
-        return shot_count / _KEPT_SHOT_COUNT

@@ -52,26 +52,38 @@ class Sampler:
 
     def __init__(self, arrays: ArrayBundle, decoder_model: ArrayBundle) -> None:
         """Load the arrays of `estimation.bin` and `decoder.bin`. Call `restart` next."""
-        self.model, self.decoder_model = FaultModel.from_arrays(arrays), decoder_model
-        self.timeline_sampler = TimelineSampler(arrays)
+        self._load_model(arrays)
+        self.decoder_model, self.timeline_sampler = decoder_model, TimelineSampler(arrays)
+        self._predict = load_decoder(decoder_model, self.model.observable_count)
+        self.restriction = NO_RESTRICTION
+
+    def _load_model(self, arrays: ArrayBundle) -> None:
+        self.model = FaultModel.from_arrays(arrays)
         graph = PathGraph._make(arrays[name] for name in PathGraph._fields)
         self._hops = build_hop_table(self.model)
-        self._predict = load_decoder(decoder_model, self.model.observable_count)
         self._node_words = -(-self.model.node_count // 64)
         self.has_postselection = 64 * self._node_words < self.model.observable_start
         self.planter = PathPlanter(self.model, graph, has_postselection=self.has_postselection)
-        self.restriction = NO_RESTRICTION
 
     def restrict_faults(self, fault_mask: Array) -> "Sampler":
         """Return a sampler with the same generator, whose shots have only these faults."""
         restricted = copy.copy(self)
-        restricted.restriction, restricted.has_discards = Restriction(fault_mask), False
+        restricted.restriction = self.restriction._replace(fault_mask=fault_mask)
+        restricted.has_discards = False
         return restricted
 
-    def restrict_timelines(self, timelines: Timelines, test_index: int) -> "Sampler":
-        """Return a sampler with the same generator, whose `timelines` stay late in one test."""
+    def restrict_timelines(
+        self, timelines: Timelines, test_index: int, arrays: ArrayBundle
+    ) -> "Sampler":
+        """Return a sampler with the same generator, whose `timelines` stay late in one test.
+
+        Args:
+            arrays: the `FaultModel` and `PathGraph` for the mean intensities of such timelines.
+        """
         restricted = copy.copy(self)
         restricted.restriction, restricted.timelines = Restriction(None, test_index), timelines
+        restricted.decode_count = 0
+        restricted._load_model(arrays)
         return restricted
 
     def restart(self, key: int) -> None:
@@ -88,7 +100,9 @@ class Sampler:
             )
 
     def replace_timelines(self) -> None:
-        """Make later shots independent of the timelines of earlier ones."""
+        """Make later shots independent of the timelines of earlier ones, unless they are late."""
+        if self.restriction.test_index is not None:
+            return
         size = self.timeline_sampler.size
         count = (
             min(max(_TIMELINE_WORK // size, _MIN_TIMELINE_COUNT), _MAX_TIMELINE_COUNT)
@@ -117,8 +131,9 @@ class Sampler:
         return PlantedFailures(self.timelines, failures, planter.compute_weights(noise, failures))
 
     def find_late_shots(self, timelines: Timelines, shots: FaultShots) -> Array:
-        """Return whether each shot has a late pair. Only splitting counts such shots."""
-        return np.asarray(self.timeline_sampler.find_late(timelines)[shots.timelines].any(axis=1))
+        """Return whether each shot belongs to a late stratum that precedes this sampler's."""
+        is_late = self.timeline_sampler.find_late(timelines)[:, : self.restriction.test_index]
+        return np.asarray(is_late[shots.timelines].any(axis=1))
 
     def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""

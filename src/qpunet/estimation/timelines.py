@@ -181,10 +181,10 @@ class TimelineSampler:
             moved = self.propose_timelines(generator, timelines)
             proposed = _compute_log_likelihoods(restriction.get_intensities(moved), shots, scale)
             is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(proposed))
+            is_late, was_late = self.find_late(moved), self.find_late(timelines)
             if (index := restriction.test_index) is not None:
-                is_accepted &= self.find_late(moved)[:, index]
-            elif self.tests:
-                is_accepted &= self.find_late(moved).any(1) == self.find_late(timelines).any(1)
+                is_accepted &= is_late[:, index]
+            is_accepted &= is_late[:, :index].any(1) == was_late[:, :index].any(1)
             likelihoods[is_accepted] = proposed[is_accepted]
             timelines.copy_rows(is_accepted, moved)
         return timelines, shots
