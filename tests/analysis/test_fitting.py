@@ -232,3 +232,22 @@ def test_reason_counts_ideal_values_and_upper_bounds(key, values, errors, expect
     sweep = Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES[:2], key: values})
     (fit,) = build_results(sweep, [(count,) for count in errors]).fit()["fits"]
     assert expected in fit["reason"]
+
+
+def test_threshold_on_interleaved_grids_covers_the_crossing():
+    fit = fit_grids({5: (0.003, 0.006, 0.012, 0.024), 7: (0.004, 0.008, 0.016, 0.032)})
+    assert covers_value(fit["threshold"], 0.009, "sampling_interval")
+    assert fit["threshold"]["value"] == pytest.approx(0.009, rel=0.15)
+
+
+def test_random_unequal_grids_give_thresholds_only_where_the_curves_cross():
+    generator = np.random.default_rng(0)
+
+    def list_thresholds(low, high):
+        values = np.exp(generator.uniform(np.log(low), np.log(high), (60, 2, 5))).tolist()
+        fits = (fit_grids({5: a, 7: b}, seed) for seed, (a, b) in enumerate(values))
+        return [fit["threshold"] for fit in fits if fit["threshold"]]
+
+    covered = [covers_value(t, 0.009, "sampling_interval") for t in list_thresholds(0.003, 0.03)]
+    assert len(covered) >= 30 and np.mean(covered) >= 0.95
+    assert not list_thresholds(0.0095, 0.06) + list_thresholds(0.001, 0.0085)

@@ -136,14 +136,30 @@ def _read_samples(rows: Mapping[int, Row], metric: str) -> dict[int, _Sample]:
 
 
 def _interpolate_sample(curve: Mapping[float, _Sample], position: float) -> _Sample | None:
-    """Only the two neighbours' rates bound the result. `curve` is by rising position."""
+    """Return the rate at `position` and its bounds. `curve` is by rising position.
+
+    A monotonic curve lies between the two neighbours' rates. If it is also convex or concave, it
+    lies between their chord and the extension of each adjacent segment.
+    """
     positions = list(curve)
     if not 0 < (index := bisect.bisect(positions, position)) < len(positions):
         return None
     ends = positions[index - 1 : index + 1]
     log_rates, errors, lows, highs = np.transpose([curve[end] for end in ends])
     log_rate = float(np.interp(position, ends, log_rates))
-    return _Sample(log_rate, errors.max(), lows.min(), highs.max())
+    low, high = lows.min(), highs.max()
+    nearby = (curve[end] for end in positions[max(index - 2, 0) : index + 2])
+    if len(curve) > 2 and all(sample.low == sample.high for sample in nearby):
+        bounds = [log_rate]
+        for near_index, far_index in ((index - 1, index - 2), (index, index + 1)):
+            if 0 <= far_index < len(positions):
+                start, stop = positions[far_index], positions[near_index]
+                far, near, ratio = curve[start], curve[stop], (position - stop) / (stop - start)
+                extension = near.log_rate + ratio * (near.log_rate - far.log_rate)
+                error = ratio * math.hypot(near.standard_error, far.standard_error)
+                bounds += [extension - NORMAL_QUANTILE * error, extension + NORMAL_QUANTILE * error]
+        low, high = max(low, min(bounds)), min(high, max(bounds))
+    return _Sample(log_rate, errors.max(), low, high)
 
 
 def _list_sections(family: CurveFamily, x_key: str, metric: str) -> list[_Section]:
@@ -274,6 +290,9 @@ def _fit_crossing(
     curve = np.array([curve[0] - rise, *curve, curve[-1] + rise])
 
     gaps = [*_list_unresolved_gaps(sections)]
+    if any(len(end.samples) > len(end.shot_rates) for end in (first, last)):
+        # The ends of an interpolated curve's gap may lie outside `sections`.
+        gaps.append((first.position, last.position))
 
     def convert_position(position: float) -> float:
         limit = _MAX_STRENGTHS.get(shorten_key(x_key), math.inf)
