@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import stim
 
 from qpunet import Sweep
 from qpunet.circuit.generators import generate_circuit_text
@@ -55,6 +56,15 @@ def test_bases_pair_whatever_their_seeds_and_labels_but_not_across_engines():
         ("mem_x_bias_x mem_x_bias_z", []),
         ("mem_x_bias_z mem_z_bias_z mem_x_bias_x mem_z_bias_x", ["0+1", "2+3"]),
         ("a_x_b_x a_x_b_z a_z_b_x a_z_b_z", None),
+        ("z_memory_x_noise z_memory_z_noise", []),
+        ("z_memory_x_noise_0.1 z_memory_z_noise_0.1", []),
+        ("x_basis_z_bias z_basis_z_bias", ["0+1"]),
+        ("d3_x_bias_z d3_z_bias_z", ["0+1"]),
+        ("d3_x_noise_0.003 d3_z_noise_0.003", ["0+1"]),
+        ("x/d3_x_noise=1e-3 z/d3_z_noise=1e-3", ["0+1"]),
+        ("low_noise_x low_noise_z", None),
+        ("x/low_noise_x z/low_noise_z", None),
+        ("a_x_b_z a_z_b_z", None),
     ],
 )
 def test_circuit_files_pair_by_name(names, expected, tmp_path):
@@ -64,6 +74,43 @@ def test_circuit_files_pair_by_name(names, expected, tmp_path):
         circuits.append({"path": tmp_path / f"{index}.stim", "name": name})
     sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
     results = build_results(sweep, [(1,)] * len(sweep))
+    assert list_combined(results) == (expected or [])
+    assert ("could be the basis" in str(results.compare())) == (expected is None)
+
+
+def build_memory_text(basis, pauli):
+    """Return a memory in `basis` whose data qubits have only `pauli` errors."""
+    circuit = stim.Circuit.generated(
+        f"surface_code:rotated_memory_{basis}",
+        distance=3,
+        rounds=3,
+        before_round_data_depolarization=0.03,
+    )
+    return str(circuit).replace("DEPOLARIZE1", f"{pauli.upper()}_ERROR")
+
+
+@pytest.mark.parametrize(
+    ("names", "contents", "expected"),
+    [
+        ("low_noise_x low_noise_z", "xy zy", ["0+1"]),
+        ("d3_x_bias_100 d3_z_bias_100", "xy zy", ["0+1"]),
+        ("z_biased_x z_biased_z", "xz zz", ["0+1"]),
+        ("low_noise_x low_noise_z", "zx zz", []),
+        ("d3_x_noise_0.03 d3_z_noise_0.03", "zx zz", []),
+        ("z_memory_x_errors z_memory_z_errors", "zx zz", []),
+        ("d3_x d3_z", "zx zz", None),
+        ("a_x_b_x a_x_b_z a_z_b_x a_z_b_z", "xx xz zx zz", ["0+2", "1+3"]),
+        ("a_x_b_x a_x_b_z a_z_b_x a_z_b_z", "xx zx xz zz", ["0+1", "2+3"]),
+    ],
+)
+def test_content_of_the_circuits_decides_what_a_letter_is(names, contents, expected, tmp_path):
+    circuits, outcomes = [], []
+    for name, content in zip(names.split(), contents.split(), strict=True):
+        (tmp_path / f"{name}.stim").write_text(text := build_memory_text(*content))
+        circuits.append({"path": tmp_path / f"{name}.stim", "name": name})
+        summary = compile_text(text, {"network": {"qpu_count": 1}}).summary
+        outcomes.append({"errors": 1, "noiseless_digest": summary["noiseless_digest"]})
+    results = build_results(Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits}), outcomes)
     assert list_combined(results) == (expected or [])
     assert ("could be the basis" in str(results.compare())) == (expected is None)
 

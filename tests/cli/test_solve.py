@@ -1,6 +1,7 @@
 import json
 
 import pytest
+import stim
 
 from benchmarks.analysis.solve import build_known_case
 from qpunet import Client, Sweep
@@ -76,6 +77,32 @@ def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
         page.goto((tmp_path / "report.html").as_uri())
         (boundary,) = read_traces(page, "boundary").values()
     assert boundary == ([0.1, 20, 100], [None, short_t2["value"], long_t2["value"]])
+
+
+@pytest.mark.xdist_group("shared_cluster")
+@pytest.mark.parametrize(
+    ("name", "expected"), [("low_noise_{}", [[0, 1]]), ("a_{}_b_z", [[0], [1]])]
+)
+def test_circuit_files_are_paired_or_the_reason_is_given(shared_cluster, tmp_path, name, expected):
+    paths = {basis: tmp_path / f"{name.format(basis)}.stim" for basis in "xz"}
+    for basis, path in paths.items():
+        generator = f"surface_code:rotated_memory_{basis}"
+        stim.Circuit.generated(
+            generator, distance=3, rounds=3, after_clifford_depolarization=0.01
+        ).to_file(path)
+    sweep = Sweep(
+        rounds=3,
+        shots=20_000,
+        network={"qpu_count": 1},
+        sweep={"circuit": [{"path": path, "name": path.name} for path in paths.values()]},
+    )
+    with Client(shared_cluster.directory.client_file) as client:
+        solutions = client.solve(sweep, vary=("qpu.t2", 1.0, 10.0), target=0.4, precision=3)[
+            "solutions"
+        ]
+    assert [solution["indices"] for solution in solutions] == expected
+    for solution in solutions:
+        assert ("no X plus Z" in solution["reason"]) == (len(expected) > 1)
 
 
 def test_report_orders_categories_and_spreads_a_range_from_zero(tmp_path):

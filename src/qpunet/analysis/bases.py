@@ -4,8 +4,8 @@ import functools
 import itertools
 import math
 import re
-from collections import Counter
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from enum import IntEnum
 from typing import NamedTuple
 
 from qpunet.analysis.keys import DIGEST_KEYS, USED_DECODER_KEY
@@ -13,15 +13,34 @@ from qpunet.analysis.rows import COST_METRICS, LABEL_SEPARATOR, Point, Row, grou
 
 _BASIS_LETTER = re.compile(r"(?<![a-z])[xz](?![a-z])(?!(?<=\d.)\d)", re.IGNORECASE)
 """The basis in a circuit's name, as in `rotated_memory_x` or `Z_d5.stim`, but not in `3x3`."""
-_BASIS_WORDS = ("basis", "mem", "memory")
-_NOISE_WORDS = ("bias", "biased", "noise")
 
 AMBIGUOUS_BASIS_REASON = (
-    "two letters of the circuit's name could be the basis; write it as in `basis_x`"
+    "a letter of the circuits' names could be the basis, but the names do not show it or the "
+    "circuits differ only in their noise; name the bases as in `basis_x`"
 )
 _COMBINED_BASIS = "x+z"
 _CIRCUIT_KEYS = ("circuit.generator", "circuit.digest")
 _FILE_KEYS = (*_CIRCUIT_KEYS, *DIGEST_KEYS.values())
+
+
+class _Role(IntEnum):
+    """What a neighbouring word says about a letter, by rising evidence that it is the basis."""
+
+    NOISE = 0
+    BEFORE_NOISE_STRENGTH = 1
+    UNKNOWN = 2
+    BASIS = 3
+
+
+_WORD_ROLES = dict.fromkeys(("basis", "mem", "memory"), _Role.BASIS)
+_WORD_ROLES |= dict.fromkeys(("bias", "biased", "noise"), _Role.NOISE)
+
+
+class _Letter(NamedTuple):
+    """A lone x or z at `offset` in a circuit's name. The greatest is the likeliest basis."""
+
+    role: _Role
+    offset: int
 
 
 class Combination(NamedTuple):
@@ -29,7 +48,7 @@ class Combination(NamedTuple):
 
     Attributes:
         mismatches: the pairs whose plans differ.
-        ambiguous_rows: the rows of which two letters of the circuit's name could be the basis.
+        ambiguous_rows: the rows that may or may not be each other's bases.
     """
 
     rows: list[Row]
@@ -38,22 +57,30 @@ class Combination(NamedTuple):
 
 
 @functools.lru_cache(maxsize=4096)
-def _find_basis_letters(name: str) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """Return the indices of the letters that may follow the basis, and of those that may be it.
+def _find_basis_letters(name: str) -> tuple[_Letter, ...]:
+    """Return the letters of `name`, each with the role of the word before it, or else after it.
 
-    A neighbouring word says what a letter is: the word before it, or else the word after it.
+    In `z_memory_x_noise`, where each letter has a word after it, that word gives the role.
     """
-    letters, marked = [], []
-    for match in _BASIS_LETTER.finditer(name):
-        index = match.start()
-        before = re.split("[^a-z]", name[:index].lower().rstrip("_-= ."))[-1]
-        after = re.split("[^a-z]", name[index + 1 :].lower().lstrip("_- "))[0]
-        word = before if before in _BASIS_WORDS + _NOISE_WORDS else after
-        if word not in _NOISE_WORDS:
-            letters.append(index)
-        if word in _BASIS_WORDS:
-            marked.append(index)
-    return tuple(letters), tuple(marked or letters)
+    letters: list[_Letter] = []
+    matches = [*_BASIS_LETTER.finditer(name)]
+    shared_role = None
+    for match, following in itertools.zip_longest(matches, matches[1:]):
+        offset = match.start()
+        suffix = name[offset + 1 :].lower().lstrip("_- ")
+        before = _WORD_ROLES.get(re.split("[^a-z]", name[:offset].lower().rstrip("_-= ."))[-1])
+        after = _WORD_ROLES.get(re.split("[^a-z]", suffix)[0])
+        if shared_role is not None and after not in (None, shared_role):
+            before = None
+        elif shared_role is _Role.NOISE:
+            letters[-1] = letters[-1]._replace(role=_Role.UNKNOWN)
+        if re.match(r"noise[-_= .]*p?\d", suffix):
+            after = _Role.BEFORE_NOISE_STRENGTH
+        role = next(role for role in (before, after, _Role.UNKNOWN) if role is not None)
+        letters.append(_Letter(role, offset))
+        between = name[offset + 1 : following.start()] if following and before is None else ""
+        shared_role = _WORD_ROLES.get(between.lower().strip("_-= ."))
+    return tuple(letters)
 
 
 def get_basis(row: Row) -> str:
@@ -61,8 +88,8 @@ def get_basis(row: Row) -> str:
     if len(row.results) > 1:
         return _COMBINED_BASIS
     name: str = row.parameters["circuit"]
-    _, candidates = _find_basis_letters(name)
-    return name[candidates[-1]].lower() if candidates else ""
+    letters = _find_basis_letters(name)
+    return name[max(letters).offset].lower() if letters else ""
 
 
 def _bound_correlation(x: Row, z: Row) -> float:
@@ -126,36 +153,24 @@ def _identify_pair(row: Row, ignored_keys: Sequence[str], indices: Sequence[int]
     return name, has_values, row.identify_settings(ignored_keys)
 
 
-def _list_ambiguous_rows(rows: Sequence[Row]) -> list[Row]:
-    """Return the rows that have a counterpart in each of two letters that may be the basis."""
-    entries = [
-        (row, index)
-        for row in rows
-        if len(candidates := _find_basis_letters(row.parameters["circuit"])[1]) > 1
-        for index in candidates
-    ]
-    counts = Counter(
-        row
-        for group in group_by(
-            entries, lambda entry: _identify_pair(entry[0], _FILE_KEYS, entry[1:])
-        )
-        if len({row.parameters["circuit"] for row, _ in group}) > 1
-        for row, _ in group
-    )
-    return [row for row in rows if counts[row] > 1]
-
-
 def _list_pairs(
-    rows: Sequence[Row], ignored_keys: Sequence[str], letter_count: int
+    bases: Mapping[Row, _Letter], ignored_keys: Sequence[str], min_role: _Role | None
 ) -> Iterator[tuple[Row, Row]]:
-    """Yield rows whose names differ in the basis alone, or for `letter_count` 0 in more letters."""
+    """Yield rows whose names differ in the basis, and else only in letters from `min_role` on."""
 
     def identify_row(row: Row) -> Hashable:
-        letters, candidates = _find_basis_letters(row.parameters["circuit"])
-        return _identify_pair(row, ignored_keys, candidates[-1:] if letter_count else letters)
+        offsets = [
+            letter.offset
+            for letter in _find_basis_letters(row.parameters["circuit"])
+            if letter == bases[row] or (min_role is not None and letter.role >= min_role)
+        ]
+        return _identify_pair(row, ignored_keys, offsets)
 
-    for group in group_by(rows, identify_row):
-        x_rows, z_rows = ([row for row in group if get_basis(row) == basis] for basis in "xz")
+    for group in group_by(bases, identify_row):
+        x_rows, z_rows = (
+            [row for row in group if row.parameters["circuit"][bases[row].offset] in letters]
+            for letters in ("xX", "zZ")
+        )
         for x, z in itertools.product(x_rows, z_rows):
             letters = zip(*(row.parameters["circuit"].lower() for row in (x, z)), strict=True)
             if ("z", "x") not in letters:
@@ -168,18 +183,100 @@ def _have_same_plan(x: Row, z: Row) -> bool:
     return x.routing == z.routing and (x_partition or z_partition) == (z_partition or x_partition)
 
 
-def combine_bases(rows: Sequence[Row]) -> Combination:
-    """Pair the rows that have one plan, and differ only in the x and z of their circuits' names."""
-    ambiguous = dict.fromkeys(_list_ambiguous_rows(rows))
-    unpaired = dict.fromkeys(row for row in rows if get_basis(row) and row not in ambiguous)
-    pairs = []
+def combine_pair(x: Row, z: Row) -> Row | None:
+    """Return X plus Z of the planned bases `x` and `z`, or None if their plans differ."""
+    return _combine_rows(x, z) if _have_same_plan(x, z) else None
+
+
+def _find_counterparts(rows: Sequence[Row]) -> dict[Row, dict[_Letter, list[Row]]]:
+    """Return, for each letter of each row, the rows whose names differ in that letter alone."""
+    entries = [(r, letter) for r in rows for letter in _find_basis_letters(r.parameters["circuit"])]
+    counterparts: dict[Row, dict[_Letter, list[Row]]] = {row: {} for row, _ in entries}
+    for group in group_by(entries, lambda e: _identify_pair(e[0], _FILE_KEYS, [e[1].offset])):
+        is_x = {row: row.parameters["circuit"][letter.offset] in "xX" for row, letter in group}
+        others = {value: [row for row in is_x if is_x[row] != value] for value in (False, True)}
+        for row, letter in group:
+            counterparts[row][letter] = others[is_x[row]]
+    return counterparts
+
+
+def _choose_basis(
+    row: Row, counterparts: Mapping[_Letter, Sequence[Row]], digests: Mapping[Row, str | None]
+) -> tuple[_Letter | None, list[Row]]:
+    """Return the basis letter of `row`, and the rows that it may otherwise pair with."""
+    digest = digests[row]
+    candidates = {
+        letter: others
+        for letter, others in counterparts.items()
+        if not (digest and any(digests[other] == digest for other in others))
+    }
+    if not candidates:
+        best = max(counterparts)
+        return None, [*counterparts[best]] if best.role >= _Role.UNKNOWN else []
+    best, last = max(candidates), max(candidates, key=lambda letter: letter.offset)
+    varying = [
+        letter
+        for letter, others in candidates.items()
+        if others and (best.role < _Role.BASIS or letter.role == _Role.BASIS)
+    ]
+    if varying == [last] and digest and all(digests[other] for other in candidates[last]):
+        return last, []
+    rivals = [
+        other
+        for letter in varying
+        if letter != best and (letter.role == best.role or best not in varying)
+        for other in candidates[letter]
+        if not (row.routing and other.routing) or _have_same_plan(row, other)
+    ]
+    if best.role == _Role.NOISE or (rivals and best in varying):
+        return None, [*rivals, *candidates[best]]
+    return best, rivals
+
+
+def combine_bases(
+    rows: Sequence[Row], noiseless_digests: Mapping[str, str] | None = None
+) -> Combination:
+    """Pair the rows that have one plan, and differ only in the x and z of their circuits' names.
+
+    Args:
+        noiseless_digests: by `circuit.digest`, for rows without a plan that holds theirs.
+    """
+    digests = {
+        row: (row.results[0]["plan"] or {}).get("noiseless_digest")
+        or (noiseless_digests or {}).get(row.parameters["circuit.digest"])
+        for row in rows
+    }
+    unpaired: dict[Row, _Letter] = {}
+    possible_pairs, pairs = [], []
+    for row, counterparts in _find_counterparts(rows).items():
+        basis, rivals = _choose_basis(row, counterparts, digests)
+        unpaired |= {row: basis} if basis else {}
+        possible_pairs += [(row, rival) for rival in rivals]
+
+    def list_pairs(
+        bases: Mapping[Row, _Letter], ignored_keys: Sequence[str], min_role: _Role | None
+    ) -> list[tuple[Row, Row]]:
+        named = _list_pairs(bases, ignored_keys, min_role)
+        return [(x, z) for x, z in named if not digests[x] or digests[x] != digests[z]]
+
     # Closest first: each basis may have its own plan file, and its own directory.
-    for letter_count, ignored_keys in itertools.product((1, 0), (_CIRCUIT_KEYS, _FILE_KEYS)):
-        for x, z in _list_pairs([*unpaired], ignored_keys, letter_count):
-            is_planned = x.routing and z.routing
-            is_match = _have_same_plan(x, z) if is_planned else ignored_keys is _CIRCUIT_KEYS
-            if is_match and x in unpaired and z in unpaired:
-                del unpaired[x], unpaired[z]
-                pairs.append((x, z))
+    for min_role in (None, _Role.BEFORE_NOISE_STRENGTH):
+        for ignored_keys in (_CIRCUIT_KEYS, _FILE_KEYS):
+            for x, z in list_pairs(unpaired, ignored_keys, min_role):
+                is_planned = x.routing and z.routing
+                is_match = _have_same_plan(x, z) if is_planned else ignored_keys is _CIRCUIT_KEYS
+                if is_match and x in unpaired and z in unpaired:
+                    del unpaired[x], unpaired[z]
+                    pairs.append((x, z))
+    mismatches = list_pairs(unpaired, _FILE_KEYS, _Role.BEFORE_NOISE_STRENGTH)
+    reported = {row for pair in (*pairs, *mismatches) for row in pair}
+    unmarked = {
+        row: max(letters)
+        for row in rows
+        if (letters := _find_basis_letters(row.parameters["circuit"]))
+        and max(letters).role < _Role.BASIS
+    }
+    possible_pairs += list_pairs(unmarked, _FILE_KEYS, _Role.NOISE)
+    ambiguous = {row for pair in possible_pairs if reported.isdisjoint(pair) for row in pair}
     combined = [_combine_rows(*pair) for pair in sorted(pairs, key=lambda pair: pair[0].index)]
-    return Combination(combined, [*_list_pairs([*unpaired], _FILE_KEYS, 0)], [*ambiguous])
+    return Combination(combined, mismatches, [row for row in rows if row in ambiguous])

@@ -87,6 +87,7 @@ class _Plan(_BatchSizes):
     pairs_by_style: dict[str, _Count]
     qubit_count: _Count
     routing_digest: NotRequired[_Digest]
+    noiseless_digest: NotRequired[_Digest]
     cpu_s_per_shot: NotRequired[dict[str, _Quantity | None]]
     partition: NotRequired[list[_Count | None] | None]
 

@@ -6,6 +6,7 @@ A Pauli is two bits, `x | z << 1`. The input circuit and the distributed circuit
 from dataclasses import dataclass, field
 
 import numpy as np
+import xxhash
 
 from qpunet.arrays import Array
 
@@ -158,3 +159,16 @@ class Circuit:
     @property
     def qubit_count(self) -> int:
         return len(self.qubit_labels)
+
+    def compute_noiseless_digest(self) -> str:
+        """Return a hash of the gates and observables, which two bases of a code never share."""
+        kinds = self.operations["kind"]
+        gates = self.operations[np.isin(kinds, (GATE1, GATE2, MEASURE, RESET, FEEDBACK, PROBE))]
+        targets = gates["b"][gates["kind"] == GATE2]
+        herald_records = self.operations["argument"][kinds == HERALD]
+        offsets, records = self.observables.offsets, self.observables.records
+        records = records - np.searchsorted(herald_records, records)
+        digest = xxhash.xxh3_64()
+        for array in (gates["kind"], gates["code"], gates["a"], targets, offsets, records):
+            digest.update(b"%d %b" % (array.size, array.astype(np.int32).tobytes()))
+        return digest.hexdigest()

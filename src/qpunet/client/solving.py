@@ -8,11 +8,11 @@ from __future__ import annotations
 
 import itertools
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, NamedTuple
 
-from qpunet.analysis.bases import combine_bases
+from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, combine_bases, combine_pair
 from qpunet.analysis.formatting import format_parameter, format_rate
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
@@ -27,6 +27,7 @@ from qpunet.analysis.requirement_search import (
 from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.solutions import Solutions
 from qpunet.circuit.generators import list_distances
+from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -59,6 +60,7 @@ class _Problem:
         rows: the measured row at each value.
         points: the same, as `solutions.json` lists them.
         failure: why the search cannot go on.
+        basis_note: why the configuration is not paired with what may be its other basis.
     """
 
     row: Row
@@ -66,6 +68,7 @@ class _Problem:
     measurements: dict[float, Measurement] = field(default_factory=dict)
     points: dict[float, Document] = field(default_factory=dict)
     failure: str | None = None
+    basis_note: str | None = None
 
     @property
     def indices(self) -> list[int]:
@@ -82,14 +85,14 @@ class _Problem:
         value = probe.value
         rows = [*map(build_row, results)]
         unmeasured = [row for row in rows if "round_rate" not in row.points]
-        combined = unmeasured or (combine_bases(rows).rows if len(rows) > 1 else rows)
-        if not combined:
+        row = combine_pair(*rows) if len(rows) > 1 and not unmeasured else (unmeasured or rows)[0]
+        if row is None:
             self.failure = (
                 f"X and Z have different plans at {value}, so they have no joint rate; "
                 "give both one plan.file"
             )
             return
-        self.rows[value] = row = combined[0]
+        self.rows[value] = row
         if row.results[0]["state"] == "completed" and not row.results[0]["observable_errors"]:
             self.failure = "the circuit has no observable"
         rate = row.points.get("round_rate")
@@ -175,7 +178,7 @@ class _Problem:
             "value": answer.value,
             "confidence_interval": answer.interval and list(answer.interval),
             "sufficient_value": answer.sufficient,
-            "reason": reason,
+            "reason": "; ".join(filter(None, [self.basis_note, reason])) or None,
             "plan_changes": [*map(str, list_plan_changes(rows, requirement.key))],
             "points": [self.points[value] for value in sorted(self.points)],
         }
@@ -206,7 +209,7 @@ class Solver:
             )
         self._sweep = sweep
         self._requirement = Requirement(key, numbers[0], numbers[1], target, precision)
-        self._problems = _list_problems(variants[0])
+        self._problems = _list_problems(variants[0], sweep.submission.circuits)
 
     def _list_probes(self) -> list[_Probe]:
         """Return each value that a problem needs next, with its precision."""
@@ -272,7 +275,9 @@ class Solver:
         )
 
 
-def _list_problems(configurations: Sequence[Configuration]) -> list[_Problem]:
+def _list_problems(
+    configurations: Sequence[Configuration], circuits: Mapping[str, bytes]
+) -> list[_Problem]:
     """Configurations that differed only in the varied key are one problem, as are two bases."""
     indices: dict[Configuration, int] = {}
     for index, configuration in enumerate(configurations):
@@ -282,8 +287,20 @@ def _list_problems(configurations: Sequence[Configuration]) -> list[_Problem]:
             )
         indices.setdefault(configuration, index)
     rows = [build_row(build_configuration_result(i, c, "queued")) for c, i in indices.items()]
-    pairs = {result["index"]: row for row in combine_bases(rows).rows for result in row.results}
-    return [*map(_Problem, dict.fromkeys(pairs.get(row.index, row) for row in rows))]
+    digests = {
+        key: parse_circuit(circuits[key]).compute_noiseless_digest()
+        for key in circuits
+        if len(circuits) > 1
+    }
+    combination = combine_bases(rows, digests)
+    pairs = {result["index"]: row for row in combination.rows for result in row.results}
+    mismatched = itertools.chain(*combination.mismatches)
+    notes = dict.fromkeys(
+        mismatched, "no X plus Z, because the bases have different plan or partition files"
+    )
+    notes |= dict.fromkeys(combination.ambiguous_rows, f"no X plus Z: {AMBIGUOUS_BASIS_REASON}")
+    problem_rows = dict.fromkeys(pairs.get(row.index, row) for row in rows)
+    return [_Problem(row, basis_note=notes.get(row)) for row in problem_rows]
 
 
 def _limit_shots(configuration: Configuration, target: float) -> Configuration:

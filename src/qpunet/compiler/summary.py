@@ -150,5 +150,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
         "routing_digest": _hash_routing(circuit, evaluation),
+        "noiseless_digest": circuit.compute_noiseless_digest(),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})
