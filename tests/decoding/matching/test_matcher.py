@@ -225,3 +225,13 @@ def test_tables_of_another_version_are_an_error():
     tables = build_matching_tables(*create_graph(1, [(0, -1, 1, 0)]))
     with pytest.raises(QpunetError, match="version 99"):
         Matcher(tables | {"matching_version": np.array([99])})
+
+
+@pytest.mark.xfail(reason="PyMatching, the fallback, has no work budget", strict=True)
+def test_a_long_memory_far_above_threshold_is_decoded_within_the_work_budget():
+    circuit = generate_memory("surface_code:rotated_memory_x", 5, 1200, 0.4)
+    graph = create_circuit_problem(circuit, 1).graph
+    matcher = create_matcher(graph)
+    for syndrome in np.random.default_rng(0).random((20, graph.node_count)) < 0.5:
+        decode_shot(matcher, np.flatnonzero(syndrome))
+        assert matcher.fallback_count == 0
