@@ -44,12 +44,14 @@ def _stall_disk(run: Run, host: Host) -> None:
             lambda: not run.deployment.get_document(host, "/health").get("is_ready"),
             f"{host.name} is ready although its disk has stalled",
         )
+        run.workload.wait_for_open_sweeps()
         run.workload.wait_for_new_sweep()
 
 
 def _block_connections(run: Run, host: Host) -> None:
     links = [(other, host) for other in run.deployment.hosts if other is not host]
     with run.injector.block_connections(links):
+        run.workload.wait_for_open_sweeps()
         run.workload.wait_for_new_sweep()
 
 

@@ -8,4 +8,4 @@ with a looser precision, it would have become conditional and been skipped.
 
 **Fix.** A request also selects these estimates, and they stay unconditional.
 
-**Test.** `tests/server/test_open_requests.py`: `test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow`.
+**Test.** `tests/deployment/test_agent_faults.py`: `test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow`.

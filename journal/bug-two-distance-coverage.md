@@ -19,3 +19,6 @@ case of two distances moved from a scatter of 0.2 to 0.4. Both hold again for th
 
 The upper bound cannot hold there. The margin of two precise points does not depend on their scatter. To cover 92% at 1.49 it must
 be 1.75 of those standard deviations, which is 13 at a scatter of 0.2, and covers 100%. The bound applies at 1.49 instead.
+
+Another model checked the derivation. It added that three distances are wider too: factors of 7.0 and 37 at scatters of 0.15 and 0.4,
+against 3.6 and 7.5 before, on another seed. The largest scatter, 1.49, is one measurement on engine 2.

@@ -57,10 +57,11 @@ def test_intervals_cover_the_true_values_at_the_largest_measured_scatter(distanc
     assert coverage.threshold >= 0.92 and 0.92 <= coverage.suppression <= 0.995
 
 
-def test_two_distances_with_little_scatter_have_thresholds_that_cover():
+@pytest.mark.parametrize(("scatter", "min_count"), [(0.2, 200), (0.4, 100)])
+def test_two_distances_with_little_scatter_have_thresholds_that_cover(scatter, min_count):
     """Two points cannot show that their scatter is small, so coverage has no upper bound here."""
-    coverage = measure_coverage("power law", 2, 0.2, 300, seed=0)
-    assert coverage.threshold_count > 200
+    coverage = measure_coverage("power law", 2, scatter, 300, seed=0)
+    assert coverage.threshold_count > min_count
     assert min(coverage.threshold, coverage.suppression) >= 0.92
 
 

@@ -50,6 +50,7 @@ def cluster(tmp_path_factory, barriers):
 def open_barriers(barriers):
     """The previous test may have left a barrier closed."""
     barriers.node.open()
+    barriers.estimate_run.open()
     barriers.compilation.open()
     barriers.last_batch.open()
 
@@ -228,3 +229,25 @@ def test_cancelling_ends_a_compilation(cluster, barriers):
     cluster.client.cancel(sweep_id)
     wait_until(lambda: not is_alive(subprocess))
     assert cluster.client.get_results(sweep_id).configurations[0]["plan"] is None
+
+
+def test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow(cluster, barriers):
+    cluster.start()
+    barriers.estimate_run.close()
+    client = cluster.client
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": 0.006}
+    sweep = create_sweep(
+        circuit=circuit,
+        network={"qpu_count": 1},
+        shots=100_000,
+        seed=840,
+        estimate={"precision": 1.01},
+    )
+    sweep_id = client.submit(sweep)
+    wait_until(lambda: client.get_progress(sweep_id)["configurations"][0]["state"] == "completed")
+    client.cancel(sweep_id)
+    assert client.get_results(sweep_id).configurations[0]["estimate"]["state"] == "cancelled"
+    barriers.estimate_run.open()
+    reply = client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json={"precision": 1.5})
+    assert reply.json()["estimate_indices"] == [0]
+    assert client.wait_for_results(sweep_id).configurations[0]["estimate"]["state"] == "completed"

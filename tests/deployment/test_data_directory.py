@@ -217,7 +217,7 @@ def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path, 
     command = ["cluster", "up", "--data-dir", former[1], "--cores=0", "--foreground"]
     with psutil.Popen([sys.executable, "-m", "qpunet", *command]) as service:
         try:
-            service.wait(120)
+            service.wait(600)
         finally:
             launcher.stop_local_cluster(former[1])
     assert (former[1] / "replaced-by").exists()

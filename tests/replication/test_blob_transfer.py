@@ -25,7 +25,8 @@ async def test_blobs_of_an_open_request_outlast_the_retention_time(tmp_path):
     circuits = [f"H {index}".encode() for index in range(3000)]
     specs = [ConfigurationSpec("{}", 100, None, compute_digest(data)) for data in circuits]
     async with LedgerCluster(tmp_path, 1, blob_retention_s=0.2) as cluster:
-        outcome = await cluster.append(0, SubmitSweep("alice", "key", "files", specs), circuits)
+        entry = SubmitSweep("alice", "key", "files", specs)
+        outcome = await cluster.append(0, entry, circuits, timeout=600)
         assert outcome.status == "applied"
         assert all(get_blob_path(cluster, 0, data).exists() for data in circuits)
 

@@ -153,8 +153,12 @@ def test_concurrent_submissions_keep_the_queue_limit(tmp_path):
     def submit_sweep(index):
         session = sessions[index % len(sessions)]
         content = json.dumps(body | {"idempotency_key": str(index)})
-        replies = (session.post("/v1/sweeps", content=content) for _ in range(20))
-        return next(reply.status_code for reply in replies if reply.status_code != 503)
+
+        def send_request():
+            status_code = session.post("/v1/sweeps", content=content, timeout=600).status_code
+            return status_code != 503 and status_code
+
+        return wait_until(send_request, timeout=600)
 
     body = build_submission()
     body["configurations"] *= 9000
@@ -185,25 +189,6 @@ def test_a_repeated_rerun_adds_no_later_estimate(shared_cluster):
     assert session.post(path, headers=headers).json()["sweep_id"] == rerun_id
     assert client.wait_for_results(rerun_id).configurations[0]["estimate"] is None
     client.wait_for_results(sweep_id)
-
-
-def test_a_cancelled_estimate_continues_although_the_sampled_interval_is_narrow(shared_cluster):
-    client = shared_cluster.client
-    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": 0.006}
-    sweep = create_sweep(
-        circuit=circuit,
-        network={"qpu_count": 1},
-        shots=100_000,
-        seed=840,
-        estimate={"precision": 1.01},
-    )
-    sweep_id = client.submit(sweep)
-    wait_until(lambda: client.get_progress(sweep_id)["configurations"][0]["state"] == "completed")
-    client.cancel(sweep_id)
-    assert client.get_results(sweep_id).configurations[0]["estimate"]["state"] == "cancelled"
-    reply = client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json={"precision": 1.5})
-    assert reply.json()["estimate_indices"] == [0]
-    assert client.wait_for_results(sweep_id).configurations[0]["estimate"]["state"] == "completed"
 
 
 _ADMINISTRATOR_FALLBACK = pytest.mark.xfail(

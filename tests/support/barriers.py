@@ -43,17 +43,19 @@ class Barrier:
 
 
 class Barriers:
-    """The barriers of one cluster. Both start open.
+    """The barriers of one cluster. All start open.
 
     Attributes:
         compilation: blocks a subprocess that has written the programs, but not their manifest.
         last_batch: blocks an agent before the last batch of each configuration.
+        estimate_run: blocks an agent before each run of an estimate.
     """
 
     def __init__(self, directory):
         self._directory = Path(directory)
         self.compilation = Barrier(self._directory / "compilation")
         self.last_batch = Barrier(self._directory / "last_batch")
+        self.estimate_run = Barrier(self._directory / "estimate_run")
 
     def install_site_module(self, monkeypatch):
         """Make every Python process that this one starts call `add_hooks`."""
@@ -77,7 +79,12 @@ class Barriers:
     def _patch_lease_runner(self):
         from qpunet.worker.lease_runner import LeaseRunner
 
-        sample_batch = LeaseRunner._sample_batch
+        sample_batch, execute_run = LeaseRunner._sample_batch, LeaseRunner._execute_estimate_run
+
+        async def execute_run_after_barrier(*arguments):
+            while not self.estimate_run.try_pass():
+                await asyncio.sleep(0.05)
+            return await execute_run(*arguments)
 
         async def sample_batch_after_barrier(runner, key, batches, entry, index):
             shot_count = json.loads(runner.members[key].source.configuration_json)["shots"]
@@ -87,3 +94,4 @@ class Barriers:
             return await sample_batch(runner, key, batches, entry, index)
 
         LeaseRunner._sample_batch = sample_batch_after_barrier
+        LeaseRunner._execute_estimate_run = execute_run_after_barrier

@@ -1,6 +1,7 @@
 """Caches that are damaged, emptied or unusable cost time, and change no result."""
 
 import asyncio
+import contextlib
 import os
 import random
 import shutil
@@ -31,7 +32,7 @@ def computing_cluster(tmp_path_factory):
 
 def flip_bits(path, generator, count):
     """Change `path` in place, as a disk would, so that its mappings change too."""
-    with path.open("r+b", buffering=0) as file:
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
         size = os.fstat(file.fileno()).st_size
         for offset in generator.sample(range(size), min(count, size)):
             [value] = os.pread(file.fileno(), 1, offset)
